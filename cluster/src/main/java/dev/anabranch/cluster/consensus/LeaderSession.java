@@ -1,0 +1,53 @@
+package dev.anabranch.cluster.consensus;
+
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.KeyValueWriter;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * One uninterrupted period in which this node leads a group and writes its key space.
+ *
+ * <p>A session opens after every write of earlier sessions that will ever commit has been applied.
+ * It closes when leadership is lost or a proposal is refused; all state derived from it must then
+ * be dropped. Staged writes commit as a prefix, in order, and the writes of one loop task commit
+ * atomically. Reads see committed writes only, so the owner caches what it has staged until {@link
+ * #awaitCommit} completes.
+ *
+ * <p>Call every method on {@link #getLoop}. Futures complete there, and fail with {@code
+ * UNAVAILABLE} once the session has closed. Writes to a closed session are discarded.
+ */
+public interface LeaderSession extends KeyValueWriter {
+  GroupId getGroupId();
+
+  /** Returns a number that is greater than that of every earlier session of the group. */
+  long getEpoch();
+
+  /** Returns the group's loop. It drops tasks that are due after the session has closed. */
+  EventLoop getLoop();
+
+  boolean isOpen();
+
+  /** Runs {@code task} once, just before the next proposal is sealed. Its writes join that one. */
+  void beforeProposal(Runnable task);
+
+  /**
+   * Completes when all writes staged so far, and those of pending {@link #beforeProposal} tasks,
+   * are durable on a quorum and readable. Futures complete in call order. With nothing staged or in
+   * flight it completes without confirming leadership.
+   */
+  CompletableFuture<Void> awaitCommit();
+
+  /**
+   * Like {@link #awaitCommit}, and also confirms with a quorum that this node still led the group
+   * at the time of the call. A reply that writes nothing needs this to be linearizable.
+   */
+  CompletableFuture<Void> confirmLeadership();
+
+  /** Returns the size of the writes that are staged or in flight, for admission control. */
+  long getUncommittedBytes();
+
+  /** Runs {@code query} off the loop, on a snapshot that has all writes committed by now. */
+  <T> CompletableFuture<T> read(Function<KeyValueReader, T> query);
+}

@@ -1,0 +1,16 @@
+package dev.anabranch.cluster.membership;
+
+import com.google.protobuf.MessageLite;
+import dev.anabranch.cluster.transport.PeerMethod;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** Binds peer methods to the leaders of one service. */
+public interface LeaderEndpoint<L extends GroupLeader> {
+  /**
+   * Serves {@code method} for {@link GroupRouter#callLeader}. The handler runs on the group's loop
+   * while its session is open, and can throw an {@link dev.anabranch.protocol.ApiException}.
+   */
+  <Q extends MessageLite, R extends MessageLite> void register(
+      PeerMethod<Q, R> method, BiFunction<L, Q, CompletableFuture<R>> handler);
+}

@@ -1,0 +1,24 @@
+package dev.anabranch.cluster.membership;
+
+import dev.anabranch.cluster.transport.NodeId;
+import java.util.List;
+
+/** This node's view of the deployment. Thread-safe. */
+public interface Topology {
+  NodeId getLocalNode();
+
+  /** Returns the site names. A site's index is the same on every node and never changes. */
+  List<String> getSites();
+
+  /** Returns the partition count, which is equal at all sites and never changes. */
+  int getPartitionCount();
+
+  /** Returns the known members of {@code site}, sorted. */
+  List<NodeId> getNodes(String site);
+
+  /** Returns the members of the local site that are believed to be running, sorted. */
+  List<NodeId> getLiveNodes();
+
+  /** Returns the voters of the global metadata group: up to three per site. */
+  List<NodeId> getGlobalVoters();
+}

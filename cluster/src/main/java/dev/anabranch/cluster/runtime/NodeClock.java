@@ -1,0 +1,10 @@
+package dev.anabranch.cluster.runtime;
+
+/** The two time sources of a node. Thread-safe. */
+public interface NodeClock {
+  /** Returns a time that never decreases. Only differences within one process are meaningful. */
+  long getMonotonicNanos();
+
+  /** Returns milliseconds since the epoch. It can jump, and differs between nodes. */
+  long getWallClockMillis();
+}

@@ -1,0 +1,34 @@
+package dev.anabranch.cluster.runtime;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * Every source of time, randomness and concurrency of a node. Code that uses no other source runs
+ * deterministically in the simulator.
+ */
+public interface NodeRuntime {
+  NodeClock getClock();
+
+  /** Returns a generator that any thread can use. */
+  RandomGenerator getRandom();
+
+  /** Returns the loop for leases and metadata groups, which partition load cannot delay. */
+  EventLoop getControlLoop();
+
+  /** Returns the loops that own partitions. */
+  List<EventLoop> getDataLoops();
+
+  /** Returns the pool for blocking reads, rebuilds and snapshots. Tasks run in any order. */
+  Executor getBackgroundExecutor();
+
+  /** Creates an executor with its own thread, for blocking tasks that must run in order. */
+  Executor createSerialExecutor(String name);
+
+  MeterRegistry getMeterRegistry();
+
+  /** Stops the node at once, as in a crash, after a failure that makes its state unreliable. */
+  void halt(String reason, Throwable cause);
+}

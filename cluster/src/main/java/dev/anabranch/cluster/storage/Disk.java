@@ -1,0 +1,24 @@
+package dev.anabranch.cluster.storage;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The files of a node's data directory, by relative path. Calls block. A power cut can undo any
+ * write, creation, rename or deletion that has not been synced.
+ */
+public interface Disk {
+  /** Opens {@code path}, creating the file and its directories if they do not exist. */
+  DiskFile openFile(String path) throws IOException;
+
+  /** Returns the sorted file names in {@code directory}; none if it does not exist. */
+  List<String> listFiles(String directory) throws IOException;
+
+  void deleteFile(String path) throws IOException;
+
+  /** Atomically replaces {@code targetPath}. */
+  void renameFile(String sourcePath, String targetPath) throws IOException;
+
+  /** Makes creations, renames and deletions in {@code directory} durable. */
+  void syncDirectory(String directory) throws IOException;
+}

@@ -1,0 +1,38 @@
+package dev.anabranch.cluster.storage;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** Decodes the fields of a key from {@link KeyBuilder}, in the order in which they were added. */
+public final class KeyParser {
+  private final byte[] key;
+  private int position;
+
+  public KeyParser(byte[] key) {
+    this.key = key;
+  }
+
+  public int readByte() {
+    return Byte.toUnsignedInt(key[position++]);
+  }
+
+  public long readLong() {
+    long value = 0;
+    for (int remaining = readByte(); remaining > 0; remaining--) {
+      value = (value << Byte.SIZE) | readByte();
+    }
+    return value;
+  }
+
+  public String readString() {
+    int start = position;
+    while (key[position] != KeyBuilder.STRING_TERMINATOR) {
+      position++;
+    }
+    byte[] encoded = Arrays.copyOfRange(key, start, position++);
+    for (int index = 0; index < encoded.length; index++) {
+      encoded[index]--;
+    }
+    return new String(encoded, StandardCharsets.UTF_8);
+  }
+}

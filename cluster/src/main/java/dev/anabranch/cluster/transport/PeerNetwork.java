@@ -1,0 +1,26 @@
+package dev.anabranch.cluster.transport;
+
+import com.google.protobuf.ByteString;
+
+/**
+ * Moves opaque frames between nodes: TCP in production, a virtual network in the simulator. A frame
+ * can be lost or reordered, but is never altered. Thread-safe.
+ */
+public interface PeerNetwork extends AutoCloseable {
+  /** Starts delivering frames to {@code receiver}, on any thread. */
+  void start(Receiver receiver);
+
+  /** Queues {@code frame} without blocking. Returns false if it was dropped without being sent. */
+  boolean send(NodeId target, TrafficClass trafficClass, ByteString frame);
+
+  @Override
+  void close();
+
+  /** Its methods must not block. */
+  interface Receiver {
+    void receiveFrame(NodeId source, TrafficClass trafficClass, ByteString frame);
+
+    /** Reports a refused or broken connection. A silent cut causes no report. */
+    void handleDisconnect(NodeId peer, TrafficClass trafficClass);
+  }
+}
