@@ -1,0 +1,115 @@
+package dev.anabranch.server.frontend;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.Message;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import io.grpc.MethodDescriptor;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The client API of a node without its sockets: one handler per unary gRPC method. The gRPC
+ * listener and the simulator's clients both call it. Thread-safe.
+ */
+public final class ApiDispatcher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ApiDispatcher.class);
+
+  private final MeterRegistry meterRegistry;
+  private final Map<String, ApiHandler<?, ?>> handlers = new ConcurrentHashMap<>();
+  private final Map<String, AtomicReferenceArray<Counter>> counters = new ConcurrentHashMap<>();
+  private final List<CallFilter> filters = new CopyOnWriteArrayList<>();
+
+  public ApiDispatcher(MeterRegistry meterRegistry) {
+    this.meterRegistry = meterRegistry;
+  }
+
+  /** Serves {@code method}, for example {@code WorkflowServiceGrpc.getGetSystemInfoMethod()}. */
+  public <Q extends Message, R extends Message> void register(
+      MethodDescriptor<Q, R> method, ApiHandler<Q, R> handler) {
+    String name = method.getFullMethodName();
+    checkState(handlers.putIfAbsent(name, handler) == null, "%s already has a handler", name);
+  }
+
+  /** Applies {@code filter} to every later call, after the filters that were added before it. */
+  public void addFilter(CallFilter filter) {
+    filters.add(filter);
+  }
+
+  /**
+   * Serves one call. The future completes on any thread and fails only with an {@link
+   * ApiException}, which is {@code UNIMPLEMENTED} for a method without a handler.
+   */
+  public <Q extends Message, R extends Message> CompletableFuture<R> call(
+      MethodDescriptor<Q, R> method, Q request, CallContext context) {
+    CompletableFuture<R> result = new CompletableFuture<>();
+    invokeHandler(method, request, context)
+        .whenComplete(
+            (response, failure) -> {
+              if (failure == null) {
+                countCall(method, Code.OK);
+                result.complete(response);
+              } else {
+                ApiException error = translateFailure(method, failure);
+                countCall(method, error.getCode());
+                result.completeExceptionally(error);
+              }
+            });
+    return result;
+  }
+
+  private <Q extends Message, R> CompletableFuture<R> invokeHandler(
+      MethodDescriptor<Q, R> method, Q request, CallContext context) {
+    try {
+      for (CallFilter filter : filters) {
+        filter.checkCall(method, request, context);
+      }
+      return getHandler(method).handleCall(request, context);
+    } catch (RuntimeException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
+  }
+
+  @SuppressWarnings("unchecked") // register() ties the handler's types to the method's name.
+  private <Q, R> ApiHandler<Q, R> getHandler(MethodDescriptor<Q, R> method) {
+    ApiHandler<Q, R> handler = (ApiHandler<Q, R>) handlers.get(method.getFullMethodName());
+    if (handler == null) {
+      throw new ApiException(
+          Code.UNIMPLEMENTED, "Anabranch does not implement " + method.getFullMethodName());
+    }
+    return handler;
+  }
+
+  private static ApiException translateFailure(MethodDescriptor<?, ?> method, Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (!(cause instanceof ApiException)) {
+      LOGGER.error("Unexpected failure in {}", method.getFullMethodName(), failure);
+    }
+    return ApiException.fromFailure(failure);
+  }
+
+  private void countCall(MethodDescriptor<?, ?> method, Code code) {
+    AtomicReferenceArray<Counter> countersByCode =
+        counters.computeIfAbsent(
+            method.getFullMethodName(), name -> new AtomicReferenceArray<>(Code.values().length));
+    Counter counter = countersByCode.get(code.getNumber());
+    if (counter == null) {
+      String methodName = String.valueOf(method.getBareMethodName());
+      counter =
+          meterRegistry.counter(
+              "anabranch.frontend.requests", "method", methodName, "code", code.name());
+      countersByCode.set(code.getNumber(), counter);
+    }
+    counter.increment();
+  }
+}
