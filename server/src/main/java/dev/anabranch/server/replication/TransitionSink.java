@@ -1,0 +1,39 @@
+package dev.anabranch.server.replication;
+
+import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.transition.Transition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The partition's history trees, as replication uses them. Called on the partition's loop. */
+public interface TransitionSink {
+  /** Starts the reads that {@link #store} will need for {@code transitions}, which follow next. */
+  void prefetch(String namespaceId, List<Transition> transitions);
+
+  /**
+   * Stages {@code transition} in the session before it returns {@link StoreResult.Stored}, so that
+   * it commits atomically with its log entry. Any other result stages nothing of it. A transition
+   * that the tree already has counts as stored.
+   */
+  StoreResult store(String namespaceId, Transition transition);
+
+  /**
+   * Reads the next page, of about a megabyte, of all committed transitions of a namespace, losing
+   * branches included. Parents precede children. {@code cursor} is empty for the first page.
+   */
+  CompletableFuture<ExportPage> export(String namespaceId, ByteString cursor);
+
+  /** The outcome of {@link #store}. */
+  sealed interface StoreResult {
+    record Stored() implements StoreResult {}
+
+    /** The tree lacks the parent (R5). */
+    record ParentMissing() implements StoreResult {}
+
+    /** The sink needs a read, or is pacing. The call is repeated when {@code ready} completes. */
+    record Deferred(CompletableFuture<?> ready) implements StoreResult {}
+  }
+
+  /** {@code nextCursor} is empty on the last page. */
+  record ExportPage(List<Transition> transitions, ByteString nextCursor) {}
+}

@@ -1,0 +1,49 @@
+package dev.anabranch.server.replication;
+
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.transition.Transition;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Decides whether a partition may write for a namespace, and logs what it writes (R1). Called on
+ * the partition's loop.
+ *
+ * <p>A write takes these steps: {@link #getNextTransitionId}, decide, {@link #append} in the same
+ * loop task, await the commit, {@link #requireLease}, reply or dispatch.
+ */
+public interface WriteGate {
+  /** Returns whether the site has the lease, the partition has activated and no fence stands. */
+  boolean isWritable(String namespaceId);
+
+  /**
+   * Completes when {@link #isWritable}. It waits a few seconds through an activation, a fence or an
+   * unconfirmed lease, and then fails with {@code UNAVAILABLE}. It fails with {@code
+   * NamespaceNotActive} as soon as another site is known to be active.
+   */
+  CompletableFuture<Void> awaitWritable(String namespaceId);
+
+  /**
+   * Returns the ID that the next {@link #append} must carry, without consuming it. Throws the
+   * errors of {@link #awaitWritable} unless {@link #isWritable}.
+   */
+  TransitionId getNextTransitionId(String namespaceId);
+
+  /** Stages {@code transition} in the origin log. It is shipped once it has committed. */
+  void append(String namespaceId, Transition transition);
+
+  /** Throws {@code UNAVAILABLE} unless the site still has the lease for {@code failoverVersion}. */
+  void requireLease(String namespaceId, long failoverVersion);
+
+  /**
+   * Completes when the committed transition {@code id} is stored at a second site, and at once if
+   * the namespace has one site. Fails with {@code UNAVAILABLE} after a few seconds.
+   */
+  CompletableFuture<Void> awaitSecondSite(String namespaceId, TransitionId id);
+
+  /**
+   * Calls {@code listener} with the namespace ID, in a loop task of its own, each time a namespace
+   * becomes writable: at the start of the session, at activation, and after a fence or lease lapse.
+   */
+  void addWritableListener(Consumer<String> listener);
+}
