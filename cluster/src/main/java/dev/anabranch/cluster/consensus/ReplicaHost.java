@@ -1,0 +1,60 @@
+package dev.anabranch.cluster.consensus;
+
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.transport.NodeId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Hosts this node's Raft replicas. Thread-safe.
+ *
+ * <p>A member is identified by its {@link NodeId}. Only the founders of a group call {@link
+ * #createGroup}. Any other replica is created when its group first contacts the node, which covers
+ * both a new learner and a member that returns with an empty disk.
+ *
+ * <p>Futures complete on the group's loop and fail with an {@link
+ * dev.anabranch.protocol.ApiException}. Operations on a group's members and leadership need an open
+ * session on this node, run one at a time per group, and are idempotent: retry them after a
+ * failure.
+ */
+public interface ReplicaHost extends AutoCloseable {
+  /** Starts the replicas that were recovered from disk, and starts serving peers. */
+  void start(ReplicaListener listener);
+
+  /**
+   * Founds {@code group}, unless this node has or once had a replica of it. Every founder must pass
+   * the same {@code voters}. The first election needs all of them, and the first of them wins it.
+   * Calling this again after the loss of a disk is safe.
+   */
+  CompletableFuture<Void> createGroup(GroupId group, List<NodeId> voters);
+
+  /** Adds a member that receives the log but does not vote. Completes when that has committed. */
+  CompletableFuture<Void> addLearner(GroupId group, NodeId node);
+
+  /** Makes a learner a voter. Fails with {@code UNAVAILABLE} until the learner has caught up. */
+  CompletableFuture<Void> promoteLearner(GroupId group, NodeId node);
+
+  /** Removes a voter or learner other than this node, which must transfer leadership first. */
+  CompletableFuture<Void> removeMember(GroupId group, NodeId node);
+
+  /** Makes the voter {@code target} the leader. Fails unless {@code target} has caught up. */
+  CompletableFuture<Void> transferLeadership(GroupId group, NodeId target);
+
+  /** Deletes the local replica's data. Call it after this node was removed from {@code group}. */
+  CompletableFuture<Void> dropReplica(GroupId group);
+
+  /** Returns the status of every local replica, sorted by group. It can be one tick old. */
+  List<ReplicaStatus> getStatuses();
+
+  /** Runs {@code query} off the loop on the local replica's committed rows, which can be stale. */
+  <T> CompletableFuture<T> readLocalReplica(GroupId group, Function<KeyValueReader, T> query);
+
+  /** Returns the control loop for a metadata group, and a fixed data loop for a partition. */
+  EventLoop getLoop(GroupId group);
+
+  /** Stops writing the log. Stop the loops first. Everything acknowledged is already durable. */
+  @Override
+  void close();
+}
