@@ -1,0 +1,57 @@
+package dev.anabranch.server.partition;
+
+import dev.anabranch.cluster.storage.KeyBuilder;
+
+/** The tables of a partition. Each prefix is the first key byte, and is part of the disk format. */
+public enum PartitionTable {
+  /** (namespace ID, workflow ID): the history tree and the latest state checkpoint. */
+  WORKFLOW_HEAD(0x01),
+  /** (namespace ID, workflow ID, transition ID): a transition of any branch. */
+  TRANSITION(0x02),
+  /** (namespace ID, workflow ID, transition ID): the state after that transition. */
+  CHECKPOINT(0x03),
+  /** (namespace ID, workflow ID, run ID, transition ID): where a run starts or is superseded. */
+  RUN(0x04),
+  /** (namespace ID, workflow ID, input or request ID, transition ID): one occurrence of the ID. */
+  RECORDED_ID(0x05),
+  /** (namespace ID, workflow ID): heartbeat progress. */
+  HEARTBEAT(0x06),
+  /** (namespace ID, time, workflow ID): a time at or before the workflow's next deadline. */
+  TIMER(0x07),
+  /** (namespace ID): a time below which the namespace has no timer row. */
+  TIMER_WATERMARK(0x08),
+  /** (namespace ID, workflow ID): a workflow that needs a rebuild or has pending inputs. */
+  RECONCILIATION(0x10),
+  /** (namespace ID, workflow ID, input ID): an input of a losing branch. */
+  PENDING_INPUT(0x11),
+  /** (namespace ID, rollback sequence): a rollback record. */
+  ROLLBACK(0x12),
+  /** (namespace ID, workflow ID): why the workflow is quarantined. */
+  QUARANTINE(0x13),
+  /** Origin logs. The replication package defines the keys. */
+  REPLICATION_LOG(0x20),
+  /** Watermarks, activations and fences. The replication package defines the keys. */
+  REPLICATION_STATE(0x21),
+  /** Tasks that wait for a poller. The matching package defines the keys. */
+  TASK_BACKLOG(0x30),
+  /** Messages to other workflows that are not yet confirmed. */
+  OUTBOX(0x31),
+  /** List and count indexes. */
+  VISIBILITY(0x40);
+
+  private final int prefix;
+
+  PartitionTable(int prefix) {
+    this.prefix = prefix;
+  }
+
+  /** Returns a builder that holds this table's prefix. */
+  public KeyBuilder startKey() {
+    return new KeyBuilder().addByte(prefix);
+  }
+
+  /** Returns a builder that holds this table's prefix, the namespace ID and the workflow ID. */
+  public KeyBuilder startKey(WorkflowKey workflow) {
+    return startKey().addString(workflow.namespaceId()).addString(workflow.workflowId());
+  }
+}
