@@ -32,6 +32,10 @@
 set -euf
 [ "${MVNW_VERBOSE-}" != debug ] || set -x
 
+# Anabranch: run Maven on a supported JDK, also when the default java is older.
+. "$(dirname "$0")/bin/find-jdk.sh"
+select_jdk
+
 # OS specific support.
 native_path() { printf %s\\n "$1"; }
 case "$(uname)" in

@@ -1,0 +1,64 @@
+package dev.anabranch.cli;
+
+import java.time.Duration;
+import java.util.Objects;
+import picocli.AutoComplete.GenerateCompletion;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ScopeType;
+
+/** The root command. Exit codes: 0 for success, 1 for a failure, 2 for invalid arguments. */
+@Command(
+    name = "anabranch",
+    description = "A multi-site durable workflow engine, compatible with Temporal's API.",
+    mixinStandardHelpOptions = true,
+    versionProvider = AnabranchCommand.VersionProvider.class,
+    scope = ScopeType.INHERIT,
+    sortOptions = false,
+    usageHelpAutoWidth = true,
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      HelpCommand.class,
+    })
+public final class AnabranchCommand {
+  private static final String[] EXAMPLES = {
+    "",
+    "Examples:",
+    "  anabranch demo                    Run shipments through a site failure",
+    "  anabranch dev                     Start one node on 127.0.0.1:7233",
+    "  anabranch cluster up --dir sites  Start three local sites",
+    "  source <(anabranch completion)    Enable completion in bash or zsh",
+  };
+
+  private AnabranchCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  /** Returns the parser with all subcommands, converters and error handlers. */
+  public static CommandLine createCommandLine() {
+    CommandLine commandLine = new CommandLine(new AnabranchCommand());
+    CommandLine completion = new CommandLine(new GenerateCompletion());
+    completion.getCommandSpec().usageMessage().description("Print a bash and zsh completion script.");
+    commandLine.addSubcommand("completion", completion);
+    // Set after the subcommands are added, so that they do not inherit it.
+    commandLine.getCommandSpec().usageMessage().footer(EXAMPLES);
+    ErrorPrinter errorPrinter = new ErrorPrinter();
+    return commandLine
+        .registerConverter(Duration.class, new DurationConverter())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(errorPrinter)
+        .setExecutionExceptionHandler(errorPrinter);
+  }
+
+  static final class VersionProvider implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = AnabranchCommand.class.getPackage().getImplementationVersion();
+      return new String[] {"anabranch " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
+  }
+}
