@@ -42,7 +42,10 @@ public final class AnabranchCommand {
   public static CommandLine createCommandLine() {
     CommandLine commandLine = new CommandLine(new AnabranchCommand());
     CommandLine completion = new CommandLine(new GenerateCompletion());
-    completion.getCommandSpec().usageMessage().description("Print a bash and zsh completion script.");
+    completion
+        .getCommandSpec()
+        .usageMessage()
+        .description("Print a bash and zsh completion script.");
     commandLine.addSubcommand("completion", completion);
     // Set after the subcommands are added, so that they do not inherit it.
     commandLine.getCommandSpec().usageMessage().footer(EXAMPLES);

@@ -42,11 +42,15 @@ final class ErrorPrinter implements IParameterExceptionHandler, IExecutionExcept
     String message = describeExpectedFailure(exception);
     commandLine
         .getErr()
-        .println("error: " + (message != null ? message : Throwables.getStackTraceAsString(exception)));
+        .println(
+            "error: " + (message != null ? message : Throwables.getStackTraceAsString(exception)));
     return ExitCode.SOFTWARE;
   }
 
   private static @Nullable String describeExpectedFailure(@Nullable Throwable failure) {
+    if (failure == null) {
+      return null;
+    }
     return switch (failure) {
       case CompletionException _, ExecutionException _, UncheckedIOException _ ->
           describeExpectedFailure(failure.getCause());
@@ -56,7 +60,7 @@ final class ErrorPrinter implements IParameterExceptionHandler, IExecutionExcept
           failure.getClass().getSimpleName() + ": " + failure.getMessage();
       case ApiException _, IllegalArgumentException _, IOException _, TimeoutException _ ->
           failure.getMessage();
-      case null, default -> null;
+      default -> null;
     };
   }
 
