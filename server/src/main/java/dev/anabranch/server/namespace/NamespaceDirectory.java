@@ -1,0 +1,63 @@
+package dev.anabranch.server.namespace;
+
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import io.temporal.api.errordetails.v1.NamespaceNotFoundFailure;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copy of the namespace records. It holds committed records only, can be stale, and
+ * never moves backwards while the process runs. The site stores a durable copy, so it also loads
+ * while the site is isolated. Thread-safe; no method blocks.
+ */
+public interface NamespaceDirectory {
+  /** Returns whether the first copy has arrived. Until then no namespace is found. */
+  boolean isLoaded();
+
+  /** Returns the namespace named {@code name}, unless it is unknown or deleted. */
+  @Nullable NamespaceRecord findByName(String name);
+
+  /** Returns the record with {@code namespaceId}, which can be marked as deleted. */
+  @Nullable NamespaceRecord findById(String namespaceId);
+
+  /** Returns all records, deleted ones included, sorted by ID. */
+  List<NamespaceRecord> listNamespaces();
+
+  /**
+   * Calls {@code listener} on the control loop with each record that changes from now on. It can
+   * miss intermediate states of a record, and must not block.
+   */
+  Subscription addListener(Consumer<NamespaceRecord> listener);
+
+  /**
+   * Returns the namespace named {@code name}.
+   *
+   * @throws ApiException Temporal's error for an unknown namespace, or {@code UNAVAILABLE} if the
+   *     directory has not loaded
+   */
+  default NamespaceRecord getByName(String name) {
+    boolean wasLoaded = isLoaded();
+    NamespaceRecord namespace = findByName(name);
+    if (namespace != null) {
+      return namespace;
+    }
+    if (name.isEmpty()) {
+      throw new ApiException(Code.INVALID_ARGUMENT, "Namespace not set on request.");
+    }
+    if (!wasLoaded) {
+      throw new ApiException(Code.UNAVAILABLE, "This node has not loaded the namespaces yet.");
+    }
+    throw createNotFoundError(name);
+  }
+
+  /** Returns Temporal's error for an unknown namespace. */
+  static ApiException createNotFoundError(String name) {
+    return new ApiException(
+        Code.NOT_FOUND,
+        "Namespace " + name + " is not found.",
+        NamespaceNotFoundFailure.newBuilder().setNamespace(name).build());
+  }
+}
