@@ -7,6 +7,9 @@ import com.google.protobuf.ByteString;
  * can be lost or reordered, but is never altered. Thread-safe.
  */
 public interface PeerNetwork extends AutoCloseable {
+  /** The size limit of a frame. */
+  int MAX_FRAME_BYTES = 128 << 20;
+
   /** Starts delivering frames to {@code receiver}, on any thread. */
   void start(Receiver receiver);
 
@@ -19,6 +22,9 @@ public interface PeerNetwork extends AutoCloseable {
   /** Its methods must not block. */
   interface Receiver {
     void receiveFrame(NodeId source, TrafficClass trafficClass, ByteString frame);
+
+    /** Returns a frame that {@link #send} had queued, and of which no byte has left this node. */
+    default void handleUndeliveredFrame(NodeId target, ByteString frame) {}
 
     /** Reports a refused or broken connection. A silent cut causes no report. */
     void handleDisconnect(NodeId peer, TrafficClass trafficClass);

@@ -27,4 +27,7 @@ public interface Transport {
   <M extends MessageLite> void send(NodeId target, PeerMessageType<M> type, M message);
 
   <M extends MessageLite> void subscribe(PeerMessageType<M> type, BiConsumer<NodeId, M> handler);
+
+  /** Calls {@code listener}, on any thread, when a connection to a peer is refused or breaks. */
+  void addDisconnectListener(BiConsumer<NodeId, TrafficClass> listener);
 }
