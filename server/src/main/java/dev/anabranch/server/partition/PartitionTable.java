@@ -30,8 +30,10 @@ public enum PartitionTable {
   QUARANTINE(0x13),
   /** Origin logs. The replication package defines the keys. */
   REPLICATION_LOG(0x20),
-  /** Watermarks, activations and fences. The replication package defines the keys. */
-  REPLICATION_STATE(0x21),
+  /** The descriptor of each origin log. The replication package defines the keys. */
+  REPLICATION_DESCRIPTOR(0x21),
+  /** The fences of graceful failovers. The replication package defines the keys. */
+  REPLICATION_FENCE(0x22),
   /** Tasks that wait for a poller. The matching package defines the keys. */
   TASK_BACKLOG(0x30),
   /** Messages to other workflows that are not yet confirmed. */
