@@ -1,0 +1,174 @@
+package dev.anabranch.server.frontend.grpc;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.Message;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.server.frontend.ApiDispatcher;
+import io.grpc.MethodDescriptor;
+import io.grpc.Server;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.ServiceDescriptor;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.protobuf.services.HealthStatusManager;
+import io.grpc.protobuf.services.ProtoReflectionService;
+import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Serves an {@link ApiDispatcher} over gRPC, with health checks and reflection. */
+public final class GrpcListener implements AutoCloseable {
+  /** Above the request limit, so that {@link RequestFrame} words the refusal and not grpc-java. */
+  private static final int MAX_FRAME_BYTES = 8 * RequestFrame.MAX_REQUEST_BYTES;
+
+  private static final int MAX_CALLS_PER_CONNECTION = 10_000;
+  private static final int PROCESSORS_PER_THREAD = 4;
+  private static final int MAX_THREAD_COUNT = 4;
+  private static final long SHUTDOWN_TIMEOUT_MILLIS = 2_000;
+
+  private final HealthStatusManager health = new HealthStatusManager();
+  private final List<ServiceDescriptor> services = new ArrayList<>();
+  private final EventLoopGroup eventLoops;
+  private final Server server;
+
+  private GrpcListener(
+      InetSocketAddress address,
+      @Nullable SslContext sslContext,
+      ApiDispatcher dispatcher,
+      NodeClock clock,
+      List<ServiceDescriptor> extraServices) {
+    services.add(WorkflowServiceGrpc.getServiceDescriptor());
+    services.add(OperatorServiceGrpc.getServiceDescriptor());
+    services.addAll(extraServices);
+    eventLoops = createEventLoops();
+    NettyServerBuilder builder = createBuilder(address).sslContext(sslContext);
+    for (ServiceDescriptor service : services) {
+      builder.addService(bindService(service, dispatcher, clock));
+    }
+    server = builder.build();
+    setServing(false);
+  }
+
+  /**
+   * Binds {@code address}. Health checks report {@code NOT_SERVING} until {@link #setServing}.
+   *
+   * @param sslContext a server context that negotiates HTTP/2, or null for plaintext
+   * @param extraServices services to serve besides Temporal's workflow and operator services
+   */
+  public static GrpcListener start(
+      InetSocketAddress address,
+      @Nullable SslContext sslContext,
+      ApiDispatcher dispatcher,
+      NodeClock clock,
+      List<ServiceDescriptor> extraServices)
+      throws IOException {
+    GrpcListener listener = new GrpcListener(address, sslContext, dispatcher, clock, extraServices);
+    try {
+      listener.server.start();
+    } catch (IOException failure) {
+      listener.close();
+      throw failure;
+    }
+    return listener;
+  }
+
+  public int getPort() {
+    return server.getPort();
+  }
+
+  /** Sets the result of health checks, for the whole server and for each service. */
+  public void setServing(boolean isServing) {
+    ServingStatus status = isServing ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
+    health.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, status);
+    services.forEach(service -> health.setStatus(service.getName(), status));
+  }
+
+  /** Tells clients to use another connection for new calls. Calls in progress continue. */
+  public void stopAccepting() {
+    health.enterTerminalState();
+    server.shutdown();
+  }
+
+  /** Waits briefly for calls in progress, then cancels the rest. */
+  @Override
+  public void close() {
+    stopAccepting();
+    try {
+      server.awaitTermination(SHUTDOWN_TIMEOUT_MILLIS, MILLISECONDS);
+      server.shutdownNow().awaitTermination(SHUTDOWN_TIMEOUT_MILLIS, MILLISECONDS);
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+    }
+    eventLoops.shutdownGracefully(0, SHUTDOWN_TIMEOUT_MILLIS, MILLISECONDS);
+  }
+
+  private static EventLoopGroup createEventLoops() {
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    return new MultiThreadIoEventLoopGroup(
+        Math.clamp(processorCount / PROCESSORS_PER_THREAD, 1, MAX_THREAD_COUNT),
+        new DefaultThreadFactory("grpc", /* daemon= */ true),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  private NettyServerBuilder createBuilder(InetSocketAddress address) {
+    return NettyServerBuilder.forAddress(address)
+        .bossEventLoopGroup(eventLoops)
+        .workerEventLoopGroup(eventLoops)
+        .channelType(
+            Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .directExecutor()
+        .maxInboundMessageSize(MAX_FRAME_BYTES)
+        .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+        // SDKs ping as often as every 10 s, also with no call open.
+        .permitKeepAliveTime(5, SECONDS)
+        .permitKeepAliveWithoutCalls(true)
+        .keepAliveTime(1, MINUTES)
+        .keepAliveTimeout(10, SECONDS)
+        // Reconnecting spreads clients over restarted and added nodes. The grace outlasts a poll.
+        .maxConnectionAge(5, MINUTES)
+        .maxConnectionAgeGrace(70, SECONDS)
+        .addService(health.getHealthService())
+        .addService(ProtoReflectionServiceV1.newInstance())
+        .addService(ProtoReflectionService.newInstance());
+  }
+
+  @SuppressWarnings("unchecked") // Generated services have only protobuf messages.
+  private static ServerServiceDefinition bindService(
+      ServiceDescriptor service, ApiDispatcher dispatcher, NodeClock clock) {
+    ServiceDescriptor.Builder descriptor =
+        ServiceDescriptor.newBuilder(service.getName())
+            .setSchemaDescriptor(service.getSchemaDescriptor());
+    List<ServerMethodDefinition<RequestFrame, Message>> definitions = new ArrayList<>();
+    for (MethodDescriptor<?, ?> untypedMethod : service.getMethods()) {
+      var method = (MethodDescriptor<Message, Message>) untypedMethod;
+      MethodDescriptor<RequestFrame, Message> frameMethod =
+          method.toBuilder(RequestFrame.MARSHALLER, method.getResponseMarshaller()).build();
+      descriptor.addMethod(frameMethod);
+      definitions.add(
+          ServerMethodDefinition.create(
+              frameMethod, new UnaryCallHandler<>(method, dispatcher, clock)));
+    }
+    ServerServiceDefinition.Builder definition =
+        ServerServiceDefinition.builder(descriptor.build());
+    definitions.forEach(definition::addMethod);
+    return definition.build();
+  }
+}

@@ -1,0 +1,71 @@
+package dev.anabranch.server.frontend.grpc;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import io.grpc.KnownLength;
+import io.grpc.MethodDescriptor;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/**
+ * The undecoded request of a call. grpc-java answers a failure inside a marshaller with {@code
+ * UNKNOWN}, which SDKs retry, so the marshaller returns the failure as a value instead.
+ */
+sealed interface RequestFrame {
+  int MAX_REQUEST_BYTES = 4 * 1024 * 1024;
+
+  MethodDescriptor.Marshaller<RequestFrame> MARSHALLER =
+      new MethodDescriptor.Marshaller<>() {
+        @Override
+        public InputStream stream(RequestFrame frame) {
+          throw new UnsupportedOperationException("A server does not send requests");
+        }
+
+        @Override
+        public RequestFrame parse(InputStream stream) {
+          try {
+            return readFrame(stream);
+          } catch (IOException failure) {
+            return new Refused(createMalformedError(failure));
+          }
+        }
+      };
+
+  /** Returns the request message, or throws an {@link ApiException} that names the defect. */
+  default <Q> Q parseRequest(Parser<Q> parser) {
+    try {
+      return switch (this) {
+        case Accepted accepted -> parser.parseFrom(accepted.bytes());
+        case Refused refused -> throw refused.error();
+      };
+    } catch (InvalidProtocolBufferException failure) {
+      throw createMalformedError(failure);
+    }
+  }
+
+  private static RequestFrame readFrame(InputStream stream) throws IOException {
+    int sizeBound = stream instanceof KnownLength ? stream.available() : Integer.MAX_VALUE;
+    byte[] bytes = stream.readNBytes(Math.min(sizeBound, MAX_REQUEST_BYTES + 1));
+    if (bytes.length <= MAX_REQUEST_BYTES) {
+      return new Accepted(bytes);
+    }
+    long size = bytes.length + stream.transferTo(OutputStream.nullOutputStream());
+    // SDKs match the prefix of this message, which is that of grpc-go, and then do not retry.
+    String message =
+        "grpc: received message larger than max (%d vs. %d)".formatted(size, MAX_REQUEST_BYTES);
+    return new Refused(new ApiException(Code.RESOURCE_EXHAUSTED, message));
+  }
+
+  private static ApiException createMalformedError(IOException cause) {
+    return new ApiException(Code.INVALID_ARGUMENT, "Malformed request: " + cause.getMessage());
+  }
+
+  /** A request within the size limit. */
+  record Accepted(byte[] bytes) implements RequestFrame {}
+
+  /** A request that is too large or cannot be decompressed. */
+  record Refused(ApiException error) implements RequestFrame {}
+}

@@ -1,0 +1,126 @@
+package dev.anabranch.server.frontend.grpc;
+
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.server.frontend.ApiDispatcher;
+import dev.anabranch.server.frontend.CallContext;
+import dev.anabranch.server.frontend.CallHeaders;
+import io.grpc.Context;
+import io.grpc.Deadline;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.protobuf.StatusProto;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the calls of one unary gRPC method to the {@link ApiDispatcher}. */
+final class UnaryCallHandler<Q extends Message, R extends Message>
+    implements ServerCallHandler<RequestFrame, R> {
+  /** Applies to a call without a deadline, and caps longer deadlines. */
+  private static final Duration MAX_CALL_TIMEOUT = Duration.ofMinutes(10);
+
+  private static final Metadata.Key<String> CLIENT_NAME = createKey("client-name");
+  private static final Metadata.Key<String> REDIRECTION = createKey("xdc-redirection");
+  private static final Metadata.Key<String> AUTHORIZATION = createKey("authorization");
+
+  private final MethodDescriptor<Q, R> method;
+  private final Parser<Q> requestParser;
+  private final ApiDispatcher dispatcher;
+  private final NodeClock clock;
+
+  @SuppressWarnings("unchecked") // A generated message's parser returns that message's type.
+  UnaryCallHandler(MethodDescriptor<Q, R> method, ApiDispatcher dispatcher, NodeClock clock) {
+    this.method = method;
+    this.dispatcher = dispatcher;
+    this.clock = clock;
+    var marshaller = (MethodDescriptor.PrototypeMarshaller<Q>) method.getRequestMarshaller();
+    Q prototype = Objects.requireNonNull(marshaller.getMessagePrototype());
+    this.requestParser = (Parser<Q>) prototype.getParserForType();
+  }
+
+  @Override
+  public ServerCall.Listener<RequestFrame> startCall(
+      ServerCall<RequestFrame, R> call, Metadata metadata) {
+    call.request(1);
+    return new CallListener(call, new CallContext(clock, getTimeout(), parseHeaders(metadata)));
+  }
+
+  private static Duration getTimeout() {
+    Deadline deadline = Context.current().getDeadline();
+    if (deadline == null) {
+      return MAX_CALL_TIMEOUT;
+    }
+    long remainingNanos = deadline.timeRemaining(TimeUnit.NANOSECONDS);
+    return Duration.ofNanos(Math.min(remainingNanos, MAX_CALL_TIMEOUT.toNanos()));
+  }
+
+  private static CallHeaders parseHeaders(Metadata metadata) {
+    return new CallHeaders(
+        Objects.requireNonNullElse(metadata.get(CLIENT_NAME), ""),
+        !"false".equalsIgnoreCase(metadata.get(REDIRECTION)),
+        Objects.requireNonNullElse(metadata.get(AUTHORIZATION), ""));
+  }
+
+  private static Metadata.Key<String> createKey(String name) {
+    return Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER);
+  }
+
+  private final class CallListener extends ServerCall.Listener<RequestFrame> {
+    private final ServerCall<RequestFrame, R> call;
+    private final CallContext context;
+    private boolean hasRequest;
+
+    CallListener(ServerCall<RequestFrame, R> call, CallContext context) {
+      this.call = call;
+      this.context = context;
+    }
+
+    @Override
+    public void onMessage(RequestFrame frame) {
+      hasRequest = true;
+      try {
+        dispatcher
+            .call(method, frame.parseRequest(requestParser), context)
+            .whenComplete(this::endCall);
+      } catch (ApiException error) {
+        sendError(error);
+      }
+    }
+
+    @Override
+    public void onHalfClose() {
+      if (!hasRequest) {
+        sendError(new ApiException(Code.INVALID_ARGUMENT, "The call has no request message"));
+      }
+    }
+
+    @Override
+    public void onCancel() {
+      context.cancelCall();
+    }
+
+    private void endCall(R response, @Nullable Throwable failure) {
+      if (failure != null) {
+        sendError(ApiException.fromFailure(failure));
+        return;
+      }
+      call.sendHeaders(new Metadata());
+      call.sendMessage(response);
+      call.close(Status.OK, new Metadata());
+    }
+
+    private void sendError(ApiException error) {
+      StatusRuntimeException exception = StatusProto.toStatusRuntimeException(error.getStatus());
+      call.close(exception.getStatus(), exception.getTrailers());
+    }
+  }
+}

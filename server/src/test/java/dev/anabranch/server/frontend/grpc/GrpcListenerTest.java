@@ -1,0 +1,171 @@
+package dev.anabranch.server.frontend.grpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.server.frontend.ApiDispatcher;
+import dev.anabranch.server.frontend.CallContext;
+import io.grpc.CallOptions;
+import io.grpc.ManagedChannel;
+import io.grpc.ManagedChannelBuilder;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.health.v1.HealthCheckRequest;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.health.v1.HealthGrpc;
+import io.grpc.protobuf.ProtoUtils;
+import io.grpc.protobuf.StatusProto;
+import io.grpc.stub.ClientCalls;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.temporal.api.errordetails.v1.NamespaceNotFoundFailure;
+import io.temporal.api.workflowservice.v1.DescribeNamespaceRequest;
+import io.temporal.api.workflowservice.v1.DescribeNamespaceResponse;
+import io.temporal.api.workflowservice.v1.ListWorkersRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class GrpcListenerTest {
+  private static final NodeClock FIXED_CLOCK =
+      new NodeClock() {
+        @Override
+        public long getMonotonicNanos() {
+          return 0;
+        }
+
+        @Override
+        public long getWallClockMillis() {
+          return 0;
+        }
+      };
+
+  private final ApiDispatcher dispatcher = new ApiDispatcher(new SimpleMeterRegistry());
+  private GrpcListener listener;
+  private ManagedChannel channel;
+  private WorkflowServiceGrpc.WorkflowServiceBlockingStub stub;
+
+  @BeforeEach
+  void startListener() throws IOException {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    listener = GrpcListener.start(address, null, dispatcher, FIXED_CLOCK, List.of());
+    channel =
+        ManagedChannelBuilder.forAddress(address.getHostString(), listener.getPort())
+            .usePlaintext()
+            .build();
+    stub = WorkflowServiceGrpc.newBlockingStub(channel);
+  }
+
+  @AfterEach
+  void stopListener() {
+    channel.shutdownNow();
+    listener.close();
+  }
+
+  @Test
+  void namesAnUnimplementedMethod() {
+    Status status = getFailure(() -> stub.listWorkers(ListWorkersRequest.getDefaultInstance()));
+
+    assertThat(status.getCode()).isEqualTo(Status.Code.UNIMPLEMENTED);
+    assertThat(status.getDescription()).contains("ListWorkers");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"identity", "gzip"})
+  void sendsErrorDetails(String compression) throws IOException {
+    dispatcher.register(
+        WorkflowServiceGrpc.getDescribeNamespaceMethod(),
+        (request, context) -> {
+          var detail = NamespaceNotFoundFailure.newBuilder().setNamespace(request.getNamespace());
+          throw new ApiException(Code.NOT_FOUND, "unknown", detail.build());
+        });
+
+    var failure =
+        assertThrows(
+            StatusRuntimeException.class,
+            () -> stub.withCompression(compression).describeNamespace(createRequest("freight")));
+
+    var detail = StatusProto.fromThrowable(failure).getDetails(0);
+    assertThat(detail.unpack(NamespaceNotFoundFailure.class).getNamespace()).isEqualTo("freight");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"identity", "gzip"})
+  void refusesAnOversizedRequestInTheWordsThatSdksMatch(String compression) {
+    DescribeNamespaceRequest request = createRequest("x".repeat(5_000_000));
+
+    Status status = getFailure(() -> stub.withCompression(compression).describeNamespace(request));
+
+    assertThat(status.getCode()).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+    assertThat(status.getDescription())
+        .isEqualTo("grpc: received message larger than max (5000005 vs. 4194304)");
+  }
+
+  @Test
+  void refusesAMalformedRequest() {
+    var marshaller = ProtoUtils.marshaller(BytesValue.getDefaultInstance());
+    var method =
+        WorkflowServiceGrpc.getDescribeNamespaceMethod().toBuilder(marshaller, marshaller).build();
+    BytesValue invalidUtf8 = BytesValue.of(ByteString.copyFrom(new byte[] {(byte) 0xff}));
+
+    Status status =
+        getFailure(
+            () -> ClientCalls.blockingUnaryCall(channel, method, CallOptions.DEFAULT, invalidUtf8));
+
+    assertThat(status.getCode()).isEqualTo(Status.Code.INVALID_ARGUMENT);
+    assertThat(status.getDescription()).startsWith("Malformed request");
+  }
+
+  @Test
+  void reportsCancellationToTheHandler() {
+    CompletableFuture<CallContext> receivedContext = new CompletableFuture<>();
+    dispatcher.register(
+        WorkflowServiceGrpc.getDescribeNamespaceMethod(),
+        (request, context) -> {
+          receivedContext.complete(context);
+          return new CompletableFuture<DescribeNamespaceResponse>();
+        });
+    var call = WorkflowServiceGrpc.newFutureStub(channel).describeNamespace(createRequest("a"));
+    CompletableFuture<Boolean> cancelled = new CompletableFuture<>();
+    CallContext context = receivedContext.join();
+    context.addCancellationListener(() -> cancelled.complete(context.isCancelled()));
+
+    call.cancel(true);
+
+    assertThat(cancelled.join()).isTrue();
+  }
+
+  @Test
+  void reportsHealthPerService() {
+    var health = HealthGrpc.newBlockingStub(channel);
+    var request =
+        HealthCheckRequest.newBuilder().setService(WorkflowServiceGrpc.SERVICE_NAME).build();
+    assertThat(health.check(request).getStatus()).isEqualTo(ServingStatus.NOT_SERVING);
+
+    listener.setServing(true);
+
+    assertThat(health.check(request).getStatus()).isEqualTo(ServingStatus.SERVING);
+  }
+
+  private static DescribeNamespaceRequest createRequest(String namespace) {
+    return DescribeNamespaceRequest.newBuilder().setNamespace(namespace).build();
+  }
+
+  private static Status getFailure(Runnable call) {
+    return assertThrows(StatusRuntimeException.class, call::run).getStatus();
+  }
+}
