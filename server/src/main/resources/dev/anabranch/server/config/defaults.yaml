@@ -1,0 +1,25 @@
+# The value of every key that a configuration file omits.
+# docs/configuration.md describes each key.
+partitions: 128
+replicas: 3
+listen:
+  client: 127.0.0.1:7233
+  peer: 127.0.0.1:7234
+  http: 127.0.0.1:7235
+namespaces: []
+membership:
+  dead-node-timeout: 5m
+  shutdown-timeout: 20s
+resources:
+  event-loops: 0
+  background-threads: 0
+  network-threads: 0
+  min-loop-cycle: 0ms
+  block-cache-size: 256MiB
+  write-buffer-size: 64MiB
+  replication-connections: 4
+security:
+  api-keys: []
+log:
+  format: text
+  level: info

@@ -1,0 +1,131 @@
+package dev.anabranch.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.anabranch.cluster.transport.NodeId;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class ConfigFileTest {
+  private static final String MINIMAL_CONFIG =
+      """
+      deployment: marlow
+      site: east
+      node: east-1
+      data-directory: data
+      sites:
+        - name: east
+          nodes:
+            - {name: east-1, peer-address: 127.0.0.1:7234, zone: no}
+      """;
+
+  @TempDir private Path directory;
+
+  @Test
+  void appliesDefaultsAndResolvesPathsAgainstTheFile() throws IOException {
+    NodeConfig config = readConfig(MINIMAL_CONFIG, Map.of());
+
+    assertThat(config.partitions()).isEqualTo(128);
+    assertThat(config.listen().client()).isEqualTo(new Address("127.0.0.1", 7233));
+    assertThat(config.dataDirectory()).isEqualTo(directory.resolve("data"));
+    assertThat(config.sites().getFirst().nodes().getFirst().zone()).isEqualTo("no");
+  }
+
+  @Test
+  void readsWhatItWrites() throws IOException {
+    NodeConfig.SiteNode node = new NodeConfig.SiteNode("n1", new Address("::1", 9), null);
+    SecurityConfig.ApiKey key =
+        new SecurityConfig.ApiKey("ci", "0".repeat(64), List.of("*:admin"), Instant.EPOCH);
+    NodeConfig config =
+        new NodeConfigBuilder(
+                "d",
+                new NodeId("s", "n1"),
+                directory,
+                List.of(new NodeConfig.Site("s", List.of(node))))
+            .setValue("namespaces", List.of(new NodeConfig.InitialNamespace("default", "s")))
+            .setValue("security.api-keys", List.of(key))
+            .setValue("membership.dead-node-timeout", Duration.ofSeconds(90))
+            .build();
+
+    assertThat(config.security().apiKeys()).containsExactly(key);
+    assertThat(readConfig(ConfigFile.formatConfig(config), Map.of())).isEqualTo(config);
+  }
+
+  @Test
+  void environmentOverridesTheFile() throws IOException {
+    NodeConfig config =
+        readConfig(
+            MINIMAL_CONFIG + "listen: {client: 127.0.0.1:1, http: 127.0.0.1:2}",
+            Map.of(
+                "ANABRANCH_LISTEN_CLIENT", "[::1]:9000",
+                "ANABRANCH_RESOURCES_BLOCK_CACHE_SIZE", "1.5 GiB",
+                "ANABRANCH_NAMESPACES", "[{name: a, active-site: east}]"));
+
+    assertThat(config.listen().client()).isEqualTo(new Address("::1", 9000));
+    assertThat(config.listen().http().port()).isEqualTo(2);
+    assertThat(config.resources().blockCacheSize().bytes()).isEqualTo(3L << 29);
+    assertThat(config.namespaces()).containsExactly(new NodeConfig.InitialNamespace("a", "east"));
+  }
+
+  @Test
+  void invalidOverrideNamesTheVariable() {
+    assertThatThrownBy(() -> readConfig(MINIMAL_CONFIG, Map.of("ANABRANCH_PARTITIONS", "many")))
+        .hasMessage("ANABRANCH_PARTITIONS: partitions: invalid value 'many': expected an integer");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          partitons: 8                              | :9: partitons: unknown key
+          partitions: 0                             | :9: partitions: the value must be from 1 to
+          partitions:                               | :9: partitions: expected a single value
+          replicas: 2                               | :9: replicas: expected 1, 3 or 5, found 2
+          site: west                                | :9: site: duplicate key, first set at
+          listen: {client: localhost}               | :9: listen.client: invalid value 'localhost'
+          listen: {client: 127.0.0.1:7234}          | listen.peer: duplicate value
+          membership: {dead-node-timeout: 30}       | :9: membership.dead-node-timeout: invalid
+          log: {format: xml}                        | :9: log.format: invalid value 'xml'
+          namespaces: [{name: a, active-site: west}]| :9: namespaces[0].active-site: 'west' is not
+          namespaces: [{name: a}]                   | :9: namespaces[0]: the required key 'active-
+          log: [                                    | :9: invalid YAML
+          log: &cycle [*cycle]                      | :9: values are nested deeper
+          """)
+  void errorNamesTheKeyAndTheLine(String line, String expectedMessage) {
+    assertThatThrownBy(() -> readConfig(MINIMAL_CONFIG + line, Map.of()))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void readsUtf16WithWindowsLineEndings() throws IOException {
+    Path file = directory.resolve("windows.yaml");
+    Files.writeString(file, MINIMAL_CONFIG.replace("\n", "\r\n"), StandardCharsets.UTF_16);
+
+    assertThat(ConfigFile.readConfig(file, Map.of()))
+        .isEqualTo(readConfig(MINIMAL_CONFIG, Map.of()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500ms, PT0.5S", "1h30m, PT1H30M", "5 minutes, PT5M", "1.5s, PT1.5S", "0, PT0S"})
+  void parsesDurations(String text, Duration expected) {
+    assertThat(Durations.parseDuration(text)).isEqualTo(expected);
+    assertThat(Durations.parseDuration(Durations.formatDuration(expected))).isEqualTo(expected);
+  }
+
+  private NodeConfig readConfig(String text, Map<String, String> environment) throws IOException {
+    return ConfigFile.readConfig(Files.writeString(directory.resolve("n.yaml"), text), environment);
+  }
+}
