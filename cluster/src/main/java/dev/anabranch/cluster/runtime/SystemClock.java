@@ -1,0 +1,14 @@
+package dev.anabranch.cluster.runtime;
+
+/** The clocks of the operating system. */
+public final class SystemClock implements NodeClock {
+  @Override
+  public long getMonotonicNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return System.currentTimeMillis();
+  }
+}

@@ -1,0 +1,179 @@
+package dev.anabranch.cluster.runtime;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The runtime of a production node: platform threads and the system clock. It never interrupts a
+ * thread, because an interrupt closes the file channel that the thread is using.
+ */
+public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(ThreadedRuntime.class);
+  private static final Duration IDLE_THREAD_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+  private final NodeClock clock = new SystemClock();
+  private final RandomGenerator random = () -> ThreadLocalRandom.current().nextLong();
+  private final List<ThreadedEventLoop> loops = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean isHalted = new AtomicBoolean();
+  private final MeterRegistry meterRegistry;
+  private final BiConsumer<String, Throwable> haltHandler;
+  private final ThreadPoolExecutor backgroundPool;
+  private final EventLoop controlLoop;
+  private final List<EventLoop> dataLoops;
+
+  /**
+   * The thread counts of a node.
+   *
+   * @param minLoopCycle the least time between two wake-ups of a data loop. Zero is the default,
+   *     since a cycle adds up to its length to each request. Set about 1 ms when many nodes share
+   *     few cores, where wake-ups dominate the CPU time. See journal/runtime.md.
+   */
+  public record Settings(int dataLoopCount, int backgroundThreadCount, Duration minLoopCycle) {
+    public Settings {
+      checkArgument(dataLoopCount > 0, "dataLoopCount must be positive: %s", dataLoopCount);
+      checkArgument(
+          backgroundThreadCount > 0,
+          "backgroundThreadCount must be positive: %s",
+          backgroundThreadCount);
+      checkArgument(!minLoopCycle.isNegative(), "minLoopCycle is negative: %s", minLoopCycle);
+    }
+
+    /** Returns settings with enough background threads to overlap the loops' disk reads. */
+    public static Settings forDataLoops(int dataLoopCount) {
+      return new Settings(dataLoopCount, 2 + 2 * dataLoopCount, Duration.ZERO);
+    }
+  }
+
+  private ThreadedRuntime(
+      Settings settings, MeterRegistry meterRegistry, BiConsumer<String, Throwable> haltHandler) {
+    this.meterRegistry = meterRegistry;
+    this.haltHandler = haltHandler;
+    this.backgroundPool = createBackgroundPool(settings.backgroundThreadCount());
+    this.controlLoop = startLoop("control", Duration.ZERO);
+    this.dataLoops =
+        IntStream.range(0, settings.dataLoopCount())
+            .mapToObj(index -> startLoop("data-" + index, settings.minLoopCycle()))
+            .toList();
+  }
+
+  /** Starts the threads. {@code haltHandler} is called at most once, and must end the node. */
+  public static ThreadedRuntime start(
+      Settings settings, MeterRegistry meterRegistry, BiConsumer<String, Throwable> haltHandler) {
+    return new ThreadedRuntime(settings, meterRegistry, haltHandler);
+  }
+
+  @Override
+  public NodeClock getClock() {
+    return clock;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public EventLoop getControlLoop() {
+    return controlLoop;
+  }
+
+  @Override
+  public List<EventLoop> getDataLoops() {
+    return dataLoops;
+  }
+
+  @Override
+  public Executor getBackgroundExecutor() {
+    return backgroundPool;
+  }
+
+  @Override
+  public Executor createSerialExecutor(String name) {
+    return startLoop(name, Duration.ZERO);
+  }
+
+  @Override
+  public MeterRegistry getMeterRegistry() {
+    return meterRegistry;
+  }
+
+  @Override
+  public void halt(String reason, Throwable cause) {
+    if (isHalted.compareAndSet(false, true)) {
+      try {
+        stopThreads();
+        logger.error("Halting the node: {}", reason, cause);
+      } finally {
+        haltHandler.accept(reason, cause);
+      }
+    }
+  }
+
+  /** Discards queued tasks and timers, and waits for running tasks. */
+  @Override
+  public void close() {
+    stopThreads();
+    loops.forEach(ThreadedEventLoop::awaitTermination);
+    if (!Uninterruptibles.awaitTerminationUninterruptibly(backgroundPool, STOP_TIMEOUT)) {
+      logger.warn("Background tasks are still running {} after the runtime closed", STOP_TIMEOUT);
+    }
+  }
+
+  private void stopThreads() {
+    loops.forEach(ThreadedEventLoop::stop);
+    backgroundPool.getQueue().clear();
+    backgroundPool.shutdown();
+  }
+
+  private EventLoop startLoop(String name, Duration minCycle) {
+    ThreadedEventLoop loop = new ThreadedEventLoop(createThreadBuilder().name(name), minCycle);
+    Gauge.builder("anabranch.runtime.queued.tasks", loop::getQueuedTaskCount)
+        .tag("executor", name)
+        .register(meterRegistry);
+    loops.add(loop);
+    loop.start();
+    return loop;
+  }
+
+  private ThreadPoolExecutor createBackgroundPool(int threadCount) {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            IDLE_THREAD_TIMEOUT.toSeconds(),
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            createThreadBuilder().name("background-", 0).factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    pool.allowCoreThreadTimeOut(true);
+    Gauge.builder("anabranch.runtime.queued.tasks", pool.getQueue()::size)
+        .tag("executor", "background")
+        .register(meterRegistry);
+    return pool;
+  }
+
+  private Thread.Builder createThreadBuilder() {
+    return Thread.ofPlatform()
+        .daemon()
+        .uncaughtExceptionHandler(
+            (thread, cause) -> halt("uncaught exception in thread " + thread.getName(), cause));
+  }
+}

@@ -1,0 +1,131 @@
+package dev.anabranch.cluster.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** A {@link Disk} on a directory of the local file system. */
+public final class FileDisk implements Disk {
+  private final Path rootDirectory;
+
+  public FileDisk(Path rootDirectory) {
+    this.rootDirectory = rootDirectory.toAbsolutePath().normalize();
+  }
+
+  /** Creates {@code directory} and its ancestors, and makes their entries durable. */
+  static void createDirectories(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Path parent = Objects.requireNonNull(directory.toAbsolutePath().getParent());
+      createDirectories(parent);
+      Files.createDirectories(directory);
+      forceDirectory(parent);
+    }
+  }
+
+  @Override
+  public DiskFile openFile(String path) throws IOException {
+    Path file = resolvePath(path);
+    createDirectories(Objects.requireNonNull(file.getParent()));
+    return new ChannelFile(FileChannel.open(file, CREATE, READ, WRITE));
+  }
+
+  @Override
+  public List<String> listFiles(String directory) throws IOException {
+    Path path = resolvePath(directory);
+    if (!Files.exists(path)) {
+      return List.of();
+    }
+    try (Stream<Path> entries = Files.list(path)) {
+      return entries
+          .filter(Files::isRegularFile)
+          .map(entry -> entry.getFileName().toString())
+          .sorted()
+          .toList();
+    }
+  }
+
+  @Override
+  public void deleteFile(String path) throws IOException {
+    Files.deleteIfExists(resolvePath(path));
+  }
+
+  @Override
+  public void renameFile(String sourcePath, String targetPath) throws IOException {
+    Path target = resolvePath(targetPath);
+    createDirectories(Objects.requireNonNull(target.getParent()));
+    Files.move(resolvePath(sourcePath), target, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void syncDirectory(String directory) throws IOException {
+    Path path = resolvePath(directory);
+    createDirectories(path);
+    forceDirectory(path);
+  }
+
+  private static void forceDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, READ)) {
+      channel.force(true);
+    }
+  }
+
+  private Path resolvePath(String path) {
+    Path resolved = rootDirectory.resolve(path).normalize();
+    checkArgument(resolved.startsWith(rootDirectory), "path %s is outside %s", path, rootDirectory);
+    return resolved;
+  }
+
+  private record ChannelFile(FileChannel channel) implements DiskFile {
+    @Override
+    public long getSize() throws IOException {
+      return channel.size();
+    }
+
+    @Override
+    public int read(long position, ByteBuffer target) throws IOException {
+      int totalByteCount = 0;
+      while (target.hasRemaining()) {
+        int byteCount = channel.read(target, position + totalByteCount);
+        if (byteCount < 0) {
+          break;
+        }
+        totalByteCount += byteCount;
+      }
+      return totalByteCount;
+    }
+
+    @Override
+    public void write(long position, ByteBuffer source) throws IOException {
+      for (long cursor = position; source.hasRemaining(); ) {
+        cursor += channel.write(source, cursor);
+      }
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      channel.truncate(size);
+    }
+
+    /** Calls fdatasync, which omits timestamps but includes the size. */
+    @Override
+    public void sync() throws IOException {
+      channel.force(false);
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+  }
+}

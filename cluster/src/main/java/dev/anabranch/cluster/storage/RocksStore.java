@@ -1,0 +1,300 @@
+package dev.anabranch.cluster.storage;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A {@link KeyValueStore} on RocksDB, with RocksDB's log off. It uses one column family, whose
+ * memtables are flushed in order, so a crash keeps a prefix of the batches.
+ *
+ * <p>Calls throw {@link StorageCorruptionException} after a checksum failure, {@link
+ * UncheckedIOException} after any other failure, and {@link IllegalStateException} once closed.
+ */
+public final class RocksStore implements KeyValueStore, MeterBinder {
+  private static final List<String> GAUGE_PROPERTIES =
+      List.of(
+          "live-sst-files-size",
+          "size-all-mem-tables",
+          "block-cache-usage",
+          "estimate-pending-compaction-bytes",
+          "actual-delayed-write-rate",
+          "num-snapshots");
+
+  private final Path directory;
+  private final RocksTuning tuning;
+  private final RocksDB database;
+  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final Set<RocksSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
+
+  /** Held in shared mode by every native call, since use after close would crash the JVM. */
+  private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+
+  private boolean isClosed;
+
+  private RocksStore(Path directory, RocksTuning tuning, RocksDB database) {
+    this.directory = directory;
+    this.tuning = tuning;
+    this.database = database;
+  }
+
+  /** Opens or creates a store whose memtables and cache use at most {@code memoryBudgetBytes}. */
+  public static RocksStore open(Path directory, long memoryBudgetBytes) throws IOException {
+    FileDisk.createDirectories(directory);
+    // By default each process extracts 17 MB to a new temporary file, which SIGKILL leaves behind.
+    NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+    RocksDB.loadLibrary();
+    RocksTuning tuning = new RocksTuning(memoryBudgetBytes);
+    try {
+      RocksDB database = RocksDB.open(tuning.getOptions(), directory.toString());
+      return new RocksStore(directory, tuning, database);
+    } catch (RocksDBException exception) {
+      tuning.close();
+      throw convertException(directory, exception);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return this.<byte @Nullable []>callDatabase(() -> database.get(key));
+  }
+
+  @Override
+  public void scan(byte[] startKey, byte[] endKey, RowVisitor visitor) {
+    runOnDatabase(() -> scanRows(null, startKey, endKey, false, visitor));
+  }
+
+  @Override
+  public void scanReverse(byte[] startKey, byte[] endKey, RowVisitor visitor) {
+    runOnDatabase(() -> scanRows(null, startKey, endKey, true, visitor));
+  }
+
+  @Override
+  public void write(Consumer<KeyValueWriter> batch) {
+    RocksBatchEncoder encoder = new RocksBatchEncoder();
+    batch.accept(encoder);
+    if (!encoder.isEmpty()) {
+      runOnDatabase(
+          () -> {
+            try (WriteBatch writeBatch = new WriteBatch(encoder.encodeBatch())) {
+              database.write(writeOptions, writeBatch);
+            }
+          });
+    }
+  }
+
+  @Override
+  public void flush() {
+    runOnDatabase(
+        () -> {
+          try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
+            database.flush(options);
+          }
+        });
+  }
+
+  @Override
+  public Snapshot openSnapshot() {
+    return callDatabase(
+        () -> {
+          RocksSnapshot snapshot = new RocksSnapshot(database.getSnapshot());
+          openSnapshots.add(snapshot);
+          return snapshot;
+        });
+  }
+
+  /**
+   * Creates a store with all batches written so far in {@code targetDirectory}, which must not
+   * exist. On the same file system it consists of hard links.
+   */
+  public void createCheckpoint(Path targetDirectory) {
+    flush();
+    runOnDatabase(
+        () -> {
+          try (Checkpoint checkpoint = Checkpoint.create(database)) {
+            checkpoint.createCheckpoint(targetDirectory.toString());
+          }
+        });
+  }
+
+  @Override
+  public void bindTo(MeterRegistry registry) {
+    for (String property : GAUGE_PROPERTIES) {
+      Gauge.builder(
+              "anabranch.storage." + property.replace('-', '.'),
+              () -> callDatabase(() -> database.getLongProperty("rocksdb." + property)))
+          .register(registry);
+    }
+  }
+
+  /** Waits for running calls, closes open snapshots and flushes. */
+  @Override
+  public void close() {
+    closeLock.writeLock().lock();
+    try {
+      if (!isClosed) {
+        List.copyOf(openSnapshots).forEach(RocksSnapshot::close);
+        isClosed = true;
+        database.close();
+        writeOptions.close();
+        tuning.close();
+      }
+    } finally {
+      closeLock.writeLock().unlock();
+    }
+  }
+
+  private void scanRows(
+      org.rocksdb.@Nullable Snapshot snapshot,
+      byte[] startKey,
+      byte[] endKey,
+      boolean isReversed,
+      RowVisitor visitor)
+      throws RocksDBException {
+    if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
+      return;
+    }
+    // Native bounds stop the iterator at the end of the range, not at the next live row.
+    try (Slice lowerBound = new Slice(startKey);
+        Slice upperBound = new Slice(endKey);
+        ReadOptions options = new ReadOptions()) {
+      options.setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound);
+      options.setSnapshot(snapshot);
+      try (RocksIterator iterator = database.newIterator(options)) {
+        if (isReversed) {
+          iterator.seekToLast();
+        } else {
+          iterator.seekToFirst();
+        }
+        while (iterator.isValid() && visitor.visit(iterator.key(), iterator.value())) {
+          if (isReversed) {
+            iterator.prev();
+          } else {
+            iterator.next();
+          }
+        }
+        iterator.status();
+      }
+    }
+  }
+
+  private void runOnDatabase(DatabaseAction action) {
+    callDatabase(
+        () -> {
+          action.run();
+          return true;
+        });
+  }
+
+  private <T extends @Nullable Object> T callDatabase(DatabaseCall<T> call) {
+    closeLock.readLock().lock();
+    try {
+      checkState(!isClosed, "the store in %s is closed", directory);
+      return call.call();
+    } catch (RocksDBException exception) {
+      throw convertException(directory, exception);
+    } finally {
+      closeLock.readLock().unlock();
+    }
+  }
+
+  private static RuntimeException convertException(Path directory, RocksDBException exception) {
+    String message = "store in " + directory + ": " + exception.getMessage();
+    Status status = exception.getStatus();
+    return status != null && status.getCode() == Status.Code.Corruption
+        ? new StorageCorruptionException(message, exception)
+        : new UncheckedIOException(message, new IOException(message, exception));
+  }
+
+  private interface DatabaseCall<T extends @Nullable Object> {
+    T call() throws RocksDBException;
+  }
+
+  private interface DatabaseAction {
+    void run() throws RocksDBException;
+  }
+
+  /** Calls are synchronized, so that a close cannot release the snapshot under a running read. */
+  private final class RocksSnapshot implements Snapshot {
+    private final org.rocksdb.Snapshot snapshot;
+    private final ReadOptions options;
+
+    RocksSnapshot(org.rocksdb.Snapshot snapshot) {
+      this.snapshot = snapshot;
+      this.options = new ReadOptions().setSnapshot(snapshot);
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return this.<byte @Nullable []>callSnapshot(() -> database.get(options, key));
+    }
+
+    @Override
+    public void scan(byte[] startKey, byte[] endKey, RowVisitor visitor) {
+      scanSnapshot(startKey, endKey, false, visitor);
+    }
+
+    @Override
+    public void scanReverse(byte[] startKey, byte[] endKey, RowVisitor visitor) {
+      scanSnapshot(startKey, endKey, true, visitor);
+    }
+
+    @Override
+    public void close() {
+      closeLock.readLock().lock();
+      try {
+        synchronized (this) {
+          if (openSnapshots.remove(this)) {
+            options.close();
+            database.releaseSnapshot(snapshot);
+          }
+        }
+      } finally {
+        closeLock.readLock().unlock();
+      }
+    }
+
+    private void scanSnapshot(
+        byte[] startKey, byte[] endKey, boolean isReversed, RowVisitor visitor) {
+      callSnapshot(
+          () -> {
+            scanRows(snapshot, startKey, endKey, isReversed, visitor);
+            return true;
+          });
+    }
+
+    private <T extends @Nullable Object> T callSnapshot(DatabaseCall<T> call) {
+      return RocksStore.this.<T>callDatabase(
+          () -> {
+            synchronized (this) {
+              checkState(options.isOwningHandle(), "the snapshot is closed");
+              return call.call();
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.anabranch.cluster.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.List;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.TablePropertiesCollectorFactory;
+
+/**
+ * RocksDB options that are derived from one memory budget. Half of it is for memtables. The other
+ * half is a block cache that also holds indexes and filters, so memory does not grow with the data.
+ */
+final class RocksTuning implements AutoCloseable {
+  private static final long MEBIBYTE = 1 << 20;
+  private static final long MIN_BUDGET_BYTES = 8 * MEBIBYTE;
+  private static final long MAX_MEMTABLE_BYTES = 128 * MEBIBYTE;
+  private static final int MAX_MEMTABLE_COUNT = 4;
+  private static final int BLOCK_BYTES = 16 * 1024;
+  private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final int LEVEL_0_COMPACTION_FILE_COUNT = 4;
+
+  private final Cache blockCache;
+  private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
+
+  // Timer and backlog rows are queues: compact a file in which 8,192 consecutive rows hold 4,096
+  // tombstones, before scans have to skip them.
+  private final TablePropertiesCollectorFactory deletionCollector =
+      TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(8192, 4096, 0.5);
+
+  private final Options options = new Options();
+
+  RocksTuning(long memoryBudgetBytes) {
+    checkArgument(
+        memoryBudgetBytes >= MIN_BUDGET_BYTES,
+        "memoryBudgetBytes must be at least %s: %s",
+        MIN_BUDGET_BYTES,
+        memoryBudgetBytes);
+    long memtableBytes = Math.min(memoryBudgetBytes / 2 / MAX_MEMTABLE_COUNT, MAX_MEMTABLE_BYTES);
+    blockCache = new LRUCache(memoryBudgetBytes - memtableBytes * MAX_MEMTABLE_COUNT);
+    options
+        .setCreateIfMissing(true)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setKeepLogFileNum(4)
+        .setMaxLogFileSize(16 * MEBIBYTE)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0)
+        .setMaxOpenFiles(4096)
+        .setMaxFileOpeningThreads(2)
+        .setTableFormatConfig(createTableConfig());
+    configureWrites(memtableBytes);
+    configureCompaction(memtableBytes);
+  }
+
+  Options getOptions() {
+    return options;
+  }
+
+  @Override
+  public void close() {
+    options.close();
+    deletionCollector.close();
+    bloomFilter.close();
+    blockCache.close();
+  }
+
+  private BlockBasedTableConfig createTableConfig() {
+    return new BlockBasedTableConfig()
+        .setBlockCache(blockCache)
+        .setBlockSize(BLOCK_BYTES)
+        .setFilterPolicy(bloomFilter)
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setPartitionFilters(true)
+        .setCacheIndexAndFilterBlocks(true)
+        .setCacheIndexAndFilterBlocksWithHighPriority(true)
+        .setPinTopLevelIndexAndFilter(true)
+        .setPinL0FilterAndIndexBlocksInCache(true);
+  }
+
+  private void configureWrites(long memtableBytes) {
+    options
+        .setWriteBufferSize(memtableBytes)
+        .setMaxWriteBufferNumber(MAX_MEMTABLE_COUNT)
+        .setMemtableWholeKeyFiltering(true)
+        .setMemtablePrefixBloomSizeRatio(0.02)
+        // Each read after a range deletion re-fragments all range tombstones of the memtable.
+        .setMemtableMaxRangeDeletions(1000)
+        // A writer that waits for another loop's batch must not spin.
+        .setEnableWriteThreadAdaptiveYield(false)
+        .setAllowFAllocate(false)
+        .setBytesPerSync(MEBIBYTE);
+  }
+
+  private void configureCompaction(long memtableBytes) {
+    options
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+        .setLevelCompactionDynamicLevelBytes(true)
+        .setLevel0FileNumCompactionTrigger(LEVEL_0_COMPACTION_FILE_COUNT)
+        // A write stall blocks an event loop, so it is the last resort.
+        .setLevel0SlowdownWritesTrigger(48)
+        .setLevel0StopWritesTrigger(96)
+        .setMaxBytesForLevelBase(
+            Math.max(64 * MEBIBYTE, LEVEL_0_COMPACTION_FILE_COUNT * memtableBytes))
+        .setMaxBackgroundJobs(memtableBytes < MAX_MEMTABLE_BYTES / 2 ? 2 : 4)
+        .setTablePropertiesCollectorFactory(List.of(deletionCollector));
+  }
+}
