@@ -1,0 +1,148 @@
+package dev.anabranch.server.matching;
+
+import com.google.protobuf.MessageLite;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.transport.PeerMethod;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.matching.FindTaskRequest;
+import dev.anabranch.protocol.matching.Poller;
+import dev.anabranch.protocol.matching.QueueId;
+import dev.anabranch.protocol.matching.ReleaseTaskRequest;
+import dev.anabranch.protocol.matching.StartTaskRequest;
+import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.protocol.matching.TaskHint;
+import dev.anabranch.server.partition.WorkflowKey;
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts, finds and releases tasks at partition leaders for this node's polls. Thread-safe. */
+final class LeaderClient {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderClient.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+
+  /** After the last attempt, the task's own timeout recovers it. */
+  private static final int MAX_ATTEMPT_COUNT = 20;
+
+  private final MatchingContext context;
+  private final GroupRouter router;
+  private final String claimIdPrefix;
+  private final AtomicLong claimCount = new AtomicLong();
+  private final Counter releasedTasks;
+
+  LeaderClient(MatchingContext context, GroupRouter router) {
+    this.context = context;
+    this.router = router;
+    long processId = context.runtime().getRandom().nextLong();
+    this.claimIdPrefix = Long.toUnsignedString(processId, Character.MAX_RADIX) + "-";
+    this.releasedTasks =
+        context.runtime().getMeterRegistry().counter("anabranch.matching.released");
+  }
+
+  String createClaimId() {
+    return claimIdPrefix + Long.toString(claimCount.incrementAndGet(), Character.MAX_RADIX);
+  }
+
+  void startTask(PollClaim claim, TaskHint hint) {
+    Poller poller = claim.getPoller();
+    var request = StartTaskRequest.newBuilder().setPoller(poller).setHint(hint).build();
+    callLeader(poller.getQueue(), hint.getWorkflowId(), MatchingMethods.START_TASK, request)
+        .whenComplete(
+            (task, failure) -> {
+              if (failure == null) {
+                claim.deliverTask(task);
+              } else if (isOutcomeUnknown(failure)) {
+                claim.recoverTask(hint.getWorkflowId());
+              } else {
+                claim.releasePoll();
+              }
+            });
+  }
+
+  void findTask(PollClaim claim, String workflowId) {
+    Poller poller = claim.getPoller();
+    var request = FindTaskRequest.newBuilder().setPoller(poller).setWorkflowId(workflowId).build();
+    new RepeatedCall<>(
+            poller.getQueue(), workflowId, MatchingMethods.FIND_TASK, request, claim::deliverTask)
+        .sendRequest();
+  }
+
+  void releaseTask(QueueId queue, StartedTask task) {
+    ReleaseTaskRequest.Builder request = ReleaseTaskRequest.newBuilder().setQueue(queue);
+    if (task.hasActivityTask()) {
+      request
+          .setWorkflowId(task.getActivityTask().getWorkflowExecution().getWorkflowId())
+          .setTaskToken(task.getActivityTask().getTaskToken());
+    } else {
+      request
+          .setWorkflowId(task.getWorkflowTask().getWorkflowExecution().getWorkflowId())
+          .setTaskToken(task.getWorkflowTask().getTaskToken());
+    }
+    new RepeatedCall<>(
+            queue,
+            request.getWorkflowId(),
+            MatchingMethods.RELEASE_TASK,
+            request.build(),
+            response -> releasedTasks.increment())
+        .sendRequest();
+  }
+
+  private static boolean isOutcomeUnknown(Throwable failure) {
+    return ApiException.fromFailure(failure).getCode() == Code.UNAVAILABLE;
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLeader(
+      QueueId queue, String workflowId, PeerMethod<Q, R> method, Q request) {
+    WorkflowKey workflow = new WorkflowKey(queue.getNamespaceId(), workflowId);
+    GroupId group = workflow.getGroupId(context.topology().getPartitionCount());
+    String site = context.topology().getLocalNode().site();
+    return router.callLeader(site, group, method, request, CALL_TIMEOUT);
+  }
+
+  /** An idempotent call that is repeated while its outcome is unknown. */
+  private final class RepeatedCall<Q extends MessageLite, R extends MessageLite> {
+    private final QueueId queue;
+    private final String workflowId;
+    private final PeerMethod<Q, R> method;
+    private final Q request;
+    private final Consumer<R> responseHandler;
+    private int attemptCount;
+
+    RepeatedCall(
+        QueueId queue,
+        String workflowId,
+        PeerMethod<Q, R> method,
+        Q request,
+        Consumer<R> responseHandler) {
+      this.queue = queue;
+      this.workflowId = workflowId;
+      this.method = method;
+      this.request = request;
+      this.responseHandler = responseHandler;
+    }
+
+    void sendRequest() {
+      attemptCount++;
+      callLeader(queue, workflowId, method, request)
+          .whenComplete(
+              (response, failure) -> {
+                if (failure == null) {
+                  responseHandler.accept(response);
+                } else if (isOutcomeUnknown(failure) && attemptCount < MAX_ATTEMPT_COUNT) {
+                  context
+                      .getLoop(QueueKey.fromProto(queue))
+                      .schedule(RETRY_DELAY, this::sendRequest);
+                } else {
+                  LOGGER.debug("{} failed for workflow {}", method.name(), workflowId, failure);
+                }
+              });
+    }
+  }
+}

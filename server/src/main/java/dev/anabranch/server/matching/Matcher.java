@@ -1,0 +1,144 @@
+package dev.anabranch.server.matching;
+
+import com.google.rpc.Code;
+import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.Transport;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.matching.AnnounceTasksResponse;
+import dev.anabranch.protocol.matching.AssignTasksResponse;
+import dev.anabranch.protocol.matching.QueueDescription;
+import dev.anabranch.protocol.matching.QueueId;
+import dev.anabranch.protocol.matching.TaskBatch;
+import dev.anabranch.protocol.matching.TaskHint;
+import io.temporal.api.enums.v1.ResourceExhaustedCause;
+import io.temporal.api.errordetails.v1.ResourceExhaustedFailure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** A node's part in task matching: its polls, and its role as a rendezvous node. Thread-safe. */
+public final class Matcher {
+  private static final int MAX_POLL_COUNT = 250_000;
+  private static final int MAX_QUEUE_COUNT = 250_000;
+
+  private final MatchingContext context;
+  private final LeaderClient leaderClient;
+  private final Rendezvous rendezvous;
+  private final Map<QueueKey, PollQueue> queues = new ConcurrentHashMap<>();
+  private final AtomicInteger pollCount = new AtomicInteger();
+
+  public Matcher(NodeRuntime runtime, Topology topology, Transport transport, GroupRouter router) {
+    RendezvousSelector selector = new RendezvousSelector(topology, transport, runtime.getClock());
+    context = new MatchingContext(runtime, topology, transport, selector);
+    leaderClient = new LeaderClient(context, router);
+    rendezvous = new Rendezvous(context);
+    transport.register(MatchingMethods.ASSIGN_TASKS, this::assignTasks);
+    transport.register(MatchingMethods.ANNOUNCE_TASKS, this::receiveAnnouncement);
+    transport.register(MatchingMethods.DESCRIBE_QUEUE, (source, queue) -> describeLocally(queue));
+    runtime.getMeterRegistry().gauge("anabranch.matching.polls", pollCount);
+  }
+
+  /** Holds a poll on this node until a task is started for it or it expires. */
+  public Poll addPoll(PollRequest request) {
+    requireBelowLimit("open polls", pollCount.get(), MAX_POLL_COUNT);
+    Poll poll = null;
+    while (poll == null) {
+      poll = queues.computeIfAbsent(request.queue(), this::createQueue).addPoll(request);
+    }
+    pollCount.incrementAndGet();
+    poll.getResult().thenRun(pollCount::decrementAndGet);
+    return poll;
+  }
+
+  /** Claims an idle poll of this node for a task that is about to be created, if that is fair. */
+  public @Nullable PollClaim reservePoll(QueueKey key) {
+    PollQueue queue = queues.get(key);
+    return queue == null ? null : queue.reservePoll();
+  }
+
+  /** Offers one task that has no backlog row. The caller repeats the offer while the task waits. */
+  public void offerTask(QueueKey key, TaskHint hint) {
+    context.selector().offerTasks(key, List.of(hint), 0);
+  }
+
+  /** Ends the idle polls of one worker on one queue, without a task. */
+  public void endPolls(QueueKey key, String identity) {
+    PollQueue queue = queues.get(key);
+    if (queue != null) {
+      queue.endPolls(request -> request.identity().equals(identity));
+    }
+  }
+
+  /** Ends every idle poll without a task, so that its worker polls again. */
+  public void endAllPolls() {
+    queues.values().forEach(queue -> queue.endPolls(request -> true));
+  }
+
+  /** Returns what each live node that answers knows of the queue. */
+  public CompletableFuture<List<QueueDescription>> describeQueue(QueueKey key) {
+    List<QueueDescription> descriptions = new ArrayList<>();
+    CompletableFuture<?> collected = CompletableFuture.completedFuture(true);
+    for (NodeId node : context.topology().getLiveNodes()) {
+      CompletableFuture<QueueDescription> description =
+          context
+              .transport()
+              .call(
+                  node, MatchingMethods.DESCRIBE_QUEUE, key.toProto(), MatchingMethods.CALL_TIMEOUT)
+              .exceptionally(failure -> QueueDescription.getDefaultInstance());
+      collected = collected.thenCompose(previous -> description).thenAccept(descriptions::add);
+    }
+    return collected.thenApply(last -> descriptions);
+  }
+
+  MatchingContext getContext() {
+    return context;
+  }
+
+  private PollQueue createQueue(QueueKey key) {
+    requireBelowLimit("polled task queues", queues.size(), MAX_QUEUE_COUNT);
+    return new PollQueue(context, leaderClient, key, queue -> queues.remove(key, queue));
+  }
+
+  private static void requireBelowLimit(String subject, int count, int limit) {
+    if (count >= limit) {
+      throw new ApiException(
+          Code.RESOURCE_EXHAUSTED,
+          "This node has %d %s; the limit is %d".formatted(count, subject, limit),
+          ResourceExhaustedFailure.newBuilder()
+              .setCause(ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_CONCURRENT_LIMIT)
+              .build());
+    }
+  }
+
+  private CompletableFuture<AssignTasksResponse> assignTasks(NodeId source, TaskBatch batch) {
+    PollQueue queue = queues.get(QueueKey.fromProto(batch.getQueue()));
+    return CompletableFuture.completedFuture(
+        queue == null
+            ? AssignTasksResponse.getDefaultInstance()
+            : queue.assignTasks(source, batch));
+  }
+
+  private CompletableFuture<AnnounceTasksResponse> receiveAnnouncement(
+      NodeId source, QueueId queueId) {
+    PollQueue queue = queues.get(QueueKey.fromProto(queueId));
+    boolean hasRecentPoller = queue != null && queue.receiveAnnouncement(source);
+    return CompletableFuture.completedFuture(
+        AnnounceTasksResponse.newBuilder().setHasRecentPoller(hasRecentPoller).build());
+  }
+
+  private CompletableFuture<QueueDescription> describeLocally(QueueId queueId) {
+    QueueDescription.Builder description = QueueDescription.newBuilder();
+    PollQueue queue = queues.get(QueueKey.fromProto(queueId));
+    if (queue != null) {
+      description.addAllPollers(queue.listPollers());
+    }
+    return rendezvous.describeBacklog(queueId, description);
+  }
+}

@@ -1,0 +1,36 @@
+package dev.anabranch.server.matching;
+
+import dev.anabranch.protocol.matching.StartedTask;
+import java.util.concurrent.CompletableFuture;
+
+/** A long poll that waits on this node. */
+public final class Poll {
+  private final PollQueue queue;
+  private final PollRequest request;
+  private final long expiryNanos;
+  private final CompletableFuture<StartedTask> result = new CompletableFuture<>();
+
+  Poll(PollQueue queue, PollRequest request, long nowNanos) {
+    this.queue = queue;
+    this.request = request;
+    this.expiryNanos = nowNanos + request.timeout().toNanos();
+  }
+
+  /** Completes on any thread, with no task if the poll expires or is cancelled. It never fails. */
+  public CompletableFuture<StartedTask> getResult() {
+    return result;
+  }
+
+  /** Ends the poll. No start of a task begins for it afterwards. */
+  public void cancelPoll() {
+    queue.cancelPoll(this);
+  }
+
+  PollRequest getRequest() {
+    return request;
+  }
+
+  long getExpiryNanos() {
+    return expiryNanos;
+  }
+}

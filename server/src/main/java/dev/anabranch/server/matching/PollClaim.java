@@ -1,0 +1,63 @@
+package dev.anabranch.server.matching;
+
+import dev.anabranch.protocol.matching.Poller;
+import dev.anabranch.protocol.matching.StartedTask;
+
+/**
+ * A poll that is set aside for one attempt to start a task. The holder ends the claim with exactly
+ * one call of {@link #deliverTask}, {@link #releasePoll} or {@link #recoverTask}. Thread-safe.
+ *
+ * <p>The poll becomes available to others if the attempt is slow, so that a partition without a
+ * leader cannot tie up a queue's polls. A task that arrives later goes to the same worker.
+ */
+public final class PollClaim {
+  private final PollQueue queue;
+  private final Poll poll;
+  private final Poller poller;
+  private final long claimNanos;
+
+  PollClaim(PollQueue queue, Poll poll, String claimId, long claimNanos) {
+    this.queue = queue;
+    this.poll = poll;
+    this.claimNanos = claimNanos;
+    this.poller =
+        Poller.newBuilder()
+            .setClaimId(claimId)
+            .setQueue(queue.getQueueId())
+            .setIdentity(poll.getRequest().identity())
+            .setCacheKey(poll.getRequest().cacheKey())
+            .build();
+  }
+
+  public Poller getPoller() {
+    return poller;
+  }
+
+  /** Hands {@code task} to the worker, or releases the poll if it holds no task. */
+  public void deliverTask(StartedTask task) {
+    if (task.getTaskCase() == StartedTask.TaskCase.TASK_NOT_SET) {
+      releasePoll();
+    } else {
+      queue.deliverTask(this, task);
+    }
+  }
+
+  /** Reports that no task was started. */
+  public void releasePoll() {
+    queue.releaseClaim(this);
+  }
+
+  /** Reports an unknown outcome. Any task that was started in {@code workflowId} is delivered. */
+  public void recoverTask(String workflowId) {
+    releasePoll();
+    queue.getLeaderClient().findTask(this, workflowId);
+  }
+
+  Poll getPoll() {
+    return poll;
+  }
+
+  long getClaimNanos() {
+    return claimNanos;
+  }
+}

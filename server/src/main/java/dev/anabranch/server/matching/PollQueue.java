@@ -1,0 +1,328 @@
+package dev.anabranch.server.matching;
+
+import com.google.protobuf.DoubleValue;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.matching.AssignTasksResponse;
+import dev.anabranch.protocol.matching.FetchTasksRequest;
+import dev.anabranch.protocol.matching.QueueId;
+import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.protocol.matching.TaskBatch;
+import dev.anabranch.protocol.matching.TaskHint;
+import dev.anabranch.protocol.matching.TaskOffer;
+import io.temporal.api.taskqueue.v1.PollerInfo;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.OptionalLong;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One task queue at a node that holds polls for it. Thread-safe. Polls are completed and peers are
+ * called only outside the lock, because both run other components' code.
+ *
+ * <p>One timer per queue expires polls and claims, so a poll that gets a task schedules nothing.
+ */
+final class PollQueue {
+  /** Polls expire up to this early, so that one scan of a long queue ends many of them. */
+  private static final long EXPIRY_GRANULARITY_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** A sticky queue without a poll for this long is bypassed. */
+  private static final long RECENT_POLLER_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private static final Duration RETENTION = Duration.ofMinutes(5);
+  private static final Duration UNDELIVERED_TASK_TIMEOUT = Duration.ofSeconds(1);
+
+  private final MatchingContext context;
+  private final LeaderClient leaderClient;
+  private final QueueKey key;
+  private final QueueId queueId;
+  private final Consumer<PollQueue> removalListener;
+
+  private final PollSet polls = new PollSet();
+  private final RecentPollers recentPollers = new RecentPollers();
+  private final List<UndeliveredTask> undeliveredTasks = new ArrayList<>();
+
+  /** The rendezvous nodes that do not list this node as idle. */
+  private final SequencedSet<NodeId> sources = new LinkedHashSet<>();
+
+  private OptionalDouble maxTasksPerSecond = OptionalDouble.empty();
+  private boolean isFetching;
+  private boolean hasBacklog;
+  private boolean wasLastPollCancelled;
+  private boolean isRemoved;
+  private long lastActivityNanos;
+  private OptionalLong timerNanos = OptionalLong.empty();
+
+  PollQueue(
+      MatchingContext context,
+      LeaderClient leaderClient,
+      QueueKey key,
+      Consumer<PollQueue> removalListener) {
+    this.context = context;
+    this.leaderClient = leaderClient;
+    this.key = key;
+    this.queueId = key.toProto();
+    this.removalListener = removalListener;
+    sources.add(context.selector().getPrimaryNode(key));
+  }
+
+  QueueId getQueueId() {
+    return queueId;
+  }
+
+  LeaderClient getLeaderClient() {
+    return leaderClient;
+  }
+
+  /** Returns null if this queue has been removed from the registry. */
+  @Nullable Poll addPoll(PollRequest request) {
+    Poll poll = new Poll(this, request, context.getNowNanos());
+    StartedTask undeliveredTask;
+    synchronized (this) {
+      if (isRemoved) {
+        return null;
+      }
+      recordPoll(request);
+      undeliveredTask = takeUndeliveredTask(request);
+      if (undeliveredTask == null) {
+        polls.addPoll(poll);
+      }
+      scheduleTimer(poll.getExpiryNanos());
+    }
+    if (undeliveredTask != null) {
+      poll.getResult().complete(undeliveredTask);
+    }
+    fetchTasks();
+    return poll;
+  }
+
+  /** Claims a poll for a new task, unless older tasks wait or the queue has a rate limit. */
+  synchronized @Nullable PollClaim reservePoll() {
+    boolean isAvailable = polls.getIdleCount() > 0 && !hasBacklog && maxTasksPerSecond.isEmpty();
+    return isAvailable ? claimPoll() : null;
+  }
+
+  AssignTasksResponse assignTasks(NodeId source, TaskBatch batch) {
+    List<PollClaim> claims;
+    int idleCount;
+    synchronized (this) {
+      claims = claimPolls(batch);
+      idleCount = polls.getIdleCount();
+      if (idleCount == 0) {
+        sources.add(source);
+        hasBacklog |= batch.getHasBacklog() || claims.size() < batch.getHintsCount();
+      }
+    }
+    startTasks(claims, batch);
+    return AssignTasksResponse.newBuilder()
+        .setAcceptedCount(claims.size())
+        .setIdlePollCount(idleCount)
+        .build();
+  }
+
+  /** Records that {@code source} has tasks. Returns whether a worker is likely to take them. */
+  boolean receiveAnnouncement(NodeId source) {
+    boolean hasRecentPoller;
+    synchronized (this) {
+      sources.add(source);
+      hasBacklog = true;
+      long inactiveNanos = context.getNowNanos() - lastActivityNanos;
+      hasRecentPoller =
+          !polls.isEmpty() || (!wasLastPollCancelled && inactiveNanos < RECENT_POLLER_NANOS);
+    }
+    fetchTasks();
+    return hasRecentPoller;
+  }
+
+  synchronized List<PollerInfo> listPollers() {
+    long nowMillis = context.runtime().getClock().getWallClockMillis();
+    return recentPollers.listPollersSince(nowMillis - RETENTION.toMillis());
+  }
+
+  void cancelPoll(Poll poll) {
+    synchronized (this) {
+      if (!polls.endPoll(poll)) {
+        return;
+      }
+      wasLastPollCancelled = true;
+    }
+    poll.getResult().complete(StartedTask.getDefaultInstance());
+  }
+
+  /** Ends the idle polls that match {@code filter}, as if their workers had cancelled them. */
+  void endPolls(Predicate<PollRequest> filter) {
+    List<Poll> endedPolls;
+    synchronized (this) {
+      endedPolls = polls.endIdlePolls(poll -> filter.test(poll.getRequest()));
+      wasLastPollCancelled = true;
+    }
+    endedPolls.forEach(poll -> poll.getResult().complete(StartedTask.getDefaultInstance()));
+  }
+
+  void releaseClaim(PollClaim claim) {
+    synchronized (this) {
+      polls.releaseClaim(claim);
+    }
+    fetchTasks();
+  }
+
+  void deliverTask(PollClaim claim, StartedTask task) {
+    Poll poll;
+    synchronized (this) {
+      poll = polls.endPollOfSameWorker(claim.getPoll());
+      if (poll == null) {
+        holdUndeliveredTask(new UndeliveredTask(claim.getPoll().getRequest(), task));
+        return;
+      }
+      lastActivityNanos = context.getNowNanos();
+    }
+    poll.getResult().complete(task);
+  }
+
+  private void recordPoll(PollRequest request) {
+    lastActivityNanos = context.getNowNanos();
+    wasLastPollCancelled = false;
+    recentPollers.recordPoll(request, context.runtime().getClock().getWallClockMillis());
+    if (!request.maxTasksPerSecond().equals(maxTasksPerSecond)) {
+      maxTasksPerSecond = request.maxTasksPerSecond();
+      sources.add(context.selector().getPrimaryNode(key));
+    }
+  }
+
+  /** Keeps the task briefly for its worker's next poll, and then gives it back to its workflow. */
+  private void holdUndeliveredTask(UndeliveredTask undeliveredTask) {
+    undeliveredTasks.add(undeliveredTask);
+    context.getLoop(key).schedule(UNDELIVERED_TASK_TIMEOUT, () -> releaseTask(undeliveredTask));
+  }
+
+  private void releaseTask(UndeliveredTask undeliveredTask) {
+    synchronized (this) {
+      if (!undeliveredTasks.remove(undeliveredTask)) {
+        return;
+      }
+    }
+    leaderClient.releaseTask(queueId, undeliveredTask.task());
+  }
+
+  private @Nullable StartedTask takeUndeliveredTask(PollRequest request) {
+    for (int index = 0; index < undeliveredTasks.size(); index++) {
+      if (undeliveredTasks.get(index).request().isFromSameWorker(request)) {
+        return undeliveredTasks.remove(index).task();
+      }
+    }
+    return null;
+  }
+
+  private PollClaim claimPoll() {
+    long nowNanos = context.getNowNanos();
+    PollClaim claim =
+        new PollClaim(this, polls.takeIdlePoll(), leaderClient.createClaimId(), nowNanos);
+    polls.addClaim(claim);
+    scheduleTimer(nowNanos + PollSet.CLAIM_TIMEOUT.toNanos());
+    return claim;
+  }
+
+  private List<PollClaim> claimPolls(TaskBatch batch) {
+    List<PollClaim> claims = new ArrayList<>();
+    while (claims.size() < batch.getHintsCount() && polls.getIdleCount() > 0) {
+      claims.add(claimPoll());
+    }
+    return claims;
+  }
+
+  private void startTasks(List<PollClaim> claims, TaskBatch batch) {
+    for (int index = 0; index < claims.size(); index++) {
+      leaderClient.startTask(claims.get(index), batch.getHints(index));
+    }
+  }
+
+  private void fetchTasks() {
+    NodeId source;
+    FetchTasksRequest.Builder request;
+    synchronized (this) {
+      if (isFetching || sources.isEmpty() || polls.getIdleCount() == 0) {
+        return;
+      }
+      isFetching = true;
+      source = sources.removeFirst();
+      request = FetchTasksRequest.newBuilder().setIdlePollCount(polls.getIdleCount());
+      maxTasksPerSecond.ifPresent(rate -> request.setMaxTasksPerSecond(DoubleValue.of(rate)));
+    }
+    FetchTasksRequest sentRequest = request.setQueue(queueId).build();
+    context
+        .transport()
+        .call(source, MatchingMethods.FETCH_TASKS, sentRequest, MatchingMethods.CALL_TIMEOUT)
+        .exceptionally(failure -> TaskBatch.getDefaultInstance())
+        .thenAccept(batch -> finishFetch(source, sentRequest.getIdlePollCount(), batch));
+  }
+
+  private void finishFetch(NodeId source, int requestedCount, TaskBatch batch) {
+    List<PollClaim> claims;
+    synchronized (this) {
+      isFetching = false;
+      claims = claimPolls(batch);
+      if (batch.getHintsCount() == requestedCount || claims.size() < batch.getHintsCount()) {
+        sources.add(source);
+      }
+      boolean hasMoreTasks = batch.getHasBacklog() || claims.size() < batch.getHintsCount();
+      hasBacklog = hasMoreTasks && !sources.isEmpty();
+    }
+    startTasks(claims, batch);
+    if (claims.size() < batch.getHintsCount()) {
+      List<TaskHint> unusedHints =
+          batch.getHintsList().subList(claims.size(), batch.getHintsCount());
+      TaskOffer offer = TaskOffer.newBuilder().setQueue(queueId).addAllHints(unusedHints).build();
+      context.transport().send(source, MatchingMethods.OFFER_TASKS, offer);
+    }
+    fetchTasks();
+  }
+
+  private void scheduleTimer(long dueNanos) {
+    if (timerNanos.isEmpty() || dueNanos - timerNanos.getAsLong() < 0) {
+      timerNanos = OptionalLong.of(dueNanos);
+      Duration delay = Duration.ofNanos(Math.max(0, dueNanos - context.getNowNanos()));
+      context.getLoop(key).schedule(delay, () -> runTimer(dueNanos));
+    }
+  }
+
+  private void runTimer(long dueNanos) {
+    List<Poll> expiredPolls;
+    synchronized (this) {
+      if (!timerNanos.equals(OptionalLong.of(dueNanos))) {
+        return;
+      }
+      timerNanos = OptionalLong.empty();
+      long nowNanos = context.getNowNanos();
+      polls.releaseSlowClaims(nowNanos);
+      expiredPolls =
+          polls.endIdlePolls(poll -> poll.getExpiryNanos() - nowNanos < EXPIRY_GRANULARITY_NANOS);
+      if (!expiredPolls.isEmpty()) {
+        lastActivityNanos = nowNanos;
+      }
+      scheduleNextTimer(nowNanos);
+    }
+    expiredPolls.forEach(poll -> poll.getResult().complete(StartedTask.getDefaultInstance()));
+    fetchTasks();
+  }
+
+  private void scheduleNextTimer(long nowNanos) {
+    long removalNanos = lastActivityNanos + RETENTION.toNanos();
+    if (polls.hasClaims()) {
+      scheduleTimer(nowNanos + PollSet.CLAIM_TIMEOUT.toNanos());
+    } else if (!polls.isEmpty()) {
+      scheduleTimer(nowNanos + polls.getNanosUntilExpiry(nowNanos).orElseThrow());
+    } else if (removalNanos - nowNanos > 0) {
+      scheduleTimer(removalNanos);
+    } else {
+      isRemoved = true;
+      removalListener.accept(this);
+    }
+  }
+
+  private record UndeliveredTask(PollRequest request, StartedTask task) {}
+}

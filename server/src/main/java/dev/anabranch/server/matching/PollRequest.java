@@ -1,0 +1,22 @@
+package dev.anabranch.server.matching;
+
+import java.time.Duration;
+import java.util.OptionalDouble;
+
+/**
+ * A worker's request for one task.
+ *
+ * @param cacheKey identifies the worker's workflow cache; empty if a full history replaces it
+ * @param maxTasksPerSecond the rate limit that the worker declares for the whole queue
+ * @param timeout the latest time at which the poll ends empty
+ */
+public record PollRequest(
+    QueueKey queue,
+    String identity,
+    String cacheKey,
+    OptionalDouble maxTasksPerSecond,
+    Duration timeout) {
+  boolean isFromSameWorker(PollRequest other) {
+    return identity.equals(other.identity) && cacheKey.equals(other.cacheKey);
+  }
+}

@@ -1,0 +1,94 @@
+package dev.anabranch.server.matching;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The polls of one queue that have not ended, each either idle or claimed. Not thread-safe. */
+final class PollSet {
+  /** How long a claim keeps its poll from other tasks. */
+  static final Duration CLAIM_TIMEOUT = Duration.ofMillis(250);
+
+  private final SequencedSet<Poll> idlePolls = new LinkedHashSet<>();
+  private final SequencedMap<Poll, PollClaim> claims = new LinkedHashMap<>();
+
+  int getIdleCount() {
+    return idlePolls.size();
+  }
+
+  boolean isEmpty() {
+    return idlePolls.isEmpty() && claims.isEmpty();
+  }
+
+  boolean hasClaims() {
+    return !claims.isEmpty();
+  }
+
+  void addPoll(Poll poll) {
+    idlePolls.add(poll);
+  }
+
+  /** Removes the poll that has waited longest. Follow it with {@link #addClaim}. */
+  Poll takeIdlePoll() {
+    return idlePolls.removeFirst();
+  }
+
+  void addClaim(PollClaim claim) {
+    claims.put(claim.getPoll(), claim);
+  }
+
+  /** Makes the claim's poll idle, unless the claim has already lost it. */
+  void releaseClaim(PollClaim claim) {
+    if (claims.remove(claim.getPoll(), claim)) {
+      idlePolls.addFirst(claim.getPoll());
+    }
+  }
+
+  void releaseSlowClaims(long nowNanos) {
+    while (!claims.isEmpty()) {
+      PollClaim oldestClaim = claims.firstEntry().getValue();
+      if (nowNanos - oldestClaim.getClaimNanos() < CLAIM_TIMEOUT.toNanos()) {
+        return;
+      }
+      releaseClaim(oldestClaim);
+    }
+  }
+
+  /** Removes {@code poll}, and returns false if it had already ended. */
+  boolean endPoll(Poll poll) {
+    return claims.remove(poll) != null || idlePolls.remove(poll);
+  }
+
+  /** Removes and returns the idle polls that match {@code filter}. */
+  List<Poll> endIdlePolls(Predicate<Poll> filter) {
+    List<Poll> endedPolls = idlePolls.stream().filter(filter).toList();
+    endedPolls.forEach(idlePolls::remove);
+    return endedPolls;
+  }
+
+  /** Removes and returns {@code poll} or, if it has ended, another poll of the same worker. */
+  @Nullable Poll endPollOfSameWorker(Poll poll) {
+    if (endPoll(poll)) {
+      return poll;
+    }
+    Optional<Poll> substitute =
+        Stream.concat(idlePolls.stream(), claims.keySet().stream())
+            .filter(candidate -> candidate.getRequest().isFromSameWorker(poll.getRequest()))
+            .findFirst();
+    substitute.ifPresent(this::endPoll);
+    return substitute.orElse(null);
+  }
+
+  /** Returns the time from {@code nowNanos} to the first expiry of an idle poll. */
+  OptionalLong getNanosUntilExpiry(long nowNanos) {
+    return idlePolls.stream().mapToLong(poll -> poll.getExpiryNanos() - nowNanos).min();
+  }
+}
