@@ -21,8 +21,8 @@ public interface NamespaceAuthority {
   void reportVersion(String namespaceId, long version);
 
   /**
-   * Calls {@code listener} on the control loop with the ID of each namespace whose authority has
-   * changed. The call for an expired lease can be late. The listener must not block.
+   * Calls {@code listener} on the control loop with the ID of each namespace whose authority may
+   * have changed. The call for an expired lease can be late. The listener must not block.
    */
   Subscription addListener(Consumer<String> listener);
 }

@@ -1,0 +1,163 @@
+package dev.anabranch.server.failover;
+
+import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_AUTOMATIC;
+import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_DRAINING;
+import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_REVOKING;
+
+import com.google.protobuf.util.Durations;
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.protocol.namespace.FailoverRecord;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.namespace.DirectoryChange;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Starts automatic failovers and finishes every pending attempt, on the global leader.
+ *
+ * <p>It acts on an attempt only after the attempt has committed, and keeps no state that the next
+ * leader needs: that leader finds the attempt in the directory and repeats the idempotent steps. An
+ * outcome is staged only if the attempt is still the pending one, so each attempt has exactly one.
+ */
+final class FailoverCoordinator {
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+
+  private final EventLoop loop;
+  private final DirectoryWriter writer;
+  private final VoterMonitor monitor;
+  private final FailoverEditor editor;
+  private final ReplicationProbe probe;
+
+  /** By namespace ID: the last attempt for which this session has called the partitions. */
+  private final Map<String, Long> startedAttemptIds = new HashMap<>();
+
+  FailoverCoordinator(
+      EventLoop loop,
+      DirectoryWriter writer,
+      VoterMonitor monitor,
+      FailoverEditor editor,
+      ReplicationProbe probe) {
+    this.loop = loop;
+    this.writer = writer;
+    this.monitor = monitor;
+    this.editor = editor;
+    this.probe = probe;
+  }
+
+  /** Checks every namespace now, and once per interval until the session closes. */
+  void runTick() {
+    monitor.pollVoters(writer.getCommitted());
+    Map<Lapse, Boolean> lapses = new HashMap<>();
+    for (NamespaceRecord namespace : writer.getStaged().listLiveNamespaces()) {
+      if (isAutomaticFailoverDue(namespace, lapses)) {
+        startAutomaticFailover(namespace);
+      } else if (namespace.hasPendingFailover()) {
+        advanceAttempt(namespace);
+      }
+    }
+    loop.schedule(TICK_INTERVAL, this::runTick);
+  }
+
+  private boolean isAutomaticFailoverDue(NamespaceRecord namespace, Map<Lapse, Boolean> lapses) {
+    if (!namespace.getReplicated()
+        || !namespace.getSettings().getAutomaticFailover()
+        || namespace.getPendingFailover().getState() == FAILOVER_STATE_REVOKING) {
+      return false;
+    }
+    long delayMillis = Durations.toMillis(namespace.getSettings().getAutomaticFailoverDelay());
+    return lapses.computeIfAbsent(new Lapse(namespace.getActiveSite(), delayMillis), this::isDue)
+        && !listHealthyStandbys(namespace).isEmpty();
+  }
+
+  private boolean isDue(Lapse lapse) {
+    // A site that has never registered has not started yet, and has not failed.
+    return writer.getStaged().getSite(lapse.site()).getIncarnation() != 0
+        && monitor.hasLapsed(lapse.site(), Duration.ofMillis(lapse.delayMillis()));
+  }
+
+  private void startAutomaticFailover(NamespaceRecord namespace) {
+    FailoverRecord.Builder attempt =
+        FailoverRecord.newBuilder()
+            .setKind(FAILOVER_KIND_AUTOMATIC)
+            .setTargetSite(listHealthyStandbys(namespace).getFirst())
+            .setReason("the lease of site " + namespace.getActiveSite() + " lapsed");
+    writer.stageChange(change -> editor.startAttempt(change, namespace.getId(), attempt));
+  }
+
+  private void advanceAttempt(NamespaceRecord namespace) {
+    FailoverRecord attempt = namespace.getPendingFailover();
+    if (attempt.getAttemptId() > writer.getCommitted().getRevision()
+        || startedAttemptIds.getOrDefault(namespace.getId(), 0L) == attempt.getAttemptId()) {
+      return;
+    }
+    if (attempt.getState() == FAILOVER_STATE_DRAINING) {
+      startedAttemptIds.put(namespace.getId(), attempt.getAttemptId());
+      drainSourceSite(namespace.getId(), attempt);
+    } else if (monitor.isRevoked(attempt.getSourceSite(), attempt.getAttemptId())) {
+      startedAttemptIds.put(namespace.getId(), attempt.getAttemptId());
+      activateSuccessor(namespace, attempt);
+    }
+  }
+
+  private void drainSourceSite(String namespaceId, FailoverRecord attempt) {
+    Duration timeout = Duration.ofMillis(Durations.toMillis(attempt.getDrainTimeout()));
+    Futures.handleOnLoop(
+        loop,
+        probe.drainPartitions(namespaceId, attempt, timeout),
+        _ -> completeAttempt(namespaceId, attempt, attempt.getTargetSite()),
+        failure -> {
+          String reason =
+              "the drain did not finish in %d ms; %s"
+                  .formatted(timeout.toMillis(), failure.getMessage());
+          stageIfPending(
+              namespaceId, attempt, change -> editor.abortAttempt(change, namespaceId, reason));
+        });
+  }
+
+  private void activateSuccessor(NamespaceRecord namespace, FailoverRecord attempt) {
+    List<String> candidates = listHealthyStandbys(namespace);
+    if (attempt.getKind() != FAILOVER_KIND_AUTOMATIC || candidates.isEmpty()) {
+      completeAttempt(namespace.getId(), attempt, attempt.getTargetSite());
+      return;
+    }
+    Futures.handleOnLoop(
+        loop,
+        probe.selectLeastLaggingSite(namespace.getId(), candidates),
+        site -> completeAttempt(namespace.getId(), attempt, site),
+        _ -> completeAttempt(namespace.getId(), attempt, attempt.getTargetSite()));
+  }
+
+  private void completeAttempt(String namespaceId, FailoverRecord attempt, String selectedSite) {
+    stageIfPending(
+        namespaceId,
+        attempt,
+        change -> {
+          // The recorded target cannot be retired, but a site selected since then can.
+          boolean isMember = change.getNamespace(namespaceId).getSitesList().contains(selectedSite);
+          editor.completeAttempt(
+              change, namespaceId, isMember ? selectedSite : attempt.getTargetSite());
+        });
+  }
+
+  private void stageIfPending(
+      String namespaceId, FailoverRecord attempt, Consumer<DirectoryChange> outcome) {
+    NamespaceRecord namespace = writer.getStaged().findById(namespaceId);
+    if (namespace != null
+        && namespace.getPendingFailover().getAttemptId() == attempt.getAttemptId()) {
+      writer.stageChange(outcome);
+    }
+  }
+
+  private List<String> listHealthyStandbys(NamespaceRecord namespace) {
+    return namespace.getSitesList().stream()
+        .filter(site -> !site.equals(namespace.getActiveSite()) && monitor.isHealthy(site))
+        .toList();
+  }
+
+  /** The condition that the lease of {@code site} ended at least {@code delayMillis} ago. */
+  private record Lapse(String site, long delayMillis) {}
+}

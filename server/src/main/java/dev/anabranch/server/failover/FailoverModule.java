@@ -1,0 +1,71 @@
+package dev.anabranch.server.failover;
+
+import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.transport.Transport;
+import dev.anabranch.server.config.NodeConfig.InitialNamespace;
+import dev.anabranch.server.namespace.DirectoryCache;
+import dev.anabranch.server.namespace.DirectoryClient;
+import io.micrometer.core.instrument.TimeGauge;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Builds a node's directory, lease and failover services. Create it before the node starts. */
+public final class FailoverModule {
+  private final FailoverContext context;
+  private final LeaseAuthority authority;
+
+  public FailoverModule(
+      NodeRuntime runtime,
+      Transport transport,
+      GroupRouter router,
+      Topology topology,
+      List<InitialNamespace> initialNamespaces) {
+    EventLoop controlLoop = runtime.getControlLoop();
+    String localSite = topology.getLocalNode().site();
+    DirectoryCache cache = new DirectoryCache(controlLoop);
+    DirectoryClient directoryClient = new DirectoryClient(controlLoop, router, cache, localSite);
+    context = new FailoverContext(runtime, transport, router, topology, cache, directoryClient);
+    authority = new LeaseAuthority(runtime, cache, localSite);
+    GlobalMetadataLeader.hostService(context, initialNamespaces);
+    SiteMetadataLeader.hostService(context);
+
+    LeaseVoter voter = new LeaseVoter(runtime, topology, cache, directoryClient);
+    transport.register(
+        LeaseProtocol.GRANT,
+        (caller, request) ->
+            CompletableFuture.supplyAsync(
+                () -> voter.grantLease(caller.site(), request), controlLoop));
+    transport.register(
+        LeaseProtocol.REPORT,
+        (_, delta) -> CompletableFuture.supplyAsync(() -> voter.createReport(delta), controlLoop));
+    TimeGauge.builder(
+            "anabranch.lease.remaining", authority::getRemainingLeaseNanos, TimeUnit.NANOSECONDS)
+        .strongReference(true)
+        .register(runtime.getMeterRegistry());
+  }
+
+  /** Starts polling the site's metadata leader for the directory and the lease. */
+  public void start() {
+    context.runtime().getControlLoop().execute(new LeaseClient(context, authority)::startPoll);
+  }
+
+  public DirectoryCache getDirectory() {
+    return context.cache();
+  }
+
+  public NamespaceAuthority getAuthority() {
+    return authority;
+  }
+
+  public DirectoryClient getDirectoryClient() {
+    return context.directoryClient();
+  }
+
+  public FailoverClient createFailoverClient() {
+    return new FailoverClient(context);
+  }
+}

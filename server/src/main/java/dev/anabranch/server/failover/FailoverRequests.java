@@ -1,0 +1,109 @@
+package dev.anabranch.server.failover;
+
+import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_FORCED;
+import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_GRACEFUL;
+import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_DRAINING;
+
+import com.google.protobuf.util.Durations;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.namespace.FailoverRecord;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.namespace.StartFailoverCommand;
+import dev.anabranch.server.namespace.DirectoryChange;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Validates operators' failover commands on the global leader, and records them as attempts. */
+final class FailoverRequests {
+  private final EventLoop controlLoop;
+  private final DirectoryWriter writer;
+  private final VoterMonitor monitor;
+  private final FailoverEditor editor;
+  private final ReplicationProbe probe;
+
+  FailoverRequests(
+      EventLoop controlLoop,
+      DirectoryWriter writer,
+      VoterMonitor monitor,
+      FailoverEditor editor,
+      ReplicationProbe probe) {
+    this.controlLoop = controlLoop;
+    this.writer = writer;
+    this.monitor = monitor;
+    this.editor = editor;
+    this.probe = probe;
+  }
+
+  /** Stages an attempt, unless the target is already active or is the pending attempt's target. */
+  CompletableFuture<?> startFailover(StartFailoverCommand command) {
+    DirectoryChange current = new DirectoryChange(writer.getStaged());
+    NamespaceRecord namespace = current.getNamespace(command.getNamespaceId());
+    if (command.getForce() || !needsAttempt(namespace, command)) {
+      writer.stageChange(change -> recordAttempt(change, command));
+      return CompletableFuture.completedFuture(true);
+    }
+    Duration timeout = Duration.ofMillis(Durations.toMillis(command.getTimeout()));
+    return probe
+        .awaitLowLag(namespace, command.getTargetSite(), timeout)
+        .exceptionally(
+            failure -> {
+              throw new ApiException(
+                  Code.ABORTED,
+                  "The graceful failover did not start, and site %s stays active: %s."
+                      .formatted(
+                          namespace.getActiveSite(),
+                          Futures.requireApiException(failure).getMessage()));
+            })
+        .thenRunAsync(
+            () -> writer.stageChange(change -> recordAttempt(change, command)), controlLoop);
+  }
+
+  private void recordAttempt(DirectoryChange change, StartFailoverCommand command) {
+    if (!needsAttempt(change.getNamespace(command.getNamespaceId()), command)) {
+      return;
+    }
+    FailoverRecord.Builder attempt =
+        FailoverRecord.newBuilder()
+            .setTargetSite(command.getTargetSite())
+            .setReason(command.getReason());
+    if (command.getForce()) {
+      attempt.setKind(FAILOVER_KIND_FORCED);
+    } else {
+      attempt.setKind(FAILOVER_KIND_GRACEFUL).setDrainTimeout(command.getTimeout());
+    }
+    editor.startAttempt(change, command.getNamespaceId(), attempt);
+  }
+
+  /** Returns whether {@code command} changes anything. Throws if it is not allowed now. */
+  private boolean needsAttempt(NamespaceRecord namespace, StartFailoverCommand command) {
+    String targetSite = command.getTargetSite();
+    if (!namespace.getSitesList().contains(targetSite)) {
+      throw new ApiException(
+          Code.INVALID_ARGUMENT,
+          "Site '%s' does not store namespace %s. Its sites are %s."
+              .formatted(targetSite, namespace.getName(), namespace.getSitesList()));
+    }
+    FailoverRecord pending = namespace.getPendingFailover();
+    boolean isActive = namespace.getActiveSite().equals(targetSite);
+    boolean supersedesDrain =
+        command.getForce() && !isActive && pending.getState() == FAILOVER_STATE_DRAINING;
+    if (namespace.hasPendingFailover() && !supersedesDrain) {
+      if (pending.getTargetSite().equals(targetSite)) {
+        return false;
+      }
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "A failover of namespace %s to site %s is in progress."
+              .formatted(namespace.getName(), pending.getTargetSite()));
+    }
+    if (!isActive && monitor.hasLapsed(targetSite, Duration.ZERO)) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "Site " + targetSite + " has no lease, so it cannot become active.");
+    }
+    return !isActive;
+  }
+}

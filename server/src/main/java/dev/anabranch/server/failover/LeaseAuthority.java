@@ -1,0 +1,121 @@
+package dev.anabranch.server.failover;
+
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.runtime.ScheduledTask;
+import dev.anabranch.protocol.namespace.FailoverState;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.namespace.ListenerList;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.namespace.Subscription;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Derives a node's authority from its lease and its directory; see {@link LeaseProtocol}.
+ *
+ * <p>The directory is written before the lease and read after it, so a reader never combines a
+ * lease with a directory below the lease's revision.
+ */
+final class LeaseAuthority implements NamespaceAuthority {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaseAuthority.class);
+
+  private final NodeClock clock;
+  private final EventLoop controlLoop;
+  private final NamespaceDirectory directory;
+  private final String localSite;
+  private final ListenerList<String> listeners = new ListenerList<>();
+  private final Map<String, Long> reportedVersions = new ConcurrentHashMap<>();
+  private volatile long leaseExpiryNanos;
+  private @Nullable ScheduledTask expiryTask;
+
+  LeaseAuthority(NodeRuntime runtime, NamespaceDirectory directory, String localSite) {
+    this.clock = runtime.getClock();
+    this.controlLoop = runtime.getControlLoop();
+    this.directory = directory;
+    this.localSite = localSite;
+    this.leaseExpiryNanos = clock.getMonotonicNanos();
+    directory.addListener(namespace -> listeners.notifyListeners(namespace.getId()));
+  }
+
+  @Override
+  public Authority getAuthority(String namespaceId) {
+    boolean hasLease = getRemainingLeaseNanos() > 0;
+    NamespaceRecord namespace = directory.findById(namespaceId);
+    if (namespace == null
+        || namespace.getDeleted()
+        || namespace.getPendingFailover().getState() == FailoverState.FAILOVER_STATE_REVOKING) {
+      return Authority.UNCONFIRMED;
+    }
+    if (!namespace.getActiveSite().equals(localSite)) {
+      return new Authority.Standby(namespace.getActiveSite());
+    }
+    long version = namespace.getFailoverVersion();
+    if (namespace.getReplicated()
+        && (!hasLease || reportedVersions.getOrDefault(namespaceId, 0L) > version)) {
+      return Authority.UNCONFIRMED;
+    }
+    return new Authority.Active(version);
+  }
+
+  @Override
+  public void reportVersion(String namespaceId, long version) {
+    if (version > reportedVersions.getOrDefault(namespaceId, 0L)) {
+      reportedVersions.merge(namespaceId, version, Math::max);
+      controlLoop.execute(() -> listeners.notifyListeners(namespaceId));
+    }
+  }
+
+  @Override
+  public Subscription addListener(Consumer<String> listener) {
+    return listeners.addListener(listener);
+  }
+
+  /** Returns the time until this node's lease expires, or zero. */
+  long getRemainingLeaseNanos() {
+    // The clock is read first: a reader that sees an expired lease then read the clock before
+    // extendLease wrote the new one, so extendLease also sees the gap and notifies the listeners.
+    long nowNanos = clock.getMonotonicNanos();
+    return Math.max(0, leaseExpiryNanos - nowNanos);
+  }
+
+  /** Call it on the control loop, after the lease's directory has been merged. */
+  void extendLease(long expiryNanos) {
+    long previousExpiryNanos = leaseExpiryNanos;
+    if (expiryNanos - previousExpiryNanos <= 0) {
+      return;
+    }
+    leaseExpiryNanos = expiryNanos;
+    long nowNanos = clock.getMonotonicNanos();
+    if (expiryNanos - nowNanos <= 0) {
+      return;
+    }
+    if (expiryTask != null) {
+      expiryTask.cancel();
+    }
+    expiryTask = controlLoop.schedule(Duration.ofNanos(expiryNanos - nowNanos), this::reportExpiry);
+    if (previousExpiryNanos - nowNanos <= 0) {
+      LOGGER.info("This node has the lease of site {}", localSite);
+      notifyLeaseChange();
+    }
+  }
+
+  private void reportExpiry() {
+    LOGGER.warn("This node's lease has expired; it refuses writes for replicated namespaces");
+    notifyLeaseChange();
+  }
+
+  private void notifyLeaseChange() {
+    for (NamespaceRecord namespace : directory.listNamespaces()) {
+      if (namespace.getReplicated() && namespace.getActiveSite().equals(localSite)) {
+        listeners.notifyListeners(namespace.getId());
+      }
+    }
+  }
+}

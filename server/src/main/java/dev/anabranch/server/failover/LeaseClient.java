@@ -1,0 +1,59 @@
+package dev.anabranch.server.failover;
+
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.protocol.lease.LeasePoll;
+import dev.anabranch.protocol.lease.LeaseUpdate;
+import java.time.Duration;
+
+/**
+ * Keeps one long poll open at the site's metadata leader, for the lease and for directory changes;
+ * see {@link LeaseProtocol}. Runs on the control loop of every node.
+ */
+final class LeaseClient {
+  private static final Duration POLL_TIMEOUT = SiteDirectory.POLL_PERIOD.plusMillis(500);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
+  private final FailoverContext context;
+  private final LeaseAuthority authority;
+  private LeaseUpdate lastUpdate = LeaseUpdate.getDefaultInstance();
+
+  LeaseClient(FailoverContext context, LeaseAuthority authority) {
+    this.context = context;
+    this.authority = authority;
+  }
+
+  void startPoll() {
+    LeasePoll poll =
+        LeasePoll.newBuilder()
+            .setKnownRevision(context.cache().getSnapshot().getRevision())
+            .setSessionEpoch(lastUpdate.getSessionEpoch())
+            .setUpdateSequence(lastUpdate.getUpdateSequence())
+            .build();
+    long sendNanos = context.runtime().getClock().getMonotonicNanos();
+    EventLoop loop = context.runtime().getControlLoop();
+    Futures.handleOnLoop(
+        loop,
+        context
+            .router()
+            .callLeader(
+                context.getLocalSite(),
+                GroupId.SITE_METADATA,
+                LeaseProtocol.POLL,
+                poll,
+                POLL_TIMEOUT),
+        update -> applyUpdate(update, sendNanos),
+        _ -> loop.schedule(RETRY_INTERVAL, this::startPoll));
+  }
+
+  private void applyUpdate(LeaseUpdate update, long sendNanos) {
+    lastUpdate = update;
+    // The lease is valid only with this directory, so the directory goes first.
+    context.cache().mergeDelta(update.getDelta());
+    if (update.getLeaseNanos() > 0) {
+      authority.extendLease(sendNanos + update.getLeaseNanos());
+    }
+    startPoll();
+  }
+}

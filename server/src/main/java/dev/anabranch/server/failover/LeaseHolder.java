@@ -1,0 +1,192 @@
+package dev.anabranch.server.failover;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.lease.GrantRequest;
+import dev.anabranch.protocol.lease.GrantResponse;
+import dev.anabranch.protocol.lease.LeaseStatus;
+import dev.anabranch.protocol.lease.SiteIdentity;
+import dev.anabranch.protocol.namespace.DirectoryCommand;
+import dev.anabranch.protocol.namespace.RegisterSiteCommand;
+import dev.anabranch.server.namespace.MetadataTable;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Renews a site's lease on its metadata leader; see {@link LeaseProtocol}. Each renewal first
+ * confirms the site's metadata quorum, so that one surviving node cannot keep a dead site active.
+ *
+ * <p>The lease goes only to the incarnation that the directory names. A site with empty disks has a
+ * new one. A site whose renewal count is below a voter's has restored disks, and takes a new one.
+ * Registering it revokes the site's versions, so no transition ID is issued twice.
+ */
+final class LeaseHolder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaseHolder.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  private final FailoverContext context;
+  private final NodeClock clock;
+  private final LeaderSession session;
+  private final SiteDirectory siteDirectory;
+  private SiteIdentity identity;
+  private boolean renewedSinceLastRound;
+  private boolean registering;
+  private long heldSinceNanos;
+  private VoterQuorum currentRound = new VoterQuorum();
+  private VoterQuorum previousRound = new VoterQuorum();
+
+  LeaseHolder(
+      FailoverContext context,
+      LeaderSession session,
+      SiteDirectory siteDirectory,
+      SiteIdentity identity) {
+    this.context = context;
+    this.clock = context.runtime().getClock();
+    this.session = session;
+    this.siteDirectory = siteDirectory;
+    this.identity = identity;
+  }
+
+  /** Returns the stored identity, whose incarnation is zero at a new site. */
+  static SiteIdentity readIdentity(KeyValueReader reader) {
+    byte[] row = reader.get(MetadataTable.SITE_IDENTITY.startKey().build());
+    return row == null
+        ? SiteIdentity.getDefaultInstance()
+        : MetadataTable.SITE_IDENTITY.parseRow(SiteIdentity.parser(), row);
+  }
+
+  /** Starts a renewal now, and one per interval until the session closes. */
+  void startRenewal() {
+    if (identity.getIncarnation() == 0) {
+      stageNewIncarnation();
+    } else if (renewedSinceLastRound) {
+      // Only successful rounds count, so that a restored site cannot catch up while isolated.
+      stageIdentity(identity.toBuilder().setRenewalCount(identity.getRenewalCount() + 1).build());
+    }
+    renewedSinceLastRound = false;
+    SiteIdentity confirmedIdentity = identity;
+    continueInSession(
+        session.confirmLeadership(),
+        _ -> {
+          requestGrants(confirmedIdentity);
+          session.getLoop().schedule(LeaseProtocol.RENEWAL_INTERVAL, this::startRenewal);
+        });
+  }
+
+  LeaseStatus getStatus() {
+    long nowNanos = clock.getMonotonicNanos();
+    long remainingNanos = siteDirectory.getRemainingLeaseNanos(nowNanos);
+    return LeaseStatus.newBuilder()
+        .setRemainingMillis(NANOSECONDS.toMillis(remainingNanos))
+        .setHeldMillis(remainingNanos == 0 ? 0 : NANOSECONDS.toMillis(nowNanos - heldSinceNanos))
+        .setGrantCount(Math.max(currentRound.getVoteCount(), previousRound.getVoteCount()))
+        .setVoterCount(context.topology().getGlobalVoters().size())
+        .build();
+  }
+
+  private void requestGrants(SiteIdentity requester) {
+    if (!isRegistered(requester)) {
+      registerIncarnation(requester);
+    }
+    LeaseStatus status = getStatus();
+    GrantRequest request =
+        GrantRequest.newBuilder()
+            .setIdentity(requester)
+            .setKnownRevision(context.cache().getSnapshot().getRevision())
+            .setRemainingMillis(status.getRemainingMillis())
+            .setHeldMillis(status.getHeldMillis())
+            .build();
+    long expiryNanos = clock.getMonotonicNanos() + LeaseProtocol.LEASE_DURATION.toNanos();
+    VoterQuorum round = new VoterQuorum();
+    previousRound = currentRound;
+    currentRound = round;
+    for (NodeId voter : context.topology().getGlobalVoters()) {
+      continueInSession(
+          context.transport().call(voter, LeaseProtocol.GRANT, request, CALL_TIMEOUT),
+          grant -> countGrant(requester, round, expiryNanos, grant));
+    }
+  }
+
+  private void countGrant(
+      SiteIdentity requester, VoterQuorum round, long expiryNanos, GrantResponse grant) {
+    context.cache().mergeDelta(grant.getDelta());
+    if (requester.getIncarnation() != identity.getIncarnation()) {
+      return;
+    }
+    if (grant.getHighestRenewalCount() > identity.getRenewalCount()) {
+      // A deposed leader gets here too, but cannot commit the new incarnation.
+      LOGGER.warn(
+          "A voter has seen renewal {} and this leader only {}; assuming restored disks",
+          grant.getHighestRenewalCount(),
+          identity.getRenewalCount());
+      stageNewIncarnation();
+      return;
+    }
+    boolean wasReached = round.isReached();
+    round.addVote(grant.getVoterSet());
+    if (round.isReached() && !wasReached && isRegistered(requester)) {
+      renewedSinceLastRound = true;
+      // The nodes get the stored directory, so it must include what came with these grants.
+      continueInSession(siteDirectory.storeCachedDirectory(), _ -> extendLease(expiryNanos));
+    }
+  }
+
+  private void extendLease(long expiryNanos) {
+    long nowNanos = clock.getMonotonicNanos();
+    if (siteDirectory.getRemainingLeaseNanos(nowNanos) == 0) {
+      heldSinceNanos = nowNanos;
+    }
+    siteDirectory.extendLease(expiryNanos);
+  }
+
+  private boolean isRegistered(SiteIdentity requester) {
+    return context.cache().getSnapshot().getSite(context.getLocalSite()).getIncarnation()
+        == requester.getIncarnation();
+  }
+
+  private void registerIncarnation(SiteIdentity requester) {
+    if (registering) {
+      return;
+    }
+    registering = true;
+    DirectoryCommand.Builder command =
+        DirectoryCommand.newBuilder()
+            .setRegisterSite(
+                RegisterSiteCommand.newBuilder()
+                    .setSite(context.getLocalSite())
+                    .setIncarnation(requester.getIncarnation()));
+    Futures.handleOnLoop(
+        session.getLoop(),
+        context.directoryClient().sendCommand(command, CALL_TIMEOUT),
+        _ -> registering = false,
+        _ -> registering = false);
+  }
+
+  private void stageNewIncarnation() {
+    long nonZeroIncarnation = context.runtime().getRandom().nextLong() | 1;
+    stageIdentity(SiteIdentity.newBuilder().setIncarnation(nonZeroIncarnation).build());
+  }
+
+  private void stageIdentity(SiteIdentity newIdentity) {
+    identity = newIdentity;
+    session.put(MetadataTable.SITE_IDENTITY.startKey().build(), newIdentity.toByteArray());
+  }
+
+  /** A failure needs no handling: the next round repeats a call, and a new leader a commit. */
+  private <T> void continueInSession(CompletableFuture<T> future, Consumer<T> continuation) {
+    Futures.handleOnLoop(session.getLoop(), future, continuation, LeaseHolder::logFailure);
+  }
+
+  private static void logFailure(ApiException failure) {
+    LOGGER.debug("A step of a lease renewal failed: {}", failure.getMessage());
+  }
+}

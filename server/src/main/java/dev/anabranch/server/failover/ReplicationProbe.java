@@ -1,0 +1,152 @@
+package dev.anabranch.server.failover;
+
+import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.namespace.FailoverRecord;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.replication.Fence;
+import dev.anabranch.protocol.replication.FenceRequest;
+import dev.anabranch.protocol.replication.PartitionStatus;
+import dev.anabranch.protocol.replication.PeerLag;
+import dev.anabranch.server.replication.ReplicationControl;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** The steps of a failover that involve every partition of a site. */
+final class ReplicationProbe {
+  /** The highest lag at which a graceful failover starts to pause writes. */
+  private static final Duration MAX_GRACEFUL_LAG = Duration.ofSeconds(1);
+
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+  private static final Duration COMPARISON_TIMEOUT = Duration.ofMillis(500);
+
+  private final ReplicationControl control;
+  private final NodeClock clock;
+  private final EventLoop loop;
+  private final int partitionCount;
+
+  ReplicationProbe(FailoverContext context) {
+    this.control = new ReplicationControl(context.router());
+    this.clock = context.runtime().getClock();
+    this.loop = context.runtime().getControlLoop();
+    this.partitionCount = context.topology().getPartitionCount();
+  }
+
+  /** Completes when each partition of the active site has had low lag to {@code targetSite}. */
+  CompletableFuture<?> awaitLowLag(NamespaceRecord namespace, String targetSite, Duration timeout) {
+    return retryOnAllPartitions(
+        timeout,
+        (partitionIndex, remainingTime) ->
+            control
+                .getStatus(
+                    namespace.getActiveSite(), partitionIndex, namespace.getId(), remainingTime)
+                .thenApply(status -> requireLowLag(status, targetSite)));
+  }
+
+  /** Completes when every partition of the source site is fenced and the target has its log. */
+  CompletableFuture<?> drainPartitions(
+      String namespaceId, FailoverRecord attempt, Duration timeout) {
+    FenceRequest request =
+        FenceRequest.newBuilder()
+            .setNamespaceId(namespaceId)
+            .setTargetSite(attempt.getTargetSite())
+            .setFence(
+                Fence.newBuilder()
+                    .setFailoverVersion(attempt.getSourceVersion())
+                    .setNamespaceRevision(attempt.getAttemptId()))
+            .build();
+    return retryOnAllPartitions(
+        timeout,
+        (partitionIndex, remainingTime) ->
+            control.fenceAndDrain(attempt.getSourceSite(), partitionIndex, request, remainingTime));
+  }
+
+  /**
+   * Returns the one of {@code candidates} with the most answering partitions and then the most log
+   * entries. The first candidate wins a tie.
+   */
+  CompletableFuture<String> selectLeastLaggingSite(String namespaceId, List<String> candidates) {
+    if (candidates.size() == 1) {
+      return CompletableFuture.completedFuture(candidates.getFirst());
+    }
+    Comparator<SiteProgress> order =
+        Comparator.comparingInt(SiteProgress::partitionCount)
+            .thenComparingLong(SiteProgress::entryCount);
+    return Futures.collectAll(
+            candidates.stream().map(site -> measureProgress(namespaceId, site)).toList())
+        .thenApply(sites -> Collections.max(sites, order).site());
+  }
+
+  private CompletableFuture<SiteProgress> measureProgress(String namespaceId, String site) {
+    SiteProgress none = new SiteProgress(site, 0, 0);
+    return callAllPartitions(
+            partitionIndex ->
+                control
+                    .getStatus(site, partitionIndex, namespaceId, COMPARISON_TIMEOUT)
+                    .thenApply(status -> new SiteProgress(site, 1, countEntries(status)))
+                    .exceptionally(_ -> none))
+        .thenApply(partitions -> partitions.stream().reduce(none, SiteProgress::addProgress));
+  }
+
+  private <T> CompletableFuture<List<T>> retryOnAllPartitions(
+      Duration timeout, BiFunction<Integer, Duration, CompletableFuture<T>> call) {
+    long deadlineNanos = clock.getMonotonicNanos() + timeout.toNanos();
+    Supplier<Duration> remainingTime =
+        () -> Duration.ofNanos(Math.max(0, deadlineNanos - clock.getMonotonicNanos()));
+    return callAllPartitions(
+        partitionIndex ->
+            Futures.retryWhileUnavailable(
+                    loop,
+                    RETRY_INTERVAL,
+                    remainingTime,
+                    () -> call.apply(partitionIndex, remainingTime.get()))
+                .exceptionally(
+                    failure -> {
+                      String cause = Futures.requireApiException(failure).getMessage();
+                      throw new ApiException(
+                          Code.ABORTED, "partition " + partitionIndex + ": " + cause);
+                    }));
+  }
+
+  private <T> CompletableFuture<List<T>> callAllPartitions(IntFunction<CompletableFuture<T>> call) {
+    return Futures.collectAll(IntStream.range(0, partitionCount).mapToObj(call).toList());
+  }
+
+  private static PartitionStatus requireLowLag(PartitionStatus status, String targetSite) {
+    PeerLag lag =
+        status.getPeersList().stream()
+            .filter(peer -> peer.getSite().equals(targetSite))
+            .findFirst()
+            .orElse(PeerLag.getDefaultInstance());
+    if (!lag.getReachable() || lag.getSeeding()) {
+      String state = lag.getSeeding() ? "is receiving a full copy" : "is unreachable";
+      throw new ApiException(Code.UNAVAILABLE, "site " + targetSite + " " + state);
+    }
+    if (lag.getAgeMillis() > MAX_GRACEFUL_LAG.toMillis()) {
+      throw new ApiException(
+          Code.UNAVAILABLE, "site %s lags by %d ms".formatted(targetSite, lag.getAgeMillis()));
+    }
+    return status;
+  }
+
+  private static long countEntries(PartitionStatus status) {
+    return status.getLogsList().stream().mapToLong(log -> log.getWatermark().getSequence()).sum();
+  }
+
+  private record SiteProgress(String site, int partitionCount, long entryCount) {
+    SiteProgress addProgress(SiteProgress other) {
+      return new SiteProgress(
+          site, partitionCount + other.partitionCount, entryCount + other.entryCount);
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package dev.anabranch.server.failover;
+
+import com.google.rpc.Code;
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.runtime.ScheduledTask;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.lease.LeasePoll;
+import dev.anabranch.protocol.lease.LeaseUpdate;
+import dev.anabranch.protocol.namespace.DirectoryDelta;
+import dev.anabranch.protocol.namespace.DirectoryRevision;
+import dev.anabranch.server.namespace.DirectoryCache;
+import dev.anabranch.server.namespace.DirectoryStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores a site's copy of the directory, and answers its nodes' long polls with that copy and the
+ * site's lease. Call it on the loop of the site metadata session.
+ */
+final class SiteDirectory {
+  /** The longest time for which a poll is parked. */
+  static final Duration POLL_PERIOD = Duration.ofSeconds(1);
+
+  private final NodeClock clock;
+  private final LeaderSession session;
+  private final DirectoryStore store;
+  private final DirectoryCache cache;
+  private List<ParkedPoll> parkedPolls = new ArrayList<>();
+  private @Nullable ScheduledTask pollTimeout;
+  private long updateSequence;
+  private boolean leaseAcquired;
+  private long leaseExpiryNanos;
+
+  SiteDirectory(
+      NodeClock clock, LeaderSession session, DirectoryStore store, DirectoryCache cache) {
+    this.clock = clock;
+    this.session = session;
+    this.store = store;
+    this.cache = cache;
+    cache.mergeDelta(store.getCommitted().createDelta(cache.getSnapshot().getRevision()));
+  }
+
+  CompletableFuture<DirectoryRevision> storeDelta(DirectoryDelta delta) {
+    cache.mergeDelta(delta);
+    return storeCachedDirectory();
+  }
+
+  /** Commits this node's directory as the site's copy, and sends it to the waiting nodes. */
+  CompletableFuture<DirectoryRevision> storeCachedDirectory() {
+    long previousRevision = store.getStaged().getRevision();
+    store.stageDelta(cache.getSnapshot().createDelta(previousRevision));
+    long revision = store.getStaged().getRevision();
+    return store
+        .awaitCommit()
+        .thenApply(
+            _ -> {
+              if (revision > previousRevision) {
+                publishUpdate();
+              }
+              return DirectoryRevision.newBuilder().setRevision(revision).build();
+            });
+  }
+
+  /** Publishes a lease. The site's copy must have reached the revision of each of its grants. */
+  void extendLease(long expiryNanos) {
+    if (!leaseAcquired || expiryNanos - leaseExpiryNanos > 0) {
+      leaseAcquired = true;
+      leaseExpiryNanos = expiryNanos;
+      publishUpdate();
+    }
+  }
+
+  /** Returns the time from {@code nowNanos} to the end of the lease, or zero. */
+  long getRemainingLeaseNanos(long nowNanos) {
+    return leaseAcquired ? Math.max(0, leaseExpiryNanos - nowNanos) : 0;
+  }
+
+  CompletableFuture<LeaseUpdate> pollUpdate(LeasePoll request) {
+    ParkedPoll poll = new ParkedPoll(request, clock.getMonotonicNanos(), new CompletableFuture<>());
+    if (request.getSessionEpoch() != session.getEpoch()
+        || request.getUpdateSequence() != updateSequence) {
+      answerPoll(poll);
+    } else {
+      parkedPolls.add(poll);
+      if (pollTimeout == null) {
+        pollTimeout = session.getLoop().schedule(POLL_PERIOD, this::publishUpdate);
+      }
+    }
+    return poll.response();
+  }
+
+  void failParkedPolls() {
+    ApiException error = new ApiException(Code.UNAVAILABLE, "The site metadata leader changed.");
+    takeParkedPolls().forEach(poll -> poll.response().completeExceptionally(error));
+  }
+
+  private void publishUpdate() {
+    updateSequence++;
+    takeParkedPolls().forEach(this::answerPoll);
+  }
+
+  private List<ParkedPoll> takeParkedPolls() {
+    if (pollTimeout != null) {
+      pollTimeout.cancel();
+      pollTimeout = null;
+    }
+    List<ParkedPoll> polls = parkedPolls;
+    parkedPolls = new ArrayList<>();
+    return polls;
+  }
+
+  private void answerPoll(ParkedPoll poll) {
+    poll.response()
+        .complete(
+            LeaseUpdate.newBuilder()
+                .setDelta(store.getCommitted().createDelta(poll.request().getKnownRevision()))
+                .setSessionEpoch(session.getEpoch())
+                .setUpdateSequence(updateSequence)
+                .setLeaseNanos(getRemainingLeaseNanos(poll.arrivalNanos()))
+                .build());
+  }
+
+  private record ParkedPoll(
+      LeasePoll request, long arrivalNanos, CompletableFuture<LeaseUpdate> response) {}
+}

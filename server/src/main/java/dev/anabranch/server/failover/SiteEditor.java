@@ -1,0 +1,113 @@
+package dev.anabranch.server.failover;
+
+import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_AUTOMATIC;
+import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_DRAINING;
+
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.namespace.FailoverRecord;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.namespace.RegisterSiteCommand;
+import dev.anabranch.protocol.namespace.SiteRecord;
+import dev.anabranch.server.namespace.DirectoryChange;
+import java.time.Duration;
+import java.util.List;
+
+/** Registers and retires sites on the global leader. */
+final class SiteEditor {
+  private final List<String> deploymentSites;
+  private final FailoverEditor failoverEditor;
+  private final VoterMonitor monitor;
+
+  SiteEditor(List<String> deploymentSites, FailoverEditor failoverEditor, VoterMonitor monitor) {
+    this.deploymentSites = deploymentSites;
+    this.failoverEditor = failoverEditor;
+    this.monitor = monitor;
+  }
+
+  /**
+   * Records a site's incarnation. A new one rejoins a retired site, and in the same revision
+   * revokes every version that the previous incarnation may have written under.
+   */
+  void registerSite(DirectoryChange change, RegisterSiteCommand command) {
+    String site = command.getSite();
+    SiteRecord previous = change.getBase().getSite(site);
+    if (previous.getIncarnation() == command.getIncarnation()) {
+      return;
+    }
+    change.putSite(
+        SiteRecord.newBuilder().setName(site).setIncarnation(command.getIncarnation()).build());
+    for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
+      if (namespace.getRetiredSitesList().contains(site)) {
+        change.putNamespace(setRetired(namespace, site, false));
+      } else if (namespace.getReplicated() && previous.getIncarnation() != 0) {
+        discardPreviousIncarnation(change, namespace, site);
+      }
+    }
+  }
+
+  /** Removes {@code site} from every replicated namespace, until it registers with new disks. */
+  void retireSite(DirectoryChange change, String site) {
+    if (!deploymentSites.contains(site)) {
+      throw new ApiException(
+          Code.INVALID_ARGUMENT,
+          "Unknown site '%s'. The sites are %s.".formatted(site, deploymentSites));
+    }
+    SiteRecord record = change.getBase().getSite(site);
+    if (record.getRetired()) {
+      return;
+    }
+    if (!monitor.hasLapsed(site, Duration.ZERO)) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "Site " + site + " is not known to be down. Stop it before you retire it.");
+    }
+    change.putSite(record.toBuilder().setRetired(true).build());
+    for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
+      if (!namespace.getReplicated() || !namespace.getSitesList().contains(site)) {
+        continue;
+      }
+      if (namespace.getActiveSite().equals(site)
+          || namespace.getPendingFailover().getTargetSite().equals(site)) {
+        throw new ApiException(
+            Code.FAILED_PRECONDITION,
+            "Namespace %s is active at site %s or is moving there. Fail it over first."
+                .formatted(namespace.getName(), site));
+      }
+      change.putNamespace(setRetired(namespace, site, true));
+    }
+  }
+
+  private void discardPreviousIncarnation(
+      DirectoryChange change, NamespaceRecord namespace, String site) {
+    FailoverRecord pending = namespace.getPendingFailover();
+    boolean isDraining = pending.getState() == FAILOVER_STATE_DRAINING;
+    String reason = "site " + site + " started with empty or restored disks";
+    if (namespace.getActiveSite().equals(site) && (isDraining || !namespace.hasPendingFailover())) {
+      // The coordinator prefers a healthy standby, and otherwise gives this site a new version.
+      failoverEditor.startAttempt(
+          change,
+          namespace.getId(),
+          FailoverRecord.newBuilder()
+              .setKind(FAILOVER_KIND_AUTOMATIC)
+              .setTargetSite(site)
+              .setReason(reason));
+    } else if (isDraining && pending.getTargetSite().equals(site)) {
+      failoverEditor.abortAttempt(change, namespace.getId(), reason);
+    }
+  }
+
+  private NamespaceRecord.Builder setRetired(
+      NamespaceRecord namespace, String changedSite, boolean retired) {
+    NamespaceRecord.Builder updated = namespace.toBuilder().clearSites().clearRetiredSites();
+    for (String site : deploymentSites) {
+      boolean isChanged = site.equals(changedSite);
+      if (isChanged ? retired : namespace.getRetiredSitesList().contains(site)) {
+        updated.addRetiredSites(site);
+      } else if (isChanged || namespace.getSitesList().contains(site)) {
+        updated.addSites(site);
+      }
+    }
+    return updated;
+  }
+}

@@ -1,0 +1,52 @@
+package dev.anabranch.server.failover;
+
+import dev.anabranch.cluster.consensus.GroupKind;
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.membership.GroupLeader;
+import dev.anabranch.cluster.membership.LeaderEndpoint;
+import dev.anabranch.protocol.lease.SiteIdentity;
+import dev.anabranch.server.namespace.DirectoryClient;
+import dev.anabranch.server.namespace.DirectoryStore;
+import java.util.concurrent.CompletableFuture;
+
+/** The directory copy and the lease holder of one session of a site's metadata group. */
+final class SiteMetadataLeader implements GroupLeader {
+  private final SiteDirectory siteDirectory;
+  private final LeaseHolder leaseHolder;
+
+  private SiteMetadataLeader(
+      FailoverContext context, LeaderSession session, DirectoryStore store, SiteIdentity identity) {
+    siteDirectory =
+        new SiteDirectory(context.runtime().getClock(), session, store, context.cache());
+    leaseHolder = new LeaseHolder(context, session, siteDirectory, identity);
+    if (context.isMultiSite()) {
+      session.getLoop().execute(leaseHolder::startRenewal);
+    }
+  }
+
+  static void hostService(FailoverContext context) {
+    LeaderEndpoint<SiteMetadataLeader> endpoint =
+        context
+            .router()
+            .hostService(GroupKind.SITE_METADATA, session -> loadLeader(context, session));
+    endpoint.register(LeaseProtocol.POLL, (leader, poll) -> leader.siteDirectory.pollUpdate(poll));
+    endpoint.register(
+        DirectoryClient.STORE_AT_SITE, (leader, delta) -> leader.siteDirectory.storeDelta(delta));
+    endpoint.register(
+        LeaseProtocol.GET_STATUS,
+        (leader, _) -> CompletableFuture.completedFuture(leader.leaseHolder.getStatus()));
+  }
+
+  private static CompletableFuture<SiteMetadataLeader> loadLeader(
+      FailoverContext context, LeaderSession session) {
+    return DirectoryStore.loadStore(session)
+        .thenCombine(
+            session.read(LeaseHolder::readIdentity),
+            (store, identity) -> new SiteMetadataLeader(context, session, store, identity));
+  }
+
+  @Override
+  public void close() {
+    siteDirectory.failParkedPolls();
+  }
+}

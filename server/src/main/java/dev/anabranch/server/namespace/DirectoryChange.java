@@ -1,0 +1,70 @@
+package dev.anabranch.server.namespace;
+
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.namespace.DirectoryDelta;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.namespace.SiteRecord;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Collects the records of one atomic change to the directory: its next revision. */
+public final class DirectoryChange {
+  private final DirectorySnapshot base;
+  private final Map<String, NamespaceRecord> changedNamespaces = new TreeMap<>();
+  private final Map<String, SiteRecord> changedSites = new TreeMap<>();
+
+  public DirectoryChange(DirectorySnapshot base) {
+    this.base = base;
+  }
+
+  /** Returns the directory without this change. */
+  public DirectorySnapshot getBase() {
+    return base;
+  }
+
+  /** Returns the revision that this change gets. */
+  public long getRevision() {
+    return base.getRevision() + 1;
+  }
+
+  /**
+   * Returns the record with {@code namespaceId} as it is in this change.
+   *
+   * @throws ApiException {@code NOT_FOUND} if the namespace is unknown or deleted
+   */
+  public NamespaceRecord getNamespace(String namespaceId) {
+    NamespaceRecord namespace =
+        changedNamespaces.getOrDefault(namespaceId, base.findById(namespaceId));
+    if (namespace == null) {
+      throw new ApiException(Code.NOT_FOUND, "No namespace has the ID " + namespaceId + ".");
+    }
+    if (namespace.getDeleted()) {
+      throw NamespaceDirectory.createNotFoundError(namespace.getName());
+    }
+    return namespace;
+  }
+
+  public void putNamespace(NamespaceRecord.Builder namespace) {
+    changedNamespaces.put(namespace.getId(), namespace.setRevision(getRevision()).build());
+  }
+
+  public void putSite(SiteRecord site) {
+    changedSites.put(site.getName(), site);
+  }
+
+  public boolean isEmpty() {
+    return changedNamespaces.isEmpty() && changedSites.isEmpty();
+  }
+
+  public DirectoryDelta buildDelta() {
+    Map<String, SiteRecord> sites = new TreeMap<>(changedSites);
+    base.listSites().forEach(site -> sites.putIfAbsent(site.getName(), site));
+    return DirectoryDelta.newBuilder()
+        .setBaseRevision(base.getRevision())
+        .setRevision(getRevision())
+        .addAllNamespaces(changedNamespaces.values())
+        .addAllSites(sites.values())
+        .build();
+  }
+}

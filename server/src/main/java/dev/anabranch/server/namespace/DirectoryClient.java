@@ -1,0 +1,90 @@
+package dev.anabranch.server.namespace;
+
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.transport.PeerMethod;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.namespace.DirectoryCommand;
+import dev.anabranch.protocol.namespace.DirectoryDelta;
+import dev.anabranch.protocol.namespace.DirectoryRevision;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Sends commands to the global metadata leader, from any node. Thread-safe. */
+public final class DirectoryClient {
+  /** Served by the global metadata leader. Every command is idempotent. */
+  public static final PeerMethod<DirectoryCommand, DirectoryDelta> EXECUTE =
+      new PeerMethod<>(
+          "directory.execute",
+          TrafficClass.CONTROL,
+          DirectoryCommand.parser(),
+          DirectoryDelta.parser());
+
+  /** Served by a site's metadata leader, which returns the revision that it has stored. */
+  public static final PeerMethod<DirectoryDelta, DirectoryRevision> STORE_AT_SITE =
+      new PeerMethod<>(
+          "directory.store",
+          TrafficClass.CONTROL,
+          DirectoryDelta.parser(),
+          DirectoryRevision.parser());
+
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+  private static final Duration STORE_TIMEOUT = Duration.ofSeconds(1);
+
+  private final EventLoop controlLoop;
+  private final GroupRouter router;
+  private final DirectoryCache cache;
+  private final String localSite;
+
+  public DirectoryClient(
+      EventLoop controlLoop, GroupRouter router, DirectoryCache cache, String localSite) {
+    this.controlLoop = controlLoop;
+    this.router = router;
+    this.cache = cache;
+    this.localSite = localSite;
+  }
+
+  /**
+   * Sends {@code command} once. The result completes on the control loop with this node's
+   * directory, which by then includes the command and every change committed before the call.
+   */
+  public CompletableFuture<DirectorySnapshot> sendCommand(
+      DirectoryCommand.Builder command, Duration timeout) {
+    DirectoryCommand request = command.setKnownRevision(cache.getSnapshot().getRevision()).build();
+    return router
+        .callLeader(localSite, GroupId.GLOBAL_METADATA, EXECUTE, request, timeout)
+        .thenApplyAsync(
+            delta -> {
+              cache.mergeDelta(delta);
+              return cache.getSnapshot();
+            },
+            controlLoop);
+  }
+
+  /**
+   * Repeats {@link #sendCommand} through leader changes, then tries to store the result at the
+   * local site, so that the client's next request finds it on the site's other nodes too.
+   */
+  public CompletableFuture<DirectorySnapshot> executeCommand(
+      DirectoryCommand.Builder command, Supplier<Duration> remainingTime) {
+    long knownRevision = cache.getSnapshot().getRevision();
+    return Futures.retryWhileUnavailable(
+            controlLoop,
+            RETRY_INTERVAL,
+            remainingTime,
+            () -> sendCommand(command, remainingTime.get()))
+        .thenCompose(directory -> storeAtLocalSite(directory, knownRevision));
+  }
+
+  private CompletableFuture<DirectorySnapshot> storeAtLocalSite(
+      DirectorySnapshot directory, long knownRevision) {
+    DirectoryDelta delta = directory.createDelta(knownRevision);
+    // A failure only delays the change: the global leader also sends it to every site.
+    return router
+        .callLeader(localSite, GroupId.SITE_METADATA, STORE_AT_SITE, delta, STORE_TIMEOUT)
+        .handle((_, _) -> directory);
+  }
+}

@@ -1,0 +1,35 @@
+package dev.anabranch.server.namespace;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import dev.anabranch.cluster.storage.KeyBuilder;
+
+/** The namespace and lease tables of the metadata groups. Prefixes are part of the disk format. */
+public enum MetadataTable {
+  /** One row: the directory's revision and site records. */
+  DIRECTORY_HEADER(0x40),
+  /** (namespace ID): a namespace record. */
+  NAMESPACE(0x41),
+  /** One row, in a site's group only: the site's incarnation and renewal count. */
+  SITE_IDENTITY(0x42);
+
+  private final int prefix;
+
+  MetadataTable(int prefix) {
+    this.prefix = prefix;
+  }
+
+  /** Returns a builder that holds this table's prefix. */
+  public KeyBuilder startKey() {
+    return new KeyBuilder().addByte(prefix);
+  }
+
+  /** Parses a row of this table. */
+  public <T> T parseRow(Parser<T> parser, byte[] value) {
+    try {
+      return parser.parseFrom(value);
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalStateException("A row of the table " + this + " is corrupt", exception);
+    }
+  }
+}

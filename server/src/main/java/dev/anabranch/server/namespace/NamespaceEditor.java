@@ -1,0 +1,121 @@
+package dev.anabranch.server.namespace;
+
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.namespace.CreateNamespaceCommand;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.namespace.UpdateNamespaceCommand;
+import io.temporal.api.errordetails.v1.NamespaceAlreadyExistsFailure;
+import java.util.List;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+
+/** Validates and applies the commands that create, update and delete namespaces. */
+public final class NamespaceEditor {
+  private static final int MAX_NAMESPACE_COUNT = 10_000;
+  private static final Pattern NAME_FORMAT = Pattern.compile("[^\\s\\p{Cntrl}]{1,255}");
+
+  private final List<String> deploymentSites;
+
+  public NamespaceEditor(List<String> deploymentSites) {
+    this.deploymentSites = deploymentSites;
+  }
+
+  /** Returns a new namespace ID. Temporal's tools expect the format of a UUID. */
+  public static String createNamespaceId(RandomGenerator random) {
+    return new UUID(random.nextLong(), random.nextLong()).toString();
+  }
+
+  /** Adds the namespace to {@code change}, unless an earlier try of the command has created it. */
+  public void createNamespace(DirectoryChange change, CreateNamespaceCommand command) {
+    DirectorySnapshot directory = change.getBase();
+    if (directory.findById(command.getNamespaceId()) != null) {
+      return;
+    }
+    requireAvailableName(directory, command.getName());
+    List<String> sites = resolveSites(command);
+    if (!sites.contains(command.getActiveSite())
+        || directory.getSite(command.getActiveSite()).getRetired()) {
+      throw new ApiException(
+          Code.INVALID_ARGUMENT,
+          "The active site '%s' must be one of %s, and not retired."
+              .formatted(command.getActiveSite(), sites));
+    }
+    NamespaceRecord.Builder namespace =
+        NamespaceRecord.newBuilder()
+            .setId(command.getNamespaceId())
+            .setName(command.getName())
+            .setReplicated(sites.size() > 1)
+            .setActiveSite(command.getActiveSite())
+            .setFailoverVersion(
+                FailoverVersions.getInitialVersion(
+                    deploymentSites.indexOf(command.getActiveSite())))
+            .setSettings(
+                SettingsEditor.applyUpdate(SettingsEditor.DEFAULTS, command.getSettings()));
+    for (String site : sites) {
+      if (directory.getSite(site).getRetired()) {
+        namespace.addRetiredSites(site);
+      } else {
+        namespace.addSites(site);
+      }
+    }
+    change.putNamespace(namespace);
+  }
+
+  public void updateNamespace(DirectoryChange change, UpdateNamespaceCommand command) {
+    NamespaceRecord namespace = change.getNamespace(command.getNamespaceId());
+    change.putNamespace(
+        namespace.toBuilder()
+            .setSettings(
+                SettingsEditor.applyUpdate(namespace.getSettings(), command.getSettings())));
+  }
+
+  /** Marks the namespace as deleted, unless it already is. */
+  public void deleteNamespace(DirectoryChange change, String namespaceId) {
+    NamespaceRecord existing = change.getBase().findById(namespaceId);
+    if (existing != null && existing.getDeleted()) {
+      return;
+    }
+    change.putNamespace(
+        change.getNamespace(namespaceId).toBuilder()
+            .setDeleted(true)
+            .clearPendingFailover()
+            .clearFailovers()
+            .clearSettings());
+  }
+
+  private static void requireAvailableName(DirectorySnapshot directory, String name) {
+    if (!NAME_FORMAT.matcher(name).matches()) {
+      throw new ApiException(
+          Code.INVALID_ARGUMENT,
+          "A namespace name must have 1 to 255 characters and no whitespace: '" + name + "'.");
+    }
+    if (directory.findByName(name) != null) {
+      throw new ApiException(
+          Code.ALREADY_EXISTS,
+          "Namespace " + name + " already exists.",
+          NamespaceAlreadyExistsFailure.getDefaultInstance());
+    }
+    if (directory.listLiveNamespaces().size() >= MAX_NAMESPACE_COUNT) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "The deployment has reached its limit of " + MAX_NAMESPACE_COUNT + " namespaces.");
+    }
+  }
+
+  /** Returns the command's sites in the deployment's order. */
+  private List<String> resolveSites(CreateNamespaceCommand command) {
+    List<String> requestedSites = command.getSitesList();
+    for (String site : requestedSites) {
+      if (!deploymentSites.contains(site)) {
+        throw new ApiException(
+            Code.INVALID_ARGUMENT,
+            "Unknown site '%s'. The sites are %s.".formatted(site, deploymentSites));
+      }
+    }
+    return requestedSites.isEmpty()
+        ? deploymentSites
+        : deploymentSites.stream().filter(requestedSites::contains).toList();
+  }
+}

@@ -1,0 +1,94 @@
+package dev.anabranch.server.namespace;
+
+import com.google.protobuf.Duration;
+import com.google.protobuf.util.Durations;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.namespace.NamespaceSettings;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
+import io.temporal.api.enums.v1.IndexedValueType;
+
+/** The defaults and limits of a namespace's settings. */
+final class SettingsEditor {
+  static final NamespaceSettings DEFAULTS =
+      NamespaceSettings.newBuilder()
+          .setRetention(Durations.fromDays(3))
+          .setAutomaticFailover(true)
+          .setAutomaticFailoverDelay(Durations.fromSeconds(2))
+          .build();
+
+  private static final Duration MIN_RETENTION = Durations.fromSeconds(1);
+  private static final Duration MAX_RETENTION = Durations.fromDays(36_500);
+  private static final Duration MAX_FAILOVER_DELAY = Durations.fromDays(1);
+  private static final int MAX_SETTINGS_BYTES = 64 * 1024;
+
+  private SettingsEditor() {}
+
+  /** Returns the updated settings, or throws the error that names the invalid value. */
+  static NamespaceSettings applyUpdate(NamespaceSettings settings, SettingsUpdate update) {
+    NamespaceSettings.Builder updated = settings.toBuilder().putAllData(update.getDataMap());
+    if (update.hasDescription()) {
+      updated.setDescription(update.getDescription());
+    }
+    if (update.hasOwnerEmail()) {
+      updated.setOwnerEmail(update.getOwnerEmail());
+    }
+    if (update.hasRetention()) {
+      requireRange("retention", update.getRetention(), MIN_RETENTION, MAX_RETENTION);
+      updated.setRetention(update.getRetention());
+    }
+    if (update.hasForwardWrites()) {
+      updated.setForwardWrites(update.getForwardWrites());
+    }
+    if (update.hasAutomaticFailover()) {
+      updated.setAutomaticFailover(update.getAutomaticFailover());
+    }
+    if (update.hasAutomaticFailoverDelay()) {
+      Duration delay = update.getAutomaticFailoverDelay();
+      requireRange("automatic failover delay", delay, Durations.ZERO, MAX_FAILOVER_DELAY);
+      updated.setAutomaticFailoverDelay(delay);
+    }
+    update.getRemovedSearchAttributesList().forEach(updated::removeCustomSearchAttributes);
+    update
+        .getAddedSearchAttributesMap()
+        .forEach((name, type) -> addSearchAttribute(updated, name, type));
+    NamespaceSettings result = updated.build();
+    if (result.getSerializedSize() > MAX_SETTINGS_BYTES) {
+      throw new ApiException(
+          Code.INVALID_ARGUMENT,
+          "The namespace's settings have %d bytes; the limit is %d."
+              .formatted(result.getSerializedSize(), MAX_SETTINGS_BYTES));
+    }
+    return result;
+  }
+
+  private static void addSearchAttribute(
+      NamespaceSettings.Builder settings, String name, IndexedValueType type) {
+    if (name.isEmpty()
+        || type == IndexedValueType.INDEXED_VALUE_TYPE_UNSPECIFIED
+        || type == IndexedValueType.UNRECOGNIZED) {
+      throw new ApiException(
+          Code.INVALID_ARGUMENT, "The search attribute '" + name + "' needs a name and a type.");
+    }
+    IndexedValueType existingType = settings.getCustomSearchAttributesOrDefault(name, type);
+    if (existingType != type) {
+      throw new ApiException(
+          Code.ALREADY_EXISTS,
+          "Search attribute %s already exists with the type %s.".formatted(name, existingType));
+    }
+    settings.putCustomSearchAttributes(name, type);
+  }
+
+  private static void requireRange(
+      String settingName, Duration value, Duration minimum, Duration maximum) {
+    if (!Durations.isValid(value)
+        || Durations.compare(value, minimum) < 0
+        || Durations.compare(value, maximum) > 0) {
+      throw new ApiException(
+          Code.INVALID_ARGUMENT,
+          "The %s must be between %d and %d seconds: %d."
+              .formatted(
+                  settingName, minimum.getSeconds(), maximum.getSeconds(), value.getSeconds()));
+    }
+  }
+}
