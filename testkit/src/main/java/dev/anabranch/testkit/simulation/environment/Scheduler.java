@@ -7,6 +7,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs events in virtual time on the calling thread. Events with equal times run in FIFO order. */
@@ -18,6 +19,7 @@ public final class Scheduler {
   private final long seed;
   private final SplittableRandom random;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final SimulationLog log = new SimulationLog(this);
   private long nowNanos;
   private long nextSequence;
   private long traceHash;
@@ -30,7 +32,7 @@ public final class Scheduler {
   }
 
   /** Returns the scheduler whose event the calling thread is running. */
-  public static @Nullable Scheduler findRunningScheduler() {
+  static @Nullable Scheduler findRunningScheduler() {
     return RUNNING_SCHEDULER.isBound() ? RUNNING_SCHEDULER.get() : null;
   }
 
@@ -40,6 +42,10 @@ public final class Scheduler {
 
   public long getSeed() {
     return seed;
+  }
+
+  public SimulationLog getLog() {
+    return log;
   }
 
   public long getNowNanos() {
@@ -106,6 +112,21 @@ public final class Scheduler {
     return future.join();
   }
 
+  /** Passes the outcome of {@code future} on. An exception in a handler fails the simulation. */
+  public <T> void handleOutcome(
+      CompletableFuture<T> future, Consumer<T> resultHandler, Consumer<Throwable> failureHandler) {
+    future.whenComplete(
+        (result, failure) ->
+            runGuarded(
+                () -> {
+                  if (failure == null) {
+                    resultHandler.accept(result);
+                  } else {
+                    failureHandler.accept(failure);
+                  }
+                }));
+  }
+
   /** Ends the simulation after the current event, even if the caller swallows exceptions. */
   public void reportFailure(String description, @Nullable Throwable cause) {
     if (failure == null) {
@@ -154,13 +175,17 @@ public final class Scheduler {
     if (task != null) {
       nowNanos = event.timeNanos;
       addToTrace(nowNanos);
-      try {
-        task.run();
-      } catch (RuntimeException | AssertionError exception) {
-        reportFailure(exception.toString(), exception);
-      }
+      runGuarded(task);
     }
     return true;
+  }
+
+  private void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | AssertionError exception) {
+      reportFailure(exception.toString(), exception);
+    }
   }
 
   private static final class Event implements Comparable<Event>, ScheduledTask {

@@ -61,6 +61,10 @@ final class TaskQueue implements EventLoop {
     return scheduler.getCurrentQueue() == this;
   }
 
+  boolean isAlive() {
+    return process.isAlive();
+  }
+
   void addBlockedTime(long durationNanos) {
     blockedNanos += durationNanos;
   }

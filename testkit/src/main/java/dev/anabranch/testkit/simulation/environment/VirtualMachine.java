@@ -8,12 +8,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A clock, a disk and a network address, with at most one running process. */
 public final class VirtualMachine {
-  private static final Logger logger = LoggerFactory.getLogger(VirtualMachine.class);
+
   private static final long MAX_MONOTONIC_ORIGIN_NANOS = 1L << 55;
 
   private final NodeId nodeId;
@@ -56,7 +54,7 @@ public final class VirtualMachine {
   /** Starts a process. Its monotonic clock has a new origin, which can be negative. */
   public VirtualProcess startProcess() {
     checkState(process == null, "%s already runs a process", nodeId);
-    logger.info("Starting {}", nodeId);
+    logAction("starts");
     isPowered = true;
     clock.setMonotonicOrigin(
         random.nextLong(-MAX_MONOTONIC_ORIGIN_NANOS, MAX_MONOTONIC_ORIGIN_NANOS));
@@ -67,7 +65,7 @@ public final class VirtualMachine {
   /** Acts as SIGKILL: peers see broken connections, and unsynced file writes stay readable. */
   public void killProcess() {
     if (process != null) {
-      logger.info("Killing {}", nodeId);
+      logAction("is killed");
       terminateProcess();
       network.reportDisconnects(nodeId);
     }
@@ -75,7 +73,7 @@ public final class VirtualMachine {
 
   /** Stops the machine silently. Unsynced writes are lost, torn or kept, at random. */
   public void cutPower() {
-    logger.info("Cutting the power of {}", nodeId);
+    logAction("loses power");
     terminateProcess();
     isPowered = false;
     disk.loseUnsyncedWrites();
@@ -84,13 +82,14 @@ public final class VirtualMachine {
   /** Acts as SIGSTOP. Frames and due timers queue up. */
   public void pauseProcess() {
     if (process != null) {
-      logger.info("Pausing {}", nodeId);
+      logAction("is paused");
       process.setPaused(true);
     }
   }
 
   public void resumeProcess() {
     if (process != null) {
+      logAction("resumes");
       process.setPaused(false);
     }
   }
@@ -118,8 +117,12 @@ public final class VirtualMachine {
     if (!isHaltExpected.test(cause)) {
       scheduler.reportFailure(nodeId + " halted: " + reason + ": " + cause, cause);
     }
-    logger.info("{} halted: {}: {}", nodeId, reason, cause.toString());
+    logAction("halts: " + reason + ": " + cause);
     killProcess();
+  }
+
+  private void logAction(String action) {
+    scheduler.getLog().logAction(nodeId + " " + action);
   }
 
   private void terminateProcess() {

@@ -31,6 +31,7 @@ public final class VirtualProcess implements NodeRuntime {
   private final List<TaskQueue> queues = new ArrayList<>();
   private final List<EventLoop> dataLoops = new ArrayList<>();
   private final List<TaskQueue> backgroundThreads = new ArrayList<>();
+  private final List<Runnable> terminationListeners = new ArrayList<>();
   private final TaskQueue controlLoop;
   private final TaskQueue networkThread;
   private boolean isAlive = true;
@@ -69,6 +70,11 @@ public final class VirtualProcess implements NodeRuntime {
   /** Returns the thread on which frames and client requests arrive. */
   public Executor getNetworkExecutor() {
     return networkThread;
+  }
+
+  /** Runs {@code listener} outside the process, just after the process has ended. */
+  public void addTerminationListener(Runnable listener) {
+    terminationListeners.add(listener);
   }
 
   public boolean isAlive() {
@@ -148,6 +154,7 @@ public final class VirtualProcess implements NodeRuntime {
   void terminate() {
     isAlive = false;
     queues.forEach(TaskQueue::discardTasks);
+    terminationListeners.forEach(listener -> scheduler.scheduleNanos(0, listener));
   }
 
   private TaskQueue createQueue(String name, Duration maxDelay) {
