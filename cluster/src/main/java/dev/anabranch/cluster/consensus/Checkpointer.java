@@ -1,0 +1,104 @@
+package dev.anabranch.cluster.consensus;
+
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.protocol.consensus.EntryId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Truncates the write-ahead log each time it starts a new segment. The steps run in this order:
+ *
+ * <ol>
+ *   <li>Note each replica's applied entry.
+ *   <li>Flush the store, which makes those entries redundant for recovery.
+ *   <li>Let each replica write its hard state again and forget the entries that it can.
+ *   <li>Sync the log, then delete the segments that no replica needs.
+ * </ol>
+ *
+ * <p>An idle group needs no segment after step 3. A member that is behind holds segments back only
+ * up to {@link ConsensusOptions#retainedLogBytes}.
+ */
+final class Checkpointer {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private record Progress(Replica replica, EntryId applied) {}
+
+  private final HostContext host;
+  private final List<ReplicaLoop> replicaLoops;
+  private final EventLoop controlLoop;
+  private final Executor flushExecutor;
+  private int checkpointSegment;
+
+  Checkpointer(HostContext host, List<ReplicaLoop> replicaLoops) {
+    this.host = host;
+    this.replicaLoops = replicaLoops;
+    controlLoop = host.runtime().getControlLoop();
+    flushExecutor = host.runtime().createSerialExecutor("checkpoint");
+    checkpointSegment = host.writeAheadLog().getLastSegment();
+  }
+
+  void start() {
+    controlLoop.schedule(POLL_INTERVAL, this::pollLog);
+  }
+
+  private void pollLog() {
+    int lastSegment = host.writeAheadLog().getLastSegment();
+    if (lastSegment == checkpointSegment) {
+      start();
+      return;
+    }
+    checkpointSegment = lastSegment;
+    writeCheckpoint(lastSegment)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                start();
+              } else {
+                host.runtime().halt("cannot write a checkpoint", failure);
+              }
+            });
+  }
+
+  private CompletableFuture<Void> writeCheckpoint(int lastSegment) {
+    List<CompletableFuture<List<Progress>>> progressByLoop = new ArrayList<>();
+    for (ReplicaLoop replicaLoop : replicaLoops) {
+      progressByLoop.add(
+          CompletableFuture.supplyAsync(() -> collectProgress(replicaLoop), replicaLoop.getLoop()));
+    }
+    CompletableFuture<Integer> firstSegment =
+        CompletableFuture.allOf(progressByLoop.toArray(CompletableFuture[]::new))
+            .thenRunAsync(host.store()::flush, flushExecutor)
+            .thenApply(_ -> lastSegment);
+    for (int index = 0; index < replicaLoops.size(); index++) {
+      firstSegment =
+          firstSegment.thenCombineAsync(
+              progressByLoop.get(index),
+              (segment, progress) -> Math.min(segment, truncateLogs(progress, lastSegment)),
+              replicaLoops.get(index).getLoop());
+    }
+    return firstSegment.thenAccept(
+        segment ->
+            host.writeAheadLog().sync(() -> host.writeAheadLog().deleteSegmentsBefore(segment)));
+  }
+
+  private static List<Progress> collectProgress(ReplicaLoop replicaLoop) {
+    return replicaLoop.getReplicas().stream()
+        .map(replica -> new Progress(replica, replica.getAppliedEntry()))
+        .toList();
+  }
+
+  /** Returns the oldest segment that one of the replicas still needs. */
+  private int truncateLogs(List<Progress> progressList, int lastSegment) {
+    ConsensusOptions options = host.options();
+    int retainedSegment = lastSegment - (int) (options.retainedLogBytes() / options.segmentBytes());
+    int firstSegment = lastSegment;
+    for (Progress progress : progressList) {
+      int neededSegment = progress.replica().truncateLog(progress.applied(), retainedSegment);
+      firstSegment = Math.min(firstSegment, neededSegment);
+    }
+    return firstSegment;
+  }
+}

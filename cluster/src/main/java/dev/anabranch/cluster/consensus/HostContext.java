@@ -1,0 +1,14 @@
+package dev.anabranch.cluster.consensus;
+
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.storage.KeyValueStore;
+import dev.anabranch.cluster.transport.Transport;
+import dev.anabranch.cluster.wal.WriteAheadLog;
+
+/** What all replicas of a node share. Every component is thread-safe. */
+record HostContext(
+    NodeRuntime runtime,
+    WriteAheadLog writeAheadLog,
+    KeyValueStore store,
+    Transport transport,
+    ConsensusOptions options) {}

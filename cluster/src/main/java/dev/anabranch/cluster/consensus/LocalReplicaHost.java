@@ -1,0 +1,220 @@
+package dev.anabranch.cluster.consensus;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.storage.Disk;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.KeyValueStore;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.PeerMessageType;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.cluster.transport.Transport;
+import dev.anabranch.cluster.wal.WriteAheadLog;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.consensus.RaftMessage;
+import dev.anabranch.protocol.consensus.RaftMessageBatch;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The {@link ReplicaHost} of a node. It passes each call and message to the group's loop. */
+public final class LocalReplicaHost implements ReplicaHost {
+  private static final PeerMessageType<RaftMessageBatch> METADATA_MESSAGES =
+      new PeerMessageType<>("raft.metadata", TrafficClass.CONTROL, RaftMessageBatch.parser());
+  private static final PeerMessageType<RaftMessageBatch> PARTITION_MESSAGES =
+      new PeerMessageType<>("raft.partition", TrafficClass.DATA, RaftMessageBatch.parser());
+
+  private final HostContext host;
+  private List<RecoveredReplica> recoveredReplicas;
+
+  /** The control loop, then the data loops. Empty until {@link #start}. */
+  private volatile List<ReplicaLoop> replicaLoops = List.of();
+
+  private LocalReplicaHost(HostContext host, List<RecoveredReplica> recoveredReplicas) {
+    this.host = host;
+    this.recoveredReplicas = recoveredReplicas;
+  }
+
+  /**
+   * Recovers the node's replicas. It blocks while it reads the write-ahead log. The host owns the
+   * directory {@code wal} of {@code disk} and every key of {@code store}.
+   */
+  public static ReplicaHost open(
+      NodeRuntime runtime,
+      Disk disk,
+      KeyValueStore store,
+      Transport transport,
+      ConsensusOptions options)
+      throws IOException {
+    DiskRecovery recovery = DiskRecovery.readDisk(disk, store);
+    var writeAheadLog = WriteAheadLog.open(runtime, disk, options.segmentBytes(), recovery.scan());
+    var host = new HostContext(runtime, writeAheadLog, store, transport, options);
+    return new LocalReplicaHost(host, recovery.replicas());
+  }
+
+  @Override
+  public void start(ReplicaListener listener) {
+    checkState(replicaLoops.isEmpty(), "the replica host has already started");
+    List<ReplicaLoop> loops = new ArrayList<>();
+    loops.add(new ReplicaLoop(host, host.runtime().getControlLoop(), METADATA_MESSAGES, listener));
+    for (EventLoop loop : host.runtime().getDataLoops()) {
+      loops.add(new ReplicaLoop(host, loop, PARTITION_MESSAGES, listener));
+    }
+    replicaLoops = List.copyOf(loops);
+    for (ReplicaLoop loop : loops) {
+      List<RecoveredReplica> replicas =
+          recoveredReplicas.stream().filter(each -> getReplicaLoop(each.group()) == loop).toList();
+      loop.getLoop().execute(() -> loop.start(replicas));
+    }
+    recoveredReplicas = List.of();
+    host.transport().subscribe(METADATA_MESSAGES, this::dispatchMessages);
+    host.transport().subscribe(PARTITION_MESSAGES, this::dispatchMessages);
+    host.transport().addDisconnectListener(this::dispatchDisconnect);
+    new Checkpointer(host, replicaLoops).start();
+  }
+
+  @Override
+  public CompletableFuture<Void> createGroup(GroupId group, List<NodeId> voters) {
+    checkArgument(
+        voters.contains(host.transport().getLocalNode()),
+        "voters %s of %s do not include this node",
+        voters,
+        group);
+    return callLoop(
+        group,
+        loop -> {
+          loop.createGroup(group, voters);
+          return CompletableFuture.completedFuture(null);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> addLearner(GroupId group, NodeId node) {
+    return callReplica(group, replica -> replica.addLearner(node));
+  }
+
+  @Override
+  public CompletableFuture<Void> promoteLearner(GroupId group, NodeId node) {
+    return callReplica(group, replica -> replica.promoteLearner(node));
+  }
+
+  @Override
+  public CompletableFuture<Void> removeMember(GroupId group, NodeId node) {
+    return callReplica(group, replica -> replica.removeMember(node));
+  }
+
+  @Override
+  public CompletableFuture<Void> transferLeadership(GroupId group, NodeId target) {
+    return callReplica(group, replica -> replica.transferLeadership(target));
+  }
+
+  @Override
+  public CompletableFuture<Void> dropReplica(GroupId group) {
+    return callLoop(
+        group,
+        loop -> {
+          loop.dropReplica(group);
+          return CompletableFuture.completedFuture(null);
+        });
+  }
+
+  @Override
+  public List<ReplicaStatus> getStatuses() {
+    return replicaLoops.stream()
+        .flatMap(loop -> loop.getReplicas().stream())
+        .map(Replica::getStatus)
+        .filter(Objects::nonNull)
+        .sorted(Comparator.comparing(ReplicaStatus::group))
+        .toList();
+  }
+
+  @Override
+  public <T> CompletableFuture<T> readLocalReplica(
+      GroupId group, Function<KeyValueReader, T> query) {
+    return callReplica(group, replica -> replica.readRows(query, () -> null));
+  }
+
+  @Override
+  public EventLoop getLoop(GroupId group) {
+    List<EventLoop> dataLoops = host.runtime().getDataLoops();
+    return group.kind() == GroupKind.PARTITION
+        ? dataLoops.get(group.index() % dataLoops.size())
+        : host.runtime().getControlLoop();
+  }
+
+  @Override
+  public void close() {
+    host.writeAheadLog().close();
+  }
+
+  private ReplicaLoop getReplicaLoop(GroupId group) {
+    List<ReplicaLoop> loops = replicaLoops;
+    checkState(!loops.isEmpty(), "the replica host has not started");
+    return group.kind() == GroupKind.PARTITION
+        ? loops.get(1 + group.index() % (loops.size() - 1))
+        : loops.getFirst();
+  }
+
+  private void dispatchMessages(NodeId source, RaftMessageBatch batch) {
+    Map<ReplicaLoop, List<RaftMessage>> messagesByLoop = new LinkedHashMap<>();
+    for (RaftMessage message : batch.getMessagesList()) {
+      if (GroupId.isValidNumber(message.getGroup())) {
+        ReplicaLoop loop = getReplicaLoop(GroupId.fromNumber(message.getGroup()));
+        messagesByLoop.computeIfAbsent(loop, _ -> new ArrayList<>()).add(message);
+      }
+    }
+    messagesByLoop.forEach(
+        (loop, messages) -> loop.getLoop().execute(() -> loop.handleMessages(source, messages)));
+  }
+
+  private void dispatchDisconnect(NodeId peer, TrafficClass trafficClass) {
+    for (ReplicaLoop loop : replicaLoops) {
+      boolean isControlLoop = loop == replicaLoops.getFirst();
+      if (trafficClass == (isControlLoop ? TrafficClass.CONTROL : TrafficClass.DATA)) {
+        loop.getLoop().execute(() -> loop.handleDisconnect(peer));
+      }
+    }
+  }
+
+  private <T> CompletableFuture<T> callReplica(
+      GroupId group, Function<Replica, CompletableFuture<T>> operation) {
+    return callLoop(
+        group,
+        loop -> {
+          Replica replica = loop.findReplica(group);
+          if (replica == null) {
+            throw new ApiException(Code.UNAVAILABLE, "this node has no replica of " + group);
+          }
+          replica.requestCycle();
+          return operation.apply(replica);
+        });
+  }
+
+  /** An exception other than an {@link ApiException} escapes to the loop, which halts the node. */
+  private <T> CompletableFuture<T> callLoop(
+      GroupId group, Function<ReplicaLoop, CompletableFuture<T>> operation) {
+    ReplicaLoop loop = getReplicaLoop(group);
+    var started = new CompletableFuture<CompletableFuture<T>>();
+    CompletableFuture<T> result = started.thenCompose(Function.identity());
+    loop.getLoop()
+        .execute(
+            () -> {
+              try {
+                started.complete(operation.apply(loop));
+              } catch (ApiException exception) {
+                started.completeExceptionally(exception);
+              }
+            });
+    return result;
+  }
+}

@@ -1,0 +1,223 @@
+package dev.anabranch.cluster.consensus;
+
+import static com.google.common.base.Verify.verify;
+
+import dev.anabranch.cluster.consensus.raft.GroupMembers;
+import dev.anabranch.cluster.consensus.raft.RaftStorage;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.wal.LogPosition;
+import dev.anabranch.cluster.wal.WriteAheadLog;
+import dev.anabranch.protocol.consensus.AppliedState;
+import dev.anabranch.protocol.consensus.EntryId;
+import dev.anabranch.protocol.consensus.HardState;
+import dev.anabranch.protocol.consensus.LogEntry;
+import dev.anabranch.protocol.consensus.LogRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's records in the shared write-ahead log. Its loop owns it.
+ *
+ * <p>Memory holds the position of each entry and the newest entries. Older entries are read back
+ * from the disk, both for members that are behind and for the replay after a restart.
+ */
+final class ReplicaLog implements RaftStorage {
+  private static final long MAX_UNSYNCED_BYTES = 64 << 20;
+  private static final int MAX_ENTRIES_PER_READ = 4096;
+
+  private final int groupNumber;
+  private final WriteAheadLog writeAheadLog;
+  private final EntryIndex index;
+  private final EntryCache cache = new EntryCache();
+  private final EntryLoader loader;
+  private HardState hardState;
+  private long durableIndex;
+  private long votePosition;
+  private long lastPosition;
+  private long syncRequestPosition;
+
+  ReplicaLog(RecoveredReplica recovered, WriteAheadLog writeAheadLog, EntryLoader loader) {
+    this.writeAheadLog = writeAheadLog;
+    this.loader = loader;
+    groupNumber = recovered.group().getNumber();
+    index = recovered.index();
+    hardState = recovered.hardState();
+    durableIndex = index.getLastIndex();
+  }
+
+  @Override
+  public long getCurrentTerm() {
+    return hardState.getTerm();
+  }
+
+  @Override
+  public @Nullable NodeId getVotedFor() {
+    return hardState.hasVotedFor() ? GroupMembers.decodeMember(hardState.getVotedFor()) : null;
+  }
+
+  @Override
+  public void saveVote(long term, @Nullable NodeId votedFor) {
+    verify(term >= getCurrentTerm(), "term %s precedes term %s", term, getCurrentTerm());
+    HardState.Builder next = hardState.toBuilder().setTerm(term).clearVotedFor();
+    if (votedFor != null) {
+      next.setVotedFor(GroupMembers.encodeMember(votedFor));
+    }
+    saveHardState(next.build());
+    votePosition = lastPosition;
+  }
+
+  @Override
+  public boolean isVoteDurable() {
+    return writeAheadLog.isDurable(votePosition);
+  }
+
+  @Override
+  public long getBaseIndex() {
+    return index.getBaseIndex();
+  }
+
+  @Override
+  public long getLastIndex() {
+    return index.getLastIndex();
+  }
+
+  @Override
+  public long getDurableIndex() {
+    while (durableIndex < getLastIndex()
+        && writeAheadLog.isDurable(index.getPosition(durableIndex + 1))) {
+      durableIndex++;
+    }
+    return durableIndex;
+  }
+
+  @Override
+  public long getEntryTerm(long entryIndex) {
+    return index.getTerm(entryIndex);
+  }
+
+  @Override
+  public void appendEntry(LogEntry entry) {
+    if (entry.getIndex() <= getLastIndex()) {
+      durableIndex = Math.min(durableIndex, entry.getIndex() - 1);
+      loader.discardReads();
+    }
+    index.addEntry(entry, appendRecord(LogRecord.newBuilder().setEntry(entry)));
+    cache.addEntry(entry);
+  }
+
+  @Override
+  public List<LogEntry> readEntries(long firstIndex, int maxBytes) {
+    if (firstIndex >= cache.getFirstIndex()) {
+      return cache.getEntries(firstIndex, maxBytes);
+    }
+    long lastIndex = Math.min(getLastUncachedIndex(), firstIndex + MAX_ENTRIES_PER_READ - 1);
+    return pollEntries(firstIndex, lastIndex, maxBytes);
+  }
+
+  @Override
+  public GroupMembers getMembers() {
+    return index.getLatestMembers();
+  }
+
+  @Override
+  public boolean isBacklogged() {
+    return writeAheadLog.getUnsyncedBytes() > MAX_UNSYNCED_BYTES;
+  }
+
+  HardState getHardState() {
+    return hardState;
+  }
+
+  void saveHardState(HardState next) {
+    hardState = next;
+    appendRecord(LogRecord.newBuilder().setHardState(next));
+  }
+
+  /** Discards all entries. The next one follows {@code applied}. */
+  void resetEntries(AppliedState applied) {
+    EntryId base = ReplicaRows.getEntryId(applied);
+    appendRecord(LogRecord.newBuilder().setResetBase(base));
+    index.resetBase(base.getIndex(), base.getTerm());
+    index.setMembers(base.getIndex(), GroupMembers.decode(applied.getMembers()));
+    durableIndex = base.getIndex();
+    cache.clear();
+    loader.discardReads();
+  }
+
+  /** Returns whether records were appended since the previous call. */
+  boolean pollSyncRequest() {
+    boolean isSyncNeeded = syncRequestPosition != lastPosition;
+    syncRequestPosition = lastPosition;
+    return isSyncNeeded;
+  }
+
+  void evictEntries(long unneededIndex) {
+    cache.evictEntries(unneededIndex, getDurableIndex());
+  }
+
+  void discardUnusedReads() {
+    loader.discardResults();
+  }
+
+  /** Forgets the entries up to {@code baseIndex}, whose effects must be in the store. */
+  void advanceBase(long baseIndex) {
+    index.advanceBase(baseIndex);
+    durableIndex = Math.max(durableIndex, baseIndex);
+  }
+
+  /** Returns the last entry that is in a segment before {@code segment}, or else the base. */
+  long findLastIndexBefore(int segment) {
+    long entryIndex = getLastIndex();
+    while (entryIndex > getBaseIndex()
+        && LogPosition.getSegment(index.getPosition(entryIndex)) >= segment) {
+      entryIndex--;
+    }
+    return entryIndex;
+  }
+
+  /** Returns the oldest segment that has one of the entries. */
+  int getFirstSegment() {
+    return LogPosition.getSegment(index.getMinPosition());
+  }
+
+  /**
+   * Appends all entries to the write-ahead log again, so that their old segments can be deleted.
+   * Returns false, having changed nothing, if they are still being read from the disk.
+   */
+  boolean rewriteEntries() {
+    long firstIndex = getBaseIndex() + 1;
+    long lastUncachedIndex = Math.max(getBaseIndex(), getLastUncachedIndex());
+    List<LogEntry> entries =
+        new ArrayList<>(pollEntries(firstIndex, lastUncachedIndex, Long.MAX_VALUE));
+    if (entries.size() != lastUncachedIndex - getBaseIndex()) {
+      return false;
+    }
+    if (lastUncachedIndex < getLastIndex()) {
+      entries.addAll(cache.getEntries(lastUncachedIndex + 1, Long.MAX_VALUE));
+    }
+    // The new positions cannot be read until they are durable.
+    cache.clear();
+    durableIndex = getBaseIndex();
+    for (LogEntry entry : entries) {
+      index.setPosition(entry.getIndex(), appendRecord(LogRecord.newBuilder().setEntry(entry)));
+      cache.addEntry(entry);
+    }
+    return true;
+  }
+
+  private long getLastUncachedIndex() {
+    return Math.min(getLastIndex(), cache.getFirstIndex() - 1);
+  }
+
+  private List<LogEntry> pollEntries(long firstIndex, long lastIndex, long maxBytes) {
+    return firstIndex > lastIndex
+        ? List.of()
+        : loader.pollEntries(index, firstIndex, lastIndex, maxBytes);
+  }
+
+  private long appendRecord(LogRecord.Builder record) {
+    lastPosition = writeAheadLog.append(record.setGroup(groupNumber).build());
+    return lastPosition;
+  }
+}

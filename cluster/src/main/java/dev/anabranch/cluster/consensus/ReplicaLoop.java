@@ -1,0 +1,149 @@
+package dev.anabranch.cluster.consensus;
+
+import dev.anabranch.cluster.consensus.raft.ReplicatedLog;
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.PeerMessageType;
+import dev.anabranch.protocol.consensus.RaftMessage;
+import dev.anabranch.protocol.consensus.RaftMessageBatch;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives the replicas of one event loop in cycles, so that they share their costs.
+ *
+ * <p>An input only changes a replica's state and queues the replica. The cycle runs after the tasks
+ * that are already waiting. For all queued replicas together it makes one write to the store, one
+ * message per peer and one sync of the log. One timer ticks all replicas.
+ */
+final class ReplicaLoop {
+  private final HostContext host;
+  private final EventLoop loop;
+  private final ReplicaListener listener;
+  private final MessageOutbox outbox;
+  private final SortedMap<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
+  private List<Replica> queuedReplicas = new ArrayList<>();
+  private long tickNumber;
+
+  ReplicaLoop(
+      HostContext host,
+      EventLoop loop,
+      PeerMessageType<RaftMessageBatch> messageType,
+      ReplicaListener listener) {
+    this.host = host;
+    this.loop = loop;
+    this.listener = listener;
+    outbox = new MessageOutbox(host.transport(), messageType);
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  ReplicaListener getListener() {
+    return listener;
+  }
+
+  /** Any thread can iterate over the result. */
+  Collection<Replica> getReplicas() {
+    return replicas.values();
+  }
+
+  @Nullable Replica findReplica(GroupId group) {
+    return replicas.get(group.getNumber());
+  }
+
+  void start(List<RecoveredReplica> recoveredReplicas) {
+    recoveredReplicas.stream()
+        .filter(recovered -> !recovered.hardState().getDropped())
+        .forEach(this::addReplica);
+    scheduleTick();
+  }
+
+  void createGroup(GroupId group, List<NodeId> voters) {
+    if (findReplica(group) == null) {
+      addReplica(RecoveredReplica.createEmpty(group)).foundGroup(voters);
+    }
+  }
+
+  void dropReplica(GroupId group) {
+    Replica replica = replicas.remove(group.getNumber());
+    if (replica != null) {
+      replica.dropData();
+    }
+  }
+
+  void handleMessages(NodeId source, List<RaftMessage> messages) {
+    for (RaftMessage message : messages) {
+      Replica replica = replicas.get(message.getGroup());
+      if (replica != null) {
+        replica.handleMessage(source, message);
+      }
+    }
+  }
+
+  void handleDisconnect(NodeId peer) {
+    replicas.values().forEach(replica -> replica.handleDisconnect(peer));
+  }
+
+  void queueMessage(NodeId target, RaftMessage message) {
+    outbox.addMessage(target, message);
+  }
+
+  void queueReplica(Replica replica) {
+    if (queuedReplicas.isEmpty()) {
+      loop.execute(this::runCycle);
+    }
+    queuedReplicas.add(replica);
+  }
+
+  private Replica addReplica(RecoveredReplica recovered) {
+    var replica = new Replica(host, this, recovered);
+    replicas.put(recovered.group().getNumber(), replica);
+    replica.requestCycle();
+    return replica;
+  }
+
+  private void scheduleTick() {
+    loop.schedule(
+        ReplicatedLog.TICK_INTERVAL,
+        () -> {
+          tickNumber++;
+          replicas.values().forEach(replica -> replica.handleTick(tickNumber));
+          scheduleTick();
+        });
+  }
+
+  private void runCycle() {
+    List<Replica> cycleReplicas = queuedReplicas;
+    queuedReplicas = new ArrayList<>();
+    cycleReplicas.removeIf(Replica::isClosed);
+    applyCommittedEntries(cycleReplicas);
+    cycleReplicas.forEach(Replica::reportApplied);
+    List<Replica> unsyncedReplicas = new ArrayList<>();
+    for (Replica replica : cycleReplicas) {
+      if (replica.proposeAndSend()) {
+        unsyncedReplicas.add(replica);
+      }
+    }
+    outbox.sendMessages();
+    if (!unsyncedReplicas.isEmpty()) {
+      host.writeAheadLog()
+          .sync(() -> loop.execute(() -> unsyncedReplicas.forEach(Replica::requestCycle)));
+    }
+  }
+
+  private void applyCommittedEntries(List<Replica> cycleReplicas) {
+    boolean hasEntries = false;
+    for (Replica replica : cycleReplicas) {
+      hasEntries |= replica.collectCommittedEntries();
+    }
+    if (hasEntries) {
+      host.store().write(batch -> cycleReplicas.forEach(replica -> replica.applyEntries(batch)));
+    }
+  }
+}

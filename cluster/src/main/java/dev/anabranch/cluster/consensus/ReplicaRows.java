@@ -1,0 +1,106 @@
+package dev.anabranch.cluster.consensus;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.KeyValueStore;
+import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.protocol.consensus.AppliedState;
+import dev.anabranch.protocol.consensus.EntryId;
+import dev.anabranch.protocol.consensus.LogEntry;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * One replica's rows in the node's store: the state machine of its group. Every change is written
+ * in the same batch as the {@link AppliedState} that describes it.
+ */
+final class ReplicaRows {
+  private static final KeySpace APPLIED_STATES = new KeySpace(0);
+
+  private final KeyValueStore store;
+  private final KeySpace keySpace;
+  private final byte[] appliedStateKey;
+  private AppliedState applied;
+
+  ReplicaRows(KeyValueStore store, GroupId group, AppliedState applied) {
+    this.store = store;
+    this.applied = applied;
+    keySpace = new KeySpace(group.getNumber());
+    appliedStateKey = APPLIED_STATES.addPrefix(Ints.toByteArray(group.getNumber()));
+  }
+
+  static SortedMap<GroupId, AppliedState> readAppliedStates(KeyValueReader store) {
+    SortedMap<GroupId, AppliedState> states = new TreeMap<>();
+    APPLIED_STATES.scanFrom(
+        store,
+        new byte[0],
+        (key, value) -> {
+          states.put(GroupId.fromNumber(Ints.fromByteArray(key)), parseAppliedState(value));
+          return true;
+        });
+    return states;
+  }
+
+  static EntryId getEntryId(AppliedState state) {
+    return EntryId.newBuilder().setTerm(state.getTerm()).setIndex(state.getIndex()).build();
+  }
+
+  AppliedState getApplied() {
+    return applied;
+  }
+
+  /** Adds the effects of the next committed {@code entries} to {@code batch}. */
+  void applyEntries(List<LogEntry> entries, KeyValueWriter batch) {
+    KeyValueWriter rows = keySpace.createWriter(batch);
+    AppliedState.Builder next = applied.toBuilder();
+    for (LogEntry entry : entries) {
+      verify(
+          entry.getIndex() == next.getIndex() + 1 && entry.getTerm() >= next.getTerm(),
+          "entry %s does not follow applied entry %s",
+          entry.getIndex(),
+          next.getIndex());
+      if (entry.hasMembers()) {
+        next.setMembers(entry.getMembers());
+      } else {
+        WriteBatch.replayWrites(entry.getWrites(), rows);
+      }
+      next.setTerm(entry.getTerm()).setIndex(entry.getIndex());
+    }
+    saveApplied(next.build(), batch);
+  }
+
+  /** Deletes all rows and continues from {@code next}. */
+  void resetRows(AppliedState next) {
+    store.write(
+        batch -> {
+          keySpace.deleteAllRows(batch);
+          saveApplied(next, batch);
+        });
+  }
+
+  /** Runs {@code query} on a snapshot. It blocks, and any thread can call it. */
+  <T> T readSnapshot(Function<KeyValueReader, T> query) {
+    try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
+      return query.apply(keySpace.createReader(snapshot));
+    }
+  }
+
+  private void saveApplied(AppliedState next, KeyValueWriter batch) {
+    applied = next;
+    batch.put(appliedStateKey, next.toByteArray());
+  }
+
+  private static AppliedState parseAppliedState(byte[] value) {
+    try {
+      return AppliedState.parseFrom(value);
+    } catch (InvalidProtocolBufferException exception) {
+      throw new UncheckedIOException("malformed applied state in the store", exception);
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package dev.anabranch.cluster.consensus;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.anabranch.cluster.storage.KeyValueWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Collects the writes of one log entry. Each is encoded as an operation byte and two byte strings
+ * with varint lengths: a key and a value, a key and nothing, or the two ends of a range.
+ *
+ * <p>No write depends on a stored value, so replaying entries over newer rows is harmless.
+ */
+final class WriteBatch implements KeyValueWriter {
+  private static final byte PUT = 1;
+  private static final byte DELETE = 2;
+  private static final byte DELETE_RANGE = 3;
+  private static final byte[] NO_OPERAND = {};
+
+  private record Write(byte operation, byte[] key, byte[] operand) {}
+
+  private final List<Write> writes = new ArrayList<>();
+  private long encodedBytes;
+
+  /** Makes the writes that {@link #drainEncoded} returned on {@code writer}. */
+  static void replayWrites(ByteString encoded, KeyValueWriter writer) {
+    CodedInputStream input = encoded.newCodedInput();
+    try {
+      while (!input.isAtEnd()) {
+        byte operation = input.readRawByte();
+        byte[] key = input.readByteArray();
+        byte[] operand = input.readByteArray();
+        switch (operation) {
+          case PUT -> writer.put(key, operand);
+          case DELETE -> writer.delete(key);
+          case DELETE_RANGE -> writer.deleteRange(key, operand);
+          default -> throw new IOException("unknown operation " + operation);
+        }
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException("malformed write batch", exception);
+    }
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    addWrite(PUT, key, value);
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    addWrite(DELETE, key, NO_OPERAND);
+  }
+
+  @Override
+  public void deleteRange(byte[] startKey, byte[] endKey) {
+    addWrite(DELETE_RANGE, startKey, endKey);
+  }
+
+  boolean isEmpty() {
+    return writes.isEmpty();
+  }
+
+  long getEncodedBytes() {
+    return encodedBytes;
+  }
+
+  /** Returns the encoded writes and empties the batch. */
+  ByteString drainEncoded() {
+    byte[] encoded = new byte[Math.toIntExact(encodedBytes)];
+    CodedOutputStream output = CodedOutputStream.newInstance(encoded);
+    try {
+      for (Write write : writes) {
+        output.writeRawByte(write.operation());
+        output.writeByteArrayNoTag(write.key());
+        output.writeByteArrayNoTag(write.operand());
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException("the writes exceed their computed size", exception);
+    }
+    clear();
+    return UnsafeByteOperations.unsafeWrap(encoded);
+  }
+
+  void clear() {
+    writes.clear();
+    encodedBytes = 0;
+  }
+
+  private void addWrite(byte operation, byte[] key, byte[] operand) {
+    writes.add(new Write(operation, key, operand));
+    encodedBytes +=
+        1L
+            + CodedOutputStream.computeByteArraySizeNoTag(key)
+            + CodedOutputStream.computeByteArraySizeNoTag(operand);
+  }
+}

@@ -1,0 +1,19 @@
+package dev.anabranch.cluster.consensus.raft;
+
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.consensus.RaftMessage;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * What a replica's protocol code uses from outside.
+ *
+ * @param sender queues a message for a peer. It can be lost, duplicated or reordered.
+ */
+public record RaftContext(
+    NodeId localNode,
+    RaftStorage storage,
+    BiConsumer<NodeId, RaftMessage.Builder> sender,
+    NodeClock clock,
+    RandomGenerator random) {}

@@ -1,0 +1,61 @@
+package dev.anabranch.cluster.wal;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The big-endian prefix of a record:
+ *
+ * <pre>payload length u32 | batch offset u32 | payload CRC32C u32 | header CRC32C u32</pre>
+ *
+ * <p>The header checksum also covers the record's position, so a misdirected write, or a record
+ * embedded in a payload, is invalid.
+ *
+ * @param batchOffset the offset up to which the segment was synced before this record was written
+ */
+record RecordHeader(int payloadLength, int batchOffset, int payloadChecksum) {
+  static final int BYTES = 16;
+  static final int MAX_PAYLOAD_BYTES = 256 << 20;
+
+  /** Returns the header at {@code index} of {@code buffer}, or null if it is invalid. */
+  static @Nullable RecordHeader decode(ByteBuffer buffer, int index, long position) {
+    if (buffer.limit() - index < BYTES) {
+      return null;
+    }
+    int payloadLength = buffer.getInt(index);
+    int batchOffset = buffer.getInt(index + Integer.BYTES);
+    if (payloadLength < 0
+        || payloadLength > MAX_PAYLOAD_BYTES
+        || batchOffset < SegmentFormat.HEADER_BYTES
+        || batchOffset > LogPosition.getOffset(position)) {
+      return null;
+    }
+    var header =
+        new RecordHeader(payloadLength, batchOffset, buffer.getInt(index + 2 * Integer.BYTES));
+    int storedChecksum = buffer.getInt(index + 3 * Integer.BYTES);
+    return storedChecksum == header.computeHeaderChecksum(position) ? header : null;
+  }
+
+  static int computeChecksum(byte[] bytes, int start, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, start, length);
+    return (int) checksum.getValue();
+  }
+
+  void encode(ByteBuffer buffer, long position) {
+    buffer.putInt(payloadLength).putInt(batchOffset).putInt(payloadChecksum);
+    buffer.putInt(computeHeaderChecksum(position));
+  }
+
+  boolean matchesPayload(byte[] bytes, int start) {
+    return bytes.length - start >= payloadLength
+        && computeChecksum(bytes, start, payloadLength) == payloadChecksum;
+  }
+
+  private int computeHeaderChecksum(long position) {
+    ByteBuffer fields = ByteBuffer.allocate(Long.BYTES + 3 * Integer.BYTES);
+    fields.putLong(position).putInt(payloadLength).putInt(batchOffset).putInt(payloadChecksum);
+    return computeChecksum(fields.array(), 0, fields.position());
+  }
+}

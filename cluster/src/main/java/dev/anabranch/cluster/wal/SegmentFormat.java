@@ -1,0 +1,76 @@
+package dev.anabranch.cluster.wal;
+
+import dev.anabranch.cluster.storage.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalInt;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+
+/**
+ * The name and header of a segment file. The header is big-endian:
+ *
+ * <pre>magic u32 | version u32 | segment u32 | end offset of the previous segment u32 | CRC32C u32
+ * </pre>
+ *
+ * <p>The previous segment's end offset reveals a segment that has lost its tail.
+ */
+final class SegmentFormat {
+  static final String DIRECTORY = "wal";
+  static final int HEADER_BYTES = 20;
+
+  private static final int MAGIC = 0x414e574c; // "ANWL"
+  private static final int VERSION = 1;
+  private static final int CHECKSUM_OFFSET = HEADER_BYTES - Integer.BYTES;
+  private static final Pattern FILE_NAME = Pattern.compile("[01][0-9]{9}\\.log");
+  private static final int NUMBER_LENGTH = 10;
+
+  private SegmentFormat() {}
+
+  static String getPath(int segment) {
+    return String.format(Locale.ROOT, "%s/%010d.log", DIRECTORY, segment);
+  }
+
+  /** Returns the numbers of the segments on {@code disk}, in ascending order. */
+  static List<Integer> listSegments(Disk disk) throws IOException {
+    return disk.listFiles(DIRECTORY).stream()
+        .filter(name -> FILE_NAME.matcher(name).matches())
+        .map(name -> Integer.valueOf(name.substring(0, NUMBER_LENGTH)))
+        .toList();
+  }
+
+  static ByteBuffer encodeHeader(int segment, int previousEndOffset) {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    header.putInt(MAGIC).putInt(VERSION).putInt(segment).putInt(previousEndOffset);
+    return header.putInt(computeChecksum(header.array())).flip();
+  }
+
+  /**
+   * Returns the end offset of the previous segment, or nothing if the header is invalid.
+   *
+   * @throws IOException if the header is intact but has an unsupported version
+   */
+  static OptionalInt decodeHeader(int segment, byte[] content) throws IOException {
+    ByteBuffer header = ByteBuffer.wrap(content);
+    if (content.length < HEADER_BYTES
+        || header.getInt() != MAGIC
+        || header.getInt(CHECKSUM_OFFSET) != computeChecksum(content)) {
+      return OptionalInt.empty();
+    }
+    int version = header.getInt();
+    if (version != VERSION) {
+      throw new IOException(
+          "%s has format version %d, but this release reads version %d"
+              .formatted(getPath(segment), version, VERSION));
+    }
+    return header.getInt() == segment ? OptionalInt.of(header.getInt()) : OptionalInt.empty();
+  }
+
+  private static int computeChecksum(byte[] header) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(header, 0, CHECKSUM_OFFSET);
+    return (int) checksum.getValue();
+  }
+}

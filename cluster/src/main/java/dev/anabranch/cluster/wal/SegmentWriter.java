@@ -1,0 +1,117 @@
+package dev.anabranch.cluster.wal;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import dev.anabranch.cluster.storage.Disk;
+import dev.anabranch.cluster.storage.DiskFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * Appends records to one segment file. One thread uses it.
+ *
+ * <p>The file grows in zero-filled steps ahead of the records, so that most syncs change no file
+ * metadata and need no commit of the file system's journal.
+ */
+final class SegmentWriter implements Closeable {
+  static final int BUFFER_BYTES = 256 << 10;
+
+  private static final int GROWTH_STEPS_PER_SEGMENT = 64;
+
+  private final DiskFile file;
+  private final int segment;
+  private final int growthBytes;
+  private final ByteBuffer buffer;
+  private int fileBytes;
+  private int writtenOffset;
+  private int syncedOffset;
+
+  private SegmentWriter(DiskFile file, long position, int segmentBytes) {
+    this.file = file;
+    segment = LogPosition.getSegment(position);
+    growthBytes = Math.clamp(segmentBytes / GROWTH_STEPS_PER_SEGMENT, 1, BUFFER_BYTES);
+    buffer = ByteBuffer.allocate(Math.min(BUFFER_BYTES, segmentBytes));
+    fileBytes = LogPosition.getOffset(position);
+    writtenOffset = fileBytes;
+    syncedOffset = fileBytes;
+  }
+
+  static SegmentWriter createSegment(
+      Disk disk, int segment, int previousEndOffset, int segmentBytes) throws IOException {
+    DiskFile file = disk.openFile(SegmentFormat.getPath(segment));
+    file.write(0, SegmentFormat.encodeHeader(segment, previousEndOffset));
+    file.sync();
+    disk.syncDirectory(SegmentFormat.DIRECTORY);
+    long position = LogPosition.create(segment, SegmentFormat.HEADER_BYTES);
+    return new SegmentWriter(file, position, segmentBytes);
+  }
+
+  /** Removes the bytes from {@code endPosition} on, and makes those before it durable. */
+  static SegmentWriter resumeSegment(Disk disk, long endPosition, int segmentBytes)
+      throws IOException {
+    DiskFile file = disk.openFile(SegmentFormat.getPath(LogPosition.getSegment(endPosition)));
+    file.truncate(LogPosition.getOffset(endPosition));
+    file.sync();
+    disk.syncDirectory(SegmentFormat.DIRECTORY);
+    return new SegmentWriter(file, endPosition, segmentBytes);
+  }
+
+  long getEndPosition() {
+    return LogPosition.create(segment, writtenOffset + buffer.position());
+  }
+
+  void writeRecord(long position, MessageLite payload) throws IOException {
+    verify(position == getEndPosition(), "record position %s is not the log's end", position);
+    int recordBytes = RecordHeader.BYTES + payload.getSerializedSize();
+    if (recordBytes > buffer.remaining()) {
+      writeBuffer(buffer);
+    }
+    if (recordBytes <= buffer.remaining()) {
+      encodeRecord(buffer, position, payload);
+    } else {
+      ByteBuffer largeBuffer = ByteBuffer.allocate(recordBytes);
+      encodeRecord(largeBuffer, position, payload);
+      writeBuffer(largeBuffer);
+    }
+  }
+
+  void sync() throws IOException {
+    writeBuffer(buffer);
+    if (writtenOffset == syncedOffset) {
+      return;
+    }
+    if (writtenOffset > fileBytes) {
+      file.write(writtenOffset, ByteBuffer.allocate(growthBytes));
+      fileBytes = writtenOffset + growthBytes;
+    }
+    file.sync();
+    syncedOffset = writtenOffset;
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private void encodeRecord(ByteBuffer target, long position, MessageLite payload)
+      throws IOException {
+    int start = target.arrayOffset() + target.position() + RecordHeader.BYTES;
+    int length = payload.getSerializedSize();
+    payload.writeTo(CodedOutputStream.newInstance(target.array(), start, length));
+    int checksum = RecordHeader.computeChecksum(target.array(), start, length);
+    new RecordHeader(length, syncedOffset, checksum).encode(target, position);
+    target.position(target.position() + length);
+  }
+
+  private void writeBuffer(ByteBuffer source) throws IOException {
+    int length = source.position();
+    if (length > 0) {
+      file.write(writtenOffset, source.flip());
+      writtenOffset += length;
+      source.clear();
+    }
+  }
+}

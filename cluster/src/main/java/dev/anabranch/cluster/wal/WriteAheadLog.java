@@ -1,0 +1,223 @@
+package dev.anabranch.cluster.wal;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.protobuf.MessageLite;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.storage.Disk;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The one log that all replicas of a node share. Thread-safe, and no method blocks on the disk.
+ *
+ * <p>{@link #append} only assigns a position. One writer thread serializes, writes and syncs
+ * everything that was appended while its previous sync ran, so records become durable in order.
+ *
+ * <p>A failed write or sync halts the node and is never retried: the kernel may have dropped the
+ * dirty pages, and a second sync would then report success for data that is not on the disk.
+ */
+public final class WriteAheadLog implements AutoCloseable {
+  private record PendingRecord(long position, MessageLite payload) {}
+
+  private record Batch(List<PendingRecord> records, List<Runnable> callbacks) {
+    Batch() {
+      this(new ArrayList<>(), new ArrayList<>());
+    }
+  }
+
+  private final NodeRuntime runtime;
+  private final Disk disk;
+  private final int segmentBytes;
+  private final SegmentArchive archive;
+  private final Executor writeExecutor;
+  private final Executor archiveExecutor;
+  private final Timer syncTimer;
+  private final Counter writtenBytes;
+  private final AtomicLong unsyncedBytes = new AtomicLong();
+  private volatile long durablePosition;
+
+  private final Object queueLock = new Object();
+  private Batch nextBatch = new Batch();
+  private long endPosition;
+  private boolean isWriteScheduled;
+
+  private final Object writerLock = new Object();
+  private SegmentWriter writer;
+  private boolean isStopped;
+
+  private WriteAheadLog(
+      NodeRuntime runtime,
+      Disk disk,
+      int segmentBytes,
+      SegmentArchive archive,
+      SegmentWriter writer) {
+    this.runtime = runtime;
+    this.disk = disk;
+    this.segmentBytes = segmentBytes;
+    this.archive = archive;
+    this.writer = writer;
+    writeExecutor = runtime.createSerialExecutor("wal-writer");
+    archiveExecutor = runtime.createSerialExecutor("wal-archive");
+    syncTimer = runtime.getMeterRegistry().timer("anabranch.wal.sync");
+    writtenBytes = runtime.getMeterRegistry().counter("anabranch.wal.written.bytes");
+    endPosition = writer.getEndPosition();
+    durablePosition = endPosition;
+  }
+
+  /** Discards whatever follows the prefix that {@code scan} found, and continues from there. */
+  public static WriteAheadLog open(NodeRuntime runtime, Disk disk, int segmentBytes, LogScan scan)
+      throws IOException {
+    var archive = new SegmentArchive(disk, scan.firstSegment());
+    archive.removeUnreadableSegments(scan);
+    SegmentWriter writer =
+        LogPosition.getOffset(scan.endPosition()) == 0
+            ? SegmentWriter.createSegment(disk, scan.firstSegment(), 0, segmentBytes)
+            : SegmentWriter.resumeSegment(disk, scan.endPosition(), segmentBytes);
+    return new WriteAheadLog(runtime, disk, segmentBytes, archive, writer);
+  }
+
+  /** Queues {@code payload} for the next {@link #sync} and returns its position. */
+  public long append(MessageLite payload) {
+    int payloadBytes = payload.getSerializedSize();
+    checkArgument(
+        payloadBytes <= RecordHeader.MAX_PAYLOAD_BYTES,
+        "payload has %s bytes, but the limit is %s",
+        payloadBytes,
+        RecordHeader.MAX_PAYLOAD_BYTES);
+    unsyncedBytes.addAndGet(payloadBytes);
+    synchronized (queueLock) {
+      long position = endPosition;
+      if (LogPosition.getOffset(position) >= segmentBytes) {
+        int nextSegment = LogPosition.getSegment(position) + 1;
+        position = LogPosition.create(nextSegment, SegmentFormat.HEADER_BYTES);
+      }
+      nextBatch.records().add(new PendingRecord(position, payload));
+      endPosition = position + RecordHeader.BYTES + payloadBytes;
+      return position;
+    }
+  }
+
+  /** Runs {@code callback} on the writer thread once all records appended so far are durable. */
+  public void sync(Runnable callback) {
+    synchronized (queueLock) {
+      nextBatch.callbacks().add(callback);
+      if (isWriteScheduled) {
+        return;
+      }
+      isWriteScheduled = true;
+    }
+    writeExecutor.execute(this::writeNextBatch);
+  }
+
+  public boolean isDurable(long position) {
+    return position < durablePosition;
+  }
+
+  /** Returns the newest segment that is on the disk. */
+  public int getLastSegment() {
+    return LogPosition.getSegment(durablePosition);
+  }
+
+  public long getUnsyncedBytes() {
+    return unsyncedBytes.get();
+  }
+
+  /**
+   * Reads the payloads at durable {@code positions}, until {@code maxBytes} is reached or one has
+   * been deleted. Fails with an {@link IOException} if one is unreadable.
+   */
+  public CompletableFuture<List<byte[]>> readPayloads(long[] positions, long maxBytes) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return archive.readPayloads(positions, maxBytes);
+          } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+          }
+        },
+        archiveExecutor);
+  }
+
+  public void deleteSegmentsBefore(int segment) {
+    checkArgument(segment <= getLastSegment(), "segment %s is not on the disk yet", segment);
+    archiveExecutor.execute(
+        () -> {
+          try {
+            archive.deleteSegmentsBefore(segment);
+          } catch (IOException exception) {
+            runtime.halt("cannot delete a segment of the write-ahead log", exception);
+          }
+        });
+  }
+
+  /** Waits for a running write, and discards the records that are still queued. */
+  @Override
+  public void close() {
+    synchronized (writerLock) {
+      isStopped = true;
+      try {
+        writer.close();
+      } catch (IOException exception) {
+        throw new UncheckedIOException("cannot close the write-ahead log", exception);
+      }
+    }
+  }
+
+  private void writeNextBatch() {
+    Batch batch;
+    synchronized (queueLock) {
+      batch = nextBatch;
+      nextBatch = new Batch();
+      isWriteScheduled = false;
+    }
+    synchronized (writerLock) {
+      if (isStopped) {
+        return;
+      }
+      try {
+        writeRecords(batch.records());
+      } catch (IOException exception) {
+        isStopped = true;
+        runtime.halt("cannot write the write-ahead log: " + exception.getMessage(), exception);
+        return;
+      }
+    }
+    batch.callbacks().forEach(Runnable::run);
+  }
+
+  private void writeRecords(List<PendingRecord> records) throws IOException {
+    if (records.isEmpty()) {
+      return;
+    }
+    long startNanos = runtime.getClock().getMonotonicNanos();
+    long payloadBytes = 0;
+    for (PendingRecord record : records) {
+      if (record.position() != writer.getEndPosition()) {
+        startSegment(LogPosition.getSegment(record.position()));
+      }
+      writer.writeRecord(record.position(), record.payload());
+      payloadBytes += record.payload().getSerializedSize();
+    }
+    writer.sync();
+    durablePosition = writer.getEndPosition();
+    unsyncedBytes.addAndGet(-payloadBytes);
+    writtenBytes.increment((double) payloadBytes);
+    syncTimer.record(runtime.getClock().getMonotonicNanos() - startNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void startSegment(int segment) throws IOException {
+    writer.sync();
+    writer.close();
+    int previousEndOffset = LogPosition.getOffset(writer.getEndPosition());
+    writer = SegmentWriter.createSegment(disk, segment, previousEndOffset, segmentBytes);
+  }
+}
