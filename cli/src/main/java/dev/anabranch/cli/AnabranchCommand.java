@@ -1,5 +1,6 @@
 package dev.anabranch.cli;
 
+import dev.anabranch.cli.admin.NamespaceCommand;
 import java.time.Duration;
 import java.util.Objects;
 import picocli.AutoComplete.GenerateCompletion;
@@ -20,6 +21,7 @@ import picocli.CommandLine.ScopeType;
     usageHelpAutoWidth = true,
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      NamespaceCommand.class,
       HelpCommand.class,
     })
 public final class AnabranchCommand {

@@ -1,6 +1,7 @@
 package dev.anabranch.server.failover;
 
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_AUTOMATIC;
+import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_GRACEFUL;
 import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_DRAINING;
 
 import com.google.rpc.Code;
@@ -11,6 +12,7 @@ import dev.anabranch.protocol.namespace.RegisterSiteCommand;
 import dev.anabranch.protocol.namespace.SiteRecord;
 import dev.anabranch.server.namespace.DirectoryChange;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Registers and retires sites on the global leader. */
@@ -42,6 +44,7 @@ final class SiteEditor {
         change.putNamespace(setRetired(namespace, site, false));
       } else if (namespace.getReplicated() && previous.getIncarnation() != 0) {
         discardPreviousIncarnation(change, namespace, site);
+        markWindowsLost(change, namespace.getId(), site);
       }
     }
   }
@@ -75,6 +78,7 @@ final class SiteEditor {
                 .formatted(namespace.getName(), site));
       }
       change.putNamespace(setRetired(namespace, site, true));
+      markWindowsLost(change, namespace.getId(), site);
     }
   }
 
@@ -95,6 +99,21 @@ final class SiteEditor {
     } else if (isDraining && pending.getTargetSite().equals(site)) {
       failoverEditor.abortAttempt(change, namespace.getId(), reason);
     }
+  }
+
+  /** Marks every failover that may have left a tail at {@code site}. */
+  private static void markWindowsLost(DirectoryChange change, String namespaceId, String site) {
+    NamespaceRecord.Builder namespace = change.getNamespace(namespaceId).toBuilder();
+    List<FailoverRecord.Builder> attempts = new ArrayList<>(namespace.getFailoversBuilderList());
+    if (namespace.hasPendingFailover()) {
+      attempts.add(namespace.getPendingFailoverBuilder());
+    }
+    for (FailoverRecord.Builder attempt : attempts) {
+      if (attempt.getSourceSite().equals(site) && attempt.getKind() != FAILOVER_KIND_GRACEFUL) {
+        attempt.setSourceLost(true);
+      }
+    }
+    change.putNamespace(namespace);
   }
 
   private NamespaceRecord.Builder setRetired(

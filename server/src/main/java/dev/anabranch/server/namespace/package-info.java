@@ -1,4 +1,4 @@
-/** Namespace records: their rules, each node's copy of them, and Temporal's calls for them. */
+/** Namespace records: their rules, their storage, and each node's copy of them. */
 @NullMarked
 package dev.anabranch.server.namespace;
 

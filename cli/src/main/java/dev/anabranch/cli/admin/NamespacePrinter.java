@@ -1,0 +1,200 @@
+package dev.anabranch.cli.admin;
+
+import static dev.anabranch.cli.admin.TextFormats.formatDuration;
+import static dev.anabranch.cli.admin.TextFormats.formatEnum;
+import static dev.anabranch.cli.admin.TextFormats.formatTime;
+
+import com.google.protobuf.util.Timestamps;
+import dev.anabranch.cli.TextTable;
+import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
+import dev.anabranch.protocol.admin.FailoverNamespaceResponse;
+import dev.anabranch.protocol.admin.LagWindow;
+import dev.anabranch.protocol.admin.ListNamespacesResponse;
+import dev.anabranch.protocol.lease.LeaseStatus;
+import dev.anabranch.protocol.namespace.FailoverKind;
+import dev.anabranch.protocol.namespace.FailoverRecord;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.namespace.NamespaceSettings;
+import dev.anabranch.protocol.replication.PartitionStatus;
+import dev.anabranch.protocol.replication.PeerLag;
+import java.io.PrintWriter;
+import java.util.List;
+
+/** Prints the results of the {@code namespace} commands as text. */
+final class NamespacePrinter {
+  private NamespacePrinter() {}
+
+  static void printRecord(NamespaceRecord namespace, PrintWriter output) {
+    NamespaceSettings settings = namespace.getSettings();
+    printField(output, "Namespace", namespace.getName() + " (" + namespace.getId() + ")");
+    printField(output, "Description", settings.getDescription());
+    printField(output, "Active site", namespace.getActiveSite());
+    printField(output, "Failover version", namespace.getFailoverVersion());
+    printField(output, "Sites", String.join(", ", namespace.getSitesList()));
+    printField(output, "Retired sites", String.join(", ", namespace.getRetiredSitesList()));
+    printField(output, "Retention", formatDuration(settings.getRetention()));
+    if (namespace.getReplicated()) {
+      printField(output, "Forward writes", settings.getForwardWrites() ? "on" : "off");
+      printField(
+          output,
+          "Automatic failover",
+          settings.getAutomaticFailover()
+              ? formatDuration(settings.getAutomaticFailoverDelay()) + " after the lease lapses"
+              : "off");
+    }
+  }
+
+  static void printList(ListNamespacesResponse response, PrintWriter output) {
+    TextTable table = new TextTable("NAME", "ACTIVE SITE", "VERSION", "SITES");
+    for (NamespaceRecord namespace : response.getNamespacesList()) {
+      table.addRow(
+          namespace.getName(),
+          namespace.getActiveSite(),
+          namespace.getFailoverVersion(),
+          String.join(",", namespace.getSitesList()));
+    }
+    table.print(output);
+  }
+
+  static void printFailover(FailoverNamespaceResponse response, PrintWriter output) {
+    NamespaceRecord namespace = response.getNamespace();
+    if (!response.hasFailover()) {
+      output.printf(
+          "Namespace %s is already active at %s.%n",
+          namespace.getName(), namespace.getActiveSite());
+      return;
+    }
+    FailoverRecord failover = response.getFailover();
+    output.printf(
+        "Namespace %s moved from %s to %s in %s (%s, version %d).%n",
+        namespace.getName(),
+        failover.getSourceSite(),
+        failover.getTargetSite(),
+        formatDuration(Timestamps.between(failover.getStartTime(), failover.getEndTime())),
+        formatEnum(failover.getKind()),
+        failover.getTargetVersion());
+  }
+
+  static void printDescription(DescribeNamespaceResponse response, PrintWriter output) {
+    NamespaceRecord namespace = response.getNamespace();
+    printRecord(namespace, output);
+    output.println();
+    printField(output, "Reported by", response.getSite() + ", " + formatEnum(response.getRole()));
+    printField(output, "Site lease", describeLease(response));
+    printField(output, "Partitions", describePartitions(response));
+    if (response.getLagsCount() > 0) {
+      TextTable table = new TextTable("PEER", "LAG (EVENTS)", "LAG (TIME)", "STATE");
+      for (PeerLag lag : response.getLagsList()) {
+        table.addRow(
+            lag.getSite(), lag.getEventCount(), formatDuration(lag.getAgeMillis()), getState(lag));
+      }
+      output.println();
+      table.print(output);
+    }
+    namespace.getFailoversList().forEach(failover -> printAttempt(failover, response, output));
+    if (namespace.hasPendingFailover()) {
+      printAttempt(namespace.getPendingFailover(), response, output);
+    }
+    if (response.getPartitionsCount() > 0) {
+      printPartitions(response.getPartitionsList(), output);
+    }
+  }
+
+  private static String describeLease(DescribeNamespaceResponse response) {
+    if (!response.getNamespace().getReplicated()) {
+      return "not needed";
+    }
+    if (!response.hasLease()) {
+      return "unknown: the site's metadata group did not answer";
+    }
+    LeaseStatus lease = response.getLease();
+    return "%s, granted by %d of %d voters"
+        .formatted(
+            lease.getRemainingMillis() > 0
+                ? formatDuration(lease.getRemainingMillis()) + " remaining"
+                : "expired",
+            lease.getGrantCount(),
+            lease.getVoterCount());
+  }
+
+  private static String describePartitions(DescribeNamespaceResponse response) {
+    String summary =
+        "%d of %d writable"
+            .formatted(response.getWritablePartitionCount(), response.getPartitionCount());
+    return response.getUnavailablePartitionsCount() == 0
+        ? summary
+        : summary + "; unavailable: " + response.getUnavailablePartitionsList();
+  }
+
+  private static void printAttempt(
+      FailoverRecord failover, DescribeNamespaceResponse response, PrintWriter output) {
+    output.printf(
+        "%nFailover from %s to %s: %s, %s%n",
+        failover.getSourceSite(),
+        failover.getTargetSite(),
+        formatEnum(failover.getKind()),
+        formatEnum(failover.getState()));
+    printField(output, "  Started", formatTime(failover.getStartTime()));
+    printField(output, "  Reason", failover.getReason());
+    printField(output, "  Abort reason", failover.getAbortReason());
+    for (LagWindow window : response.getWindowsList()) {
+      if (window.getTargetVersion() == failover.getTargetVersion()) {
+        printField(
+            output, "  Versions", window.getSourceVersion() + " to " + window.getTargetVersion());
+        printField(output, "  Lag window", describeWindow(failover, window));
+      }
+    }
+  }
+
+  private static String describeWindow(FailoverRecord failover, LagWindow window) {
+    if (failover.getKind() == FailoverKind.FAILOVER_KIND_GRACEFUL
+        && window.getOpenPartitionCount() == 0
+        && window.getStrandedEventCount() == 0) {
+      return "empty";
+    }
+    String range =
+        window.getOpenPartitionCount() > 0
+            ? "open in " + window.getOpenPartitionCount() + " partitions"
+            : "from %s to %s"
+                .formatted(
+                    window.hasStartTime()
+                        ? formatTime(window.getStartTime())
+                        : "the start of version " + window.getSourceVersion(),
+                    formatTime(window.getEndTime()));
+    return "%s; %d stranded events have arrived%s"
+        .formatted(
+            range, window.getStrandedEventCount(), window.getLost() ? "; any others are lost" : "");
+  }
+
+  private static void printPartitions(List<PartitionStatus> partitions, PrintWriter output) {
+    TextTable table =
+        new TextTable("PARTITION", "WRITABLE", "PEER", "LAG (EVENTS)", "LAG (TIME)", "STATE");
+    for (PartitionStatus partition : partitions) {
+      for (PeerLag lag : partition.getPeersList()) {
+        table.addRow(
+            partition.getPartitionIndex(),
+            partition.getWritable() ? "yes" : "no",
+            lag.getSite(),
+            lag.getEventCount(),
+            formatDuration(lag.getAgeMillis()),
+            getState(lag));
+      }
+    }
+    output.println();
+    table.print(output);
+  }
+
+  private static String getState(PeerLag lag) {
+    if (!lag.getReachable()) {
+      return "unreachable";
+    }
+    return lag.getSeeding() ? "seeding" : "connected";
+  }
+
+  /** Prints one aligned line, unless {@code value} is empty. */
+  private static void printField(PrintWriter output, String label, Object value) {
+    if (!value.toString().isEmpty()) {
+      output.printf("%-20s%s%n", label, value);
+    }
+  }
+}

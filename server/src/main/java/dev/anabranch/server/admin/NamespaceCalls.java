@@ -1,0 +1,169 @@
+package dev.anabranch.server.admin;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.admin.CreateNamespaceRequest;
+import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
+import dev.anabranch.protocol.admin.FailoverNamespaceResponse;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.server.failover.FailoverClient;
+import dev.anabranch.server.frontend.ApiDispatcher;
+import dev.anabranch.server.frontend.CallContext;
+import io.temporal.api.operatorservice.v1.DeleteNamespaceRequest;
+import io.temporal.api.operatorservice.v1.DeleteNamespaceResponse;
+import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
+import io.temporal.api.workflowservice.v1.DescribeNamespaceRequest;
+import io.temporal.api.workflowservice.v1.DescribeNamespaceResponse;
+import io.temporal.api.workflowservice.v1.ListNamespacesRequest;
+import io.temporal.api.workflowservice.v1.ListNamespacesResponse;
+import io.temporal.api.workflowservice.v1.RegisterNamespaceRequest;
+import io.temporal.api.workflowservice.v1.RegisterNamespaceResponse;
+import io.temporal.api.workflowservice.v1.UpdateNamespaceRequest;
+import io.temporal.api.workflowservice.v1.UpdateNamespaceResponse;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/** Temporal's calls that register, describe, list, update and delete namespaces. */
+final class NamespaceCalls {
+  private static final int DEFAULT_PAGE_SIZE = 100;
+
+  private final NamespaceOperations operations;
+  private final FailoverClient failoverClient;
+  private final String localSite;
+
+  NamespaceCalls(NamespaceOperations operations, FailoverClient failoverClient, String localSite) {
+    this.operations = operations;
+    this.failoverClient = failoverClient;
+    this.localSite = localSite;
+  }
+
+  void registerCalls(ApiDispatcher api) {
+    api.register(WorkflowServiceGrpc.getRegisterNamespaceMethod(), this::registerNamespace);
+    api.register(
+        WorkflowServiceGrpc.getDescribeNamespaceMethod(),
+        (request, _) -> describeNamespace(request));
+    api.register(
+        WorkflowServiceGrpc.getListNamespacesMethod(),
+        (request, _) -> completedFuture(listNamespaces(request)));
+    api.register(WorkflowServiceGrpc.getUpdateNamespaceMethod(), this::updateNamespace);
+    api.register(OperatorServiceGrpc.getDeleteNamespaceMethod(), this::deleteNamespace);
+  }
+
+  /** As in Temporal, a namespace that is not global is stored at one site. */
+  private CompletableFuture<RegisterNamespaceResponse> registerNamespace(
+      RegisterNamespaceRequest request, CallContext context) {
+    String activeSite =
+        request.getActiveClusterName().isEmpty() ? localSite : request.getActiveClusterName();
+    List<String> sites = NamespaceTranslator.readSites(request.getClustersList());
+    if (!request.getIsGlobalNamespace() && sites.size() > 1) {
+      throw new ApiException(
+          Code.INVALID_ARGUMENT, "A namespace with the clusters " + sites + " must be global.");
+    }
+    CreateNamespaceRequest creation =
+        CreateNamespaceRequest.newBuilder()
+            .setNamespace(request.getNamespace())
+            .setActiveSite(activeSite)
+            .addAllSites(
+                sites.isEmpty() && !request.getIsGlobalNamespace() ? List.of(activeSite) : sites)
+            .setSettings(NamespaceTranslator.readSettings(request))
+            .build();
+    return operations
+        .createNamespace(creation, context)
+        .thenApply(_ -> RegisterNamespaceResponse.getDefaultInstance());
+  }
+
+  private CompletableFuture<DescribeNamespaceResponse> describeNamespace(
+      DescribeNamespaceRequest request) {
+    return resolveNamespace(request.getNamespace(), request.getId())
+        .thenApply(NamespaceTranslator::describeNamespace);
+  }
+
+  private ListNamespacesResponse listNamespaces(ListNamespacesRequest request) {
+    int pageSize = request.getPageSize() > 0 ? request.getPageSize() : DEFAULT_PAGE_SIZE;
+    String previousKey = request.getNextPageToken().toStringUtf8();
+    List<NamespaceRecord> remaining =
+        operations.listNamespaces(request.getNamespaceFilter().getIncludeDeleted()).stream()
+            .filter(namespace -> getPagingKey(namespace).compareTo(previousKey) > 0)
+            .toList();
+    ListNamespacesResponse.Builder response = ListNamespacesResponse.newBuilder();
+    remaining.stream()
+        .limit(pageSize)
+        .map(NamespaceTranslator::describeNamespace)
+        .forEach(response::addNamespaces);
+    if (remaining.size() > pageSize) {
+      response.setNextPageToken(ByteString.copyFromUtf8(getPagingKey(remaining.get(pageSize - 1))));
+    }
+    return response.build();
+  }
+
+  /** Sorts like (name, ID), because a space is below every character of a name. */
+  private static String getPagingKey(NamespaceRecord namespace) {
+    return namespace.getName() + " " + namespace.getId();
+  }
+
+  private CompletableFuture<UpdateNamespaceResponse> updateNamespace(
+      UpdateNamespaceRequest request, CallContext context) {
+    return operations
+        .resolveNamespace(request.getNamespace())
+        .thenCompose(namespace -> applyUpdate(namespace, request, context))
+        .thenApply(NamespaceTranslator::createUpdateResponse);
+  }
+
+  private CompletableFuture<NamespaceRecord> applyUpdate(
+      NamespaceRecord namespace, UpdateNamespaceRequest request, CallContext context) {
+    List<String> sites =
+        NamespaceTranslator.readSites(request.getReplicationConfig().getClustersList());
+    if ((request.getPromoteNamespace() && !namespace.getReplicated())
+        || (!sites.isEmpty()
+            && !new TreeSet<>(sites).equals(new TreeSet<>(namespace.getSitesList())))) {
+      throw new ApiException(
+          Code.UNIMPLEMENTED,
+          "The sites of namespace %s were fixed at its creation: %s."
+              .formatted(namespace.getName(), namespace.getSitesList()));
+    }
+    SettingsUpdate settings = NamespaceTranslator.readSettings(request, namespace.getSettings());
+    String targetSite = request.getReplicationConfig().getActiveClusterName();
+    if (!settings.equals(SettingsUpdate.getDefaultInstance())) {
+      if (!targetSite.isEmpty() && !targetSite.equals(namespace.getActiveSite())) {
+        throw new ApiException(
+            Code.INVALID_ARGUMENT, "A failover and a change of settings need separate calls.");
+      }
+      return operations.updateSettings(namespace, settings, context);
+    }
+    if (targetSite.isEmpty()) {
+      return completedFuture(namespace);
+    }
+    FailoverNamespaceRequest failover =
+        FailoverNamespaceRequest.newBuilder()
+            .setNamespace(namespace.getName())
+            .setTargetSite(targetSite)
+            .setReason("UpdateNamespace set the active cluster")
+            .build();
+    return failoverClient
+        .failOverNamespace(failover, NamespaceOperations.getTimeBudget(context))
+        .thenApply(FailoverNamespaceResponse::getNamespace);
+  }
+
+  private CompletableFuture<DeleteNamespaceResponse> deleteNamespace(
+      DeleteNamespaceRequest request, CallContext context) {
+    return resolveNamespace(request.getNamespace(), request.getNamespaceId())
+        .thenCompose(namespace -> operations.deleteNamespace(namespace, context))
+        .thenApply(
+            deleted ->
+                DeleteNamespaceResponse.newBuilder()
+                    .setDeletedNamespace(deleted.getName())
+                    .build());
+  }
+
+  private CompletableFuture<NamespaceRecord> resolveNamespace(String name, String namespaceId) {
+    return name.isEmpty() && !namespaceId.isEmpty()
+        ? completedFuture(operations.getById(namespaceId))
+        : operations.resolveNamespace(name);
+  }
+}

@@ -1,0 +1,131 @@
+package dev.anabranch.server.admin;
+
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.admin.CreateNamespaceRequest;
+import dev.anabranch.protocol.namespace.CreateNamespaceCommand;
+import dev.anabranch.protocol.namespace.DeleteNamespaceCommand;
+import dev.anabranch.protocol.namespace.DirectoryCommand;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.namespace.RetireSiteCommand;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.protocol.namespace.SiteRecord;
+import dev.anabranch.protocol.namespace.UpdateNamespaceCommand;
+import dev.anabranch.server.frontend.CallContext;
+import dev.anabranch.server.namespace.DirectoryClient;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.namespace.NamespaceEditor;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** The directory operations that Temporal's calls and the admin service share. Thread-safe. */
+final class NamespaceOperations {
+  private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration RESPONSE_MARGIN = Duration.ofMillis(200);
+
+  private final NamespaceDirectory directory;
+  private final DirectoryClient client;
+  private final RandomGenerator random;
+  private final String localSite;
+
+  NamespaceOperations(
+      NamespaceDirectory directory,
+      DirectoryClient client,
+      RandomGenerator random,
+      String localSite) {
+    this.directory = directory;
+    this.client = client;
+    this.random = random;
+    this.localSite = localSite;
+  }
+
+  /** Returns the call's remaining time, less what an error needs to reach the client. */
+  static Supplier<Duration> getTimeBudget(CallContext context) {
+    return () -> {
+      Duration budget = context.getRemainingTime().minus(RESPONSE_MARGIN);
+      return budget.isNegative() ? Duration.ZERO : budget;
+    };
+  }
+
+  /**
+   * Returns the namespace named {@code name}. If this node does not know it, it first asks the
+   * global leader, because another node may have created it a moment ago.
+   */
+  CompletableFuture<NamespaceRecord> resolveNamespace(String name) {
+    if (name.isEmpty() || directory.findByName(name) != null) {
+      return CompletableFuture.completedFuture(directory.getByName(name));
+    }
+    return client
+        .sendCommand(DirectoryCommand.newBuilder(), REFRESH_TIMEOUT)
+        .handle((_, _) -> directory.getByName(name));
+  }
+
+  NamespaceRecord getById(String namespaceId) {
+    NamespaceRecord namespace = directory.findById(namespaceId);
+    if (namespace == null) {
+      throw NamespaceDirectory.createNotFoundError(namespaceId);
+    }
+    return namespace;
+  }
+
+  /** Returns this node's records, sorted by name and then by ID. */
+  List<NamespaceRecord> listNamespaces(boolean includeDeleted) {
+    if (!directory.isLoaded()) {
+      throw new ApiException(Code.UNAVAILABLE, "This node has not loaded the namespaces yet.");
+    }
+    return directory.listNamespaces().stream()
+        .filter(namespace -> includeDeleted || !namespace.getDeleted())
+        .sorted(Comparator.comparing(NamespaceRecord::getName))
+        .toList();
+  }
+
+  CompletableFuture<NamespaceRecord> createNamespace(
+      CreateNamespaceRequest request, CallContext context) {
+    String namespaceId = NamespaceEditor.createNamespaceId(random);
+    CreateNamespaceCommand.Builder command =
+        CreateNamespaceCommand.newBuilder()
+            .setNamespaceId(namespaceId)
+            .setName(request.getNamespace())
+            .setActiveSite(request.getActiveSite().isEmpty() ? localSite : request.getActiveSite())
+            .addAllSites(request.getSitesList())
+            .setSettings(request.getSettings());
+    return changeNamespace(
+        namespaceId, DirectoryCommand.newBuilder().setCreateNamespace(command), context);
+  }
+
+  CompletableFuture<NamespaceRecord> updateSettings(
+      NamespaceRecord namespace, SettingsUpdate settings, CallContext context) {
+    UpdateNamespaceCommand.Builder command =
+        UpdateNamespaceCommand.newBuilder().setNamespaceId(namespace.getId()).setSettings(settings);
+    return changeNamespace(
+        namespace.getId(), DirectoryCommand.newBuilder().setUpdateNamespace(command), context);
+  }
+
+  CompletableFuture<NamespaceRecord> deleteNamespace(
+      NamespaceRecord namespace, CallContext context) {
+    DeleteNamespaceCommand.Builder command =
+        DeleteNamespaceCommand.newBuilder().setNamespaceId(namespace.getId());
+    return changeNamespace(
+        namespace.getId(), DirectoryCommand.newBuilder().setDeleteNamespace(command), context);
+  }
+
+  CompletableFuture<SiteRecord> retireSite(String site, CallContext context) {
+    DirectoryCommand.Builder command =
+        DirectoryCommand.newBuilder().setRetireSite(RetireSiteCommand.newBuilder().setSite(site));
+    return client
+        .executeCommand(command, getTimeBudget(context))
+        .thenApply(snapshot -> snapshot.getSite(site));
+  }
+
+  private CompletableFuture<NamespaceRecord> changeNamespace(
+      String namespaceId, DirectoryCommand.Builder command, CallContext context) {
+    return client
+        .executeCommand(command, getTimeBudget(context))
+        .thenApply(snapshot -> Objects.requireNonNull(snapshot.findById(namespaceId)));
+  }
+}

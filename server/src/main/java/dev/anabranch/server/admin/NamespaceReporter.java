@@ -1,0 +1,96 @@
+package dev.anabranch.server.admin;
+
+import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
+import dev.anabranch.protocol.admin.SiteRole;
+import dev.anabranch.protocol.lease.LeaseStatus;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.replication.PartitionStatus;
+import dev.anabranch.server.failover.Authority;
+import dev.anabranch.server.failover.FailoverClient;
+import dev.anabranch.server.failover.NamespaceAuthority;
+import dev.anabranch.server.replication.ReplicationControl;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Describes a namespace from the local site alone. What does not answer is reported as missing. */
+final class NamespaceReporter {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+  private final Topology topology;
+  private final NamespaceAuthority authority;
+  private final FailoverClient failoverClient;
+  private final ReplicationControl replication;
+
+  NamespaceReporter(
+      Topology topology,
+      NamespaceAuthority authority,
+      FailoverClient failoverClient,
+      ReplicationControl replication) {
+    this.topology = topology;
+    this.authority = authority;
+    this.failoverClient = failoverClient;
+    this.replication = replication;
+  }
+
+  CompletableFuture<DescribeNamespaceResponse> describeNamespace(
+      NamespaceRecord namespace, boolean includePartitions) {
+    String site = topology.getLocalNode().site();
+    int partitionCount = topology.getPartitionCount();
+    DescribeNamespaceResponse.Builder response =
+        DescribeNamespaceResponse.newBuilder()
+            .setNamespace(namespace)
+            .setSite(site)
+            .setRole(getRole(namespace))
+            .setPartitionCount(partitionCount);
+    CompletableFuture<Optional<LeaseStatus>> lease =
+        namespace.getReplicated()
+            ? ignoreFailure(failoverClient.getLeaseStatus(CALL_TIMEOUT))
+            : CompletableFuture.completedFuture(Optional.empty());
+    List<CompletableFuture<Optional<PartitionStatus>>> statuses =
+        IntStream.range(0, partitionCount)
+            .mapToObj(index -> replication.getStatus(site, index, namespace.getId(), CALL_TIMEOUT))
+            .map(NamespaceReporter::ignoreFailure)
+            .toList();
+    return Futures.collectAll(statuses)
+        .thenCombine(
+            lease,
+            (partitions, leaseStatus) -> {
+              leaseStatus.ifPresent(response::setLease);
+              addPartitions(response, partitions);
+              return (includePartitions ? response : response.clearPartitions()).build();
+            });
+  }
+
+  private static void addPartitions(
+      DescribeNamespaceResponse.Builder response, List<Optional<PartitionStatus>> statuses) {
+    IntStream.range(0, statuses.size())
+        .filter(index -> statuses.get(index).isEmpty())
+        .forEach(response::addUnavailablePartitions);
+    List<PartitionStatus> partitions = statuses.stream().flatMap(Optional::stream).toList();
+    ReplicationSummary summary =
+        new ReplicationSummary(response.getNamespace(), partitions, statuses.size());
+    response
+        .addAllPartitions(partitions)
+        .setWritablePartitionCount(
+            (int) partitions.stream().filter(PartitionStatus::getWritable).count())
+        .addAllLags(summary.listLags())
+        .addAllWindows(summary.listWindows());
+  }
+
+  private SiteRole getRole(NamespaceRecord namespace) {
+    return switch (authority.getAuthority(namespace.getId())) {
+      case Authority.Active _ -> SiteRole.SITE_ROLE_ACTIVE;
+      case Authority.Standby _ -> SiteRole.SITE_ROLE_STANDBY;
+      case Authority.Unconfirmed _ -> SiteRole.SITE_ROLE_UNCONFIRMED;
+    };
+  }
+
+  private static <T> CompletableFuture<Optional<T>> ignoreFailure(CompletableFuture<T> call) {
+    return call.handle((result, _) -> Optional.ofNullable(result));
+  }
+}
