@@ -14,11 +14,11 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
 /**
- * One decoded frame. The encoding is the kind (1 byte), the handler ID (4 bytes, requests and
- * messages only), the call ID (8 bytes, all but messages) and a protobuf payload. Absent fields
- * decode as 0.
+ * One decoded frame. The encoding is the kind (1 byte), the handler ID and the routing key (4 bytes
+ * each, requests and messages only), the call ID (8 bytes, all but messages) and a protobuf
+ * payload. Absent fields decode as 0.
  */
-record Envelope(Kind kind, int handlerId, long callId, ByteString payload) {
+record Envelope(Kind kind, int handlerId, int routingKey, long callId, ByteString payload) {
   private static final Kind[] KINDS = Kind.values();
 
   /** The type of an envelope. {@code code} is part of the peer format. */
@@ -39,7 +39,7 @@ record Envelope(Kind kind, int handlerId, long callId, ByteString payload) {
     }
 
     int getHeaderSize() {
-      return 1 + (hasHandlerId ? Integer.BYTES : 0) + (hasCallId ? Long.BYTES : 0);
+      return 1 + (hasHandlerId ? 2 * Integer.BYTES : 0) + (hasCallId ? Long.BYTES : 0);
     }
   }
 
@@ -48,12 +48,13 @@ record Envelope(Kind kind, int handlerId, long callId, ByteString payload) {
     return Hashing.murmur3_32_fixed().hashString(name, StandardCharsets.UTF_8).asInt();
   }
 
-  static ByteString encodeFrame(Kind kind, int handlerId, long callId, MessageLite payload) {
+  static ByteString encodeFrame(
+      Kind kind, int handlerId, int routingKey, long callId, MessageLite payload) {
     int payloadSize = payload.getSerializedSize();
     byte[] frame = new byte[kind.getHeaderSize() + payloadSize];
     ByteBuffer header = ByteBuffer.wrap(frame).put(kind.code);
     if (kind.hasHandlerId) {
-      header.putInt(handlerId);
+      header.putInt(handlerId).putInt(routingKey);
     }
     if (kind.hasCallId) {
       header.putLong(callId);
@@ -71,8 +72,9 @@ record Envelope(Kind kind, int handlerId, long callId, ByteString payload) {
     ByteBuffer header = frame.asReadOnlyByteBuffer().slice();
     header.get();
     int handlerId = kind.hasHandlerId ? header.getInt() : 0;
+    int routingKey = kind.hasHandlerId ? header.getInt() : 0;
     long callId = kind.hasCallId ? header.getLong() : 0;
-    return new Envelope(kind, handlerId, callId, frame.substring(kind.getHeaderSize()));
+    return new Envelope(kind, handlerId, routingKey, callId, frame.substring(kind.getHeaderSize()));
   }
 
   /** Parses the payload. Its {@code bytes} fields share the frame's memory. */

@@ -16,6 +16,9 @@ public interface PeerNetwork extends AutoCloseable {
   /** Queues {@code frame} without blocking. Returns false if it was dropped without being sent. */
   boolean send(NodeId target, TrafficClass trafficClass, ByteString frame);
 
+  /** Records where {@code peer} listens, as {@code HOST:PORT}. A configured address prevails. */
+  default void learnAddress(NodeId peer, String address) {}
+
   @Override
   void close();
 

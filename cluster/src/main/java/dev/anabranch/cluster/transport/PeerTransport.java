@@ -54,6 +54,10 @@ public final class PeerTransport implements Transport {
     network.start(new FrameReceiver());
   }
 
+  public PeerNetwork getNetwork() {
+    return network;
+  }
+
   @Override
   public NodeId getLocalNode() {
     return localNode;
@@ -62,15 +66,22 @@ public final class PeerTransport implements Transport {
   @Override
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       NodeId target, PeerMethod<Q, R> method, Q request, Duration timeout) {
+    return callWithKey(target, method, 0, request, timeout);
+  }
+
+  /** Like {@link #call}, and passes {@code routingKey} to a {@link KeyedHandler}. */
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callWithKey(
+      NodeId target, PeerMethod<Q, R> method, int routingKey, Q request, Duration timeout) {
     if (target.equals(localNode)) {
-      return callLocally(method, request, timeout);
+      return callLocally(method, routingKey, request, timeout);
     }
     if (isOversized(request)) {
       return CompletableFuture.failedFuture(createOversizeFailure(request));
     }
     PendingCall<R> call = pendingCalls.addCall(target, method, timeout);
     int handlerId = requestHandlers.getHandlerId(method.name());
-    ByteString frame = Envelope.encodeFrame(Kind.REQUEST, handlerId, call.id(), request);
+    ByteString frame =
+        Envelope.encodeFrame(Kind.REQUEST, handlerId, routingKey, call.id(), request);
     if (!network.send(target, method.trafficClass(), frame)) {
       failUndeliveredCall(call.id(), target);
     }
@@ -80,8 +91,13 @@ public final class PeerTransport implements Transport {
   @Override
   public <Q extends MessageLite, R extends MessageLite> void register(
       PeerMethod<Q, R> method, BiFunction<NodeId, Q, CompletableFuture<R>> handler) {
+    registerWithKey(method, (source, _, request) -> handler.apply(source, request));
+  }
+
+  public <Q extends MessageLite, R extends MessageLite> void registerWithKey(
+      PeerMethod<Q, R> method, KeyedHandler<Q, R> handler) {
     requestHandlers.addHandler(
-        method.name(), new RequestHandler<>(method.requestParser(), handler::apply));
+        method.name(), new RequestHandler<>(method.requestParser(), handler));
   }
 
   @Override
@@ -89,7 +105,7 @@ public final class PeerTransport implements Transport {
   public <M extends MessageLite> void send(NodeId target, PeerMessageType<M> type, M message) {
     int handlerId = messageHandlers.getHandlerId(type.name());
     if (!target.equals(localNode)) {
-      ByteString frame = Envelope.encodeFrame(Kind.MESSAGE, handlerId, 0, message);
+      ByteString frame = Envelope.encodeFrame(Kind.MESSAGE, handlerId, 0, 0, message);
       network.send(target, type.trafficClass(), frame);
       return;
     }
@@ -112,7 +128,7 @@ public final class PeerTransport implements Transport {
 
   @SuppressWarnings("unchecked") // The method's name identifies its handler's message classes.
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLocally(
-      PeerMethod<Q, R> method, Q request, Duration timeout) {
+      PeerMethod<Q, R> method, int routingKey, Q request, Duration timeout) {
     RequestHandler<?> handler =
         requestHandlers.findHandler(requestHandlers.getHandlerId(method.name()));
     if (handler == null) {
@@ -120,7 +136,7 @@ public final class PeerTransport implements Transport {
     }
     PendingCall<R> call = pendingCalls.addCall(localNode, method, timeout);
     ((RequestHandler<Q>) handler)
-        .handleRequest(localNode, request)
+        .handleRequest(localNode, routingKey, request)
         .whenComplete(
             (response, failure) -> {
               pendingCalls.removeCall(call.id(), localNode);
@@ -163,21 +179,28 @@ public final class PeerTransport implements Transport {
     return UndeliveredRequests.removeMark(ApiException.fromFailure(failure));
   }
 
+  /** Serves one method for several objects of a node, which the routing key tells apart. */
+  @FunctionalInterface
+  public interface KeyedHandler<Q, R> {
+    CompletableFuture<R> handleRequest(NodeId source, int routingKey, Q request);
+  }
+
   private record RequestHandler<Q>(
-      Parser<Q> parser, BiFunction<NodeId, Q, CompletableFuture<? extends MessageLite>> function) {
+      Parser<Q> parser, KeyedHandler<Q, ? extends MessageLite> handler) {
 
     CompletableFuture<? extends MessageLite> handleEnvelope(NodeId source, Envelope envelope) {
       try {
-        return handleRequest(source, envelope.parsePayload(parser));
+        return handleRequest(source, envelope.routingKey(), envelope.parsePayload(parser));
       } catch (InvalidProtocolBufferException e) {
         return CompletableFuture.failedFuture(
             new ApiException(Code.INVALID_ARGUMENT, "malformed peer request: " + e.getMessage()));
       }
     }
 
-    CompletableFuture<? extends MessageLite> handleRequest(NodeId source, Q request) {
+    CompletableFuture<? extends MessageLite> handleRequest(
+        NodeId source, int routingKey, Q request) {
       try {
-        return function.apply(source, request);
+        return handler.handleRequest(source, routingKey, request);
       } catch (RuntimeException e) {
         return CompletableFuture.failedFuture(e);
       }
@@ -263,11 +286,11 @@ public final class PeerTransport implements Transport {
     private static ByteString encodeResponse(long callId, MessageLite response) {
       return isOversized(response)
           ? encodeFailure(callId, createOversizeFailure(response))
-          : Envelope.encodeFrame(Kind.RESPONSE, 0, callId, response);
+          : Envelope.encodeFrame(Kind.RESPONSE, 0, 0, callId, response);
     }
 
     private static ByteString encodeFailure(long callId, ApiException failure) {
-      return Envelope.encodeFrame(Kind.FAILURE, 0, callId, failure.getStatus());
+      return Envelope.encodeFrame(Kind.FAILURE, 0, 0, callId, failure.getStatus());
     }
 
     private void receiveResponse(NodeId source, Envelope envelope)

@@ -1,0 +1,123 @@
+package dev.anabranch.cluster.membership;
+
+import com.google.protobuf.Empty;
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.consensus.GroupKind;
+import dev.anabranch.cluster.consensus.ReplicaHost;
+import dev.anabranch.cluster.consensus.ReplicaStatus;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.membership.ReconcileGroupRequest;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Changes the members of a group that this node leads, one step per request.
+ *
+ * <p>New members join as learners and vote once they have caught up. An old voter leaves only after
+ * that, and only if the group keeps as many healthy voters as its placement asks for or the old
+ * voter is not healthy either.
+ */
+final class GroupReconciler implements GroupLeader {
+  /**
+   * The global voters also grant leases. Two changes are further apart than a lease lasts, so the
+   * grants that count at any time come from voter sets whose majorities intersect.
+   */
+  private static final Duration GLOBAL_VOTER_CHANGE_INTERVAL = Duration.ofSeconds(10);
+
+  private static final Logger LOG = LoggerFactory.getLogger(GroupReconciler.class);
+
+  private final GroupId group;
+  private final ReplicaHost replicaHost;
+  private final NodeClock clock;
+  private final NodeId localNode;
+  private long lastVoterChangeNanos;
+  private boolean stepRunning;
+
+  GroupReconciler(GroupId group, ReplicaHost replicaHost, NodeClock clock, NodeId localNode) {
+    this.group = group;
+    this.replicaHost = replicaHost;
+    this.clock = clock;
+    this.localNode = localNode;
+    this.lastVoterChangeNanos = clock.getMonotonicNanos();
+  }
+
+  CompletableFuture<Empty> reconcileGroup(ReconcileGroupRequest request) {
+    ReplicaStatus status =
+        replicaHost.getStatuses().stream()
+            .filter(candidate -> candidate.group().equals(group))
+            .findFirst()
+            .orElse(null);
+    if (status == null || stepRunning || request.getVotersCount() == 0) {
+      return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+    }
+    stepRunning = true;
+    return startStep(status, request)
+        .whenComplete((_, _) -> stepRunning = false)
+        .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  @Override
+  public void close() {}
+
+  private CompletableFuture<Void> startStep(ReplicaStatus status, ReconcileGroupRequest request) {
+    List<NodeId> targets = WireNames.decodeNodes(request.getVotersList());
+    String site = targets.getFirst().site();
+    Predicate<NodeId> isSurplus = node -> node.site().equals(site) && !targets.contains(node);
+    for (NodeId learner : status.learners()) {
+      if (isSurplus.test(learner)) {
+        return replicaHost.removeMember(group, learner);
+      }
+    }
+    for (NodeId target : targets) {
+      if (!status.voters().contains(target)) {
+        return status.learners().contains(target)
+            ? changeVoters(() -> replicaHost.promoteLearner(group, target), "Added", target)
+            : replicaHost.addLearner(group, target);
+      }
+    }
+    List<NodeId> surplusVoters = status.voters().stream().filter(isSurplus).toList();
+    if (!surplusVoters.isEmpty()) {
+      return removeSurplusVoter(status, surplusVoters, targets);
+    }
+    NodeId leader = request.hasLeader() ? WireNames.decodeNode(request.getLeader()) : localNode;
+    return leader.equals(localNode) ? skipStep() : replicaHost.transferLeadership(group, leader);
+  }
+
+  private CompletableFuture<Void> removeSurplusVoter(
+      ReplicaStatus status, List<NodeId> surplusVoters, List<NodeId> targets) {
+    boolean targetsHealthy = Collections.disjoint(targets, status.laggingMembers());
+    for (NodeId voter : surplusVoters) {
+      if (!voter.equals(localNode) && (targetsHealthy || status.laggingMembers().contains(voter))) {
+        return changeVoters(() -> replicaHost.removeMember(group, voter), "Removed", voter);
+      }
+    }
+    return targetsHealthy ? replicaHost.transferLeadership(group, targets.getFirst()) : skipStep();
+  }
+
+  private CompletableFuture<Void> changeVoters(
+      Supplier<CompletableFuture<Void>> change, String verb, NodeId voter) {
+    long elapsedNanos = clock.getMonotonicNanos() - lastVoterChangeNanos;
+    if (group.kind() == GroupKind.GLOBAL_METADATA
+        && elapsedNanos < GLOBAL_VOTER_CHANGE_INTERVAL.toNanos()) {
+      return skipStep();
+    }
+    return change
+        .get()
+        .thenRun(
+            () -> {
+              lastVoterChangeNanos = clock.getMonotonicNanos();
+              LOG.info("{} voter {} of {}", verb, voter, WireNames.describeGroup(group));
+            });
+  }
+
+  private static CompletableFuture<Void> skipStep() {
+    return CompletableFuture.completedFuture(null);
+  }
+}

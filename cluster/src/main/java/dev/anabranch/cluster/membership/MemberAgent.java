@@ -1,0 +1,243 @@
+package dev.anabranch.cluster.membership;
+
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.consensus.GroupKind;
+import dev.anabranch.cluster.consensus.ReplicaHost;
+import dev.anabranch.cluster.consensus.ReplicaStatus;
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.cluster.transport.Transport;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.membership.DescribeSiteRequest;
+import dev.anabranch.protocol.membership.DescribeSiteResponse;
+import dev.anabranch.protocol.membership.GroupReport;
+import dev.anabranch.protocol.membership.HeartbeatRequest;
+import dev.anabranch.protocol.membership.HeartbeatResponse;
+import dev.anabranch.protocol.membership.SiteState;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's side of membership. It founds or joins the site, reports to the {@link
+ * SiteController} in heartbeats, and applies the answers. Runs on the control loop.
+ *
+ * <p>The last known {@link SiteState} is kept on disk, so that a restarted node can reach members
+ * that its configuration does not list.
+ */
+final class MemberAgent {
+  static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+
+  private static final Logger LOG = LoggerFactory.getLogger(MemberAgent.class);
+  private static final Duration STARTUP_HEARTBEAT_INTERVAL = Duration.ofMillis(100);
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(1);
+
+  private final MembershipOptions options;
+  private final EventLoop loop;
+  private final Transport transport;
+  private final ReplicaHost replicaHost;
+  private final LeaderRouter router;
+  private final ClusterView view;
+  private final SiteStateFile stateFile;
+  private final NodeId localNode;
+  private volatile boolean formed;
+  private volatile boolean ready;
+  private volatile boolean stopping;
+
+  MemberAgent(
+      MembershipOptions options,
+      EventLoop loop,
+      Transport transport,
+      ReplicaHost replicaHost,
+      LeaderRouter router,
+      ClusterView view,
+      SiteStateFile stateFile)
+      throws IOException {
+    this.options = options;
+    this.loop = loop;
+    this.transport = transport;
+    this.replicaHost = replicaHost;
+    this.router = router;
+    this.view = view;
+    this.stateFile = stateFile;
+    this.localNode = options.localNode();
+    SiteState storedState = stateFile.readState();
+    if (storedState != null) {
+      view.updateState(storedState);
+      formed = true;
+    }
+    transport.register(
+        MembershipMethods.DESCRIBE_SITE,
+        (_, request) -> CompletableFuture.supplyAsync(() -> describeSite(request), loop));
+    transport.addDisconnectListener(
+        (peer, trafficClass) -> {
+          if (trafficClass == TrafficClass.CONTROL) {
+            loop.execute(() -> view.suspectNode(peer));
+          }
+        });
+  }
+
+  void start() {
+    if (formed) {
+      joinSite();
+      return;
+    }
+    new SiteFormation(
+            loop,
+            transport,
+            view,
+            state -> {
+              adoptState(state);
+              formed = true;
+              joinSite();
+            })
+        .pollNodes();
+  }
+
+  /** Returns whether the site is founded, knows this node, and its replicas here have caught up. */
+  boolean isReady() {
+    return ready && !stopping;
+  }
+
+  /** Tells the controller to send no more leaders or polls to this node. */
+  CompletableFuture<Void> announceStop() {
+    stopping = true;
+    return sendHeartbeat();
+  }
+
+  private DescribeSiteResponse describeSite(DescribeSiteRequest request) {
+    SiteState state = view.getState();
+    return DescribeSiteResponse.newBuilder()
+        .setFormed(formed)
+        .setState(
+            request.getIncludeState()
+                ? state
+                : SiteState.newBuilder().addAllMembers(state.getMembersList()).build())
+        .build();
+  }
+
+  private void joinSite() {
+    SiteState state = view.getState();
+    if (state.getFounding()) {
+      view.getSiteGroups().forEach(group -> foundGroup(group, getPlacedNodes(group)));
+    }
+    if (getPlacedNodes(GroupId.GLOBAL_METADATA).contains(localNode)) {
+      foundGroup(GroupId.GLOBAL_METADATA, WireNames.decodeNodes(state.getGlobalFoundersList()));
+    }
+    runHeartbeats();
+  }
+
+  private void foundGroup(GroupId group, List<NodeId> founders) {
+    if (founders.contains(localNode)) {
+      logFailure("found", group, replicaHost.createGroup(group, founders));
+    }
+  }
+
+  private void runHeartbeats() {
+    view.refreshLiveNodes();
+    sendHeartbeat()
+        .thenRun(
+            () ->
+                loop.schedule(
+                    ready ? HEARTBEAT_INTERVAL : STARTUP_HEARTBEAT_INTERVAL, this::runHeartbeats));
+  }
+
+  /** The future also completes normally if the heartbeat fails. */
+  private CompletableFuture<Void> sendHeartbeat() {
+    CompletableFuture<Void> finished = new CompletableFuture<>();
+    router
+        .callLeader(
+            localNode.site(),
+            GroupId.SITE_METADATA,
+            MembershipMethods.HEARTBEAT,
+            createHeartbeat(),
+            HEARTBEAT_TIMEOUT)
+        .whenComplete(
+            (response, failure) ->
+                loop.execute(
+                    () -> {
+                      if (failure == null) {
+                        applyResponse(response);
+                      }
+                      finished.complete(null);
+                    }));
+    return finished;
+  }
+
+  private HeartbeatRequest createHeartbeat() {
+    HeartbeatRequest.Builder request =
+        HeartbeatRequest.newBuilder()
+            .setMember(options.getLocalMember())
+            .setStateVersion(view.getState().getVersion())
+            .setStopping(stopping);
+    for (ReplicaStatus status : replicaHost.getStatuses()) {
+      request.addHostedGroups(WireNames.encodeGroup(status.group()));
+      boolean followsGlobalLeader =
+          status.group().kind() == GroupKind.GLOBAL_METADATA
+              && status.leader() != null
+              && !status.recovering();
+      if (router.isLeader(status.group()) || followsGlobalLeader) {
+        request.addReports(
+            GroupReport.newBuilder()
+                .setGroup(WireNames.encodeGroup(status.group()))
+                .setTerm(status.term())
+                .setAppliedIndex(status.appliedIndex())
+                .addAllVoters(WireNames.encodeNodes(status.voters()))
+                .addAllLearners(WireNames.encodeNodes(status.learners()))
+                .addAllLaggingMembers(WireNames.encodeNodes(status.laggingMembers())));
+      }
+    }
+    return request.build();
+  }
+
+  private void applyResponse(HeartbeatResponse response) {
+    if (response.hasState()) {
+      adoptState(response.getState());
+    }
+    view.updateFromHeartbeat(response);
+    for (int routingKey : response.getObsoleteGroupsList()) {
+      GroupId group = WireNames.decodeGroup(routingKey, options.partitionCount());
+      logFailure(
+          "drop",
+          group,
+          replicaHost.dropReplica(group).thenRun(() -> view.removeReplicaStatus(group)));
+    }
+    if (!ready && !view.getState().getFounding()) {
+      ready = replicaHost.getStatuses().stream().noneMatch(this::isRecoveringSiteVoter);
+    }
+  }
+
+  /** The global group does not count, so that a node of an isolated site becomes ready. */
+  private boolean isRecoveringSiteVoter(ReplicaStatus status) {
+    return status.recovering()
+        && status.group().kind() != GroupKind.GLOBAL_METADATA
+        && !status.learners().contains(localNode)
+        && getPlacedNodes(status.group()).contains(localNode);
+  }
+
+  private void adoptState(SiteState state) {
+    view.updateState(state);
+    stateFile.writeState(state);
+  }
+
+  private List<NodeId> getPlacedNodes(GroupId group) {
+    return SiteStates.getPlacedNodes(view.getState(), localNode.site(), group);
+  }
+
+  private static void logFailure(String operation, GroupId group, CompletableFuture<Void> result) {
+    result.whenComplete(
+        (_, failure) -> {
+          if (failure != null) {
+            LOG.warn(
+                "Cannot {} the replica of {}: {}",
+                operation,
+                WireNames.describeGroup(group),
+                ApiException.fromFailure(failure).getMessage());
+          }
+        });
+  }
+}

@@ -1,0 +1,103 @@
+package dev.anabranch.cluster.membership;
+
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.membership.GroupReport;
+import dev.anabranch.protocol.membership.HeartbeatRequest;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the {@link SiteController} has learned from heartbeats during its session. */
+final class MemberTracker {
+  private static final Duration LIVENESS_TIMEOUT = MemberAgent.HEARTBEAT_INTERVAL.multipliedBy(4);
+  private static final Comparator<GroupReport> REPORT_RECENCY =
+      Comparator.comparingLong(GroupReport::getTerm)
+          .thenComparingLong(GroupReport::getAppliedIndex);
+
+  private final NodeClock clock;
+  private final String site;
+  private final int partitionCount;
+  private final long startNanos;
+  private final Map<String, Contact> contactsByName = new TreeMap<>();
+  private final Map<GroupId, ReportedGroup> reportsByGroup = new TreeMap<>();
+
+  /** The nodes that {@code view} lists as live count as live until they miss their heartbeats. */
+  MemberTracker(NodeClock clock, ClusterView view) {
+    this.clock = clock;
+    this.site = view.getLocalNode().site();
+    this.partitionCount = view.getPartitionCount();
+    this.startNanos = clock.getMonotonicNanos();
+    for (NodeId node : view.getLiveNodes()) {
+      contactsByName.put(
+          node.name(), new Contact(HeartbeatRequest.getDefaultInstance(), startNanos, startNanos));
+    }
+  }
+
+  void recordHeartbeat(HeartbeatRequest heartbeat) {
+    String name = heartbeat.getMember().getName();
+    long nowNanos = clock.getMonotonicNanos();
+    Contact previous = contactsByName.get(name);
+    long liveSinceNanos =
+        previous != null && isAvailable(name) ? previous.liveSinceNanos() : nowNanos;
+    contactsByName.put(name, new Contact(heartbeat, nowNanos, liveSinceNanos));
+  }
+
+  /** Selects the most recent report of each group among the last heartbeats of the live nodes. */
+  void refreshReports() {
+    reportsByGroup.clear();
+    contactsByName.forEach(
+        (name, contact) -> {
+          if (isLive(name)) {
+            contact.heartbeat().getReportsList().forEach(report -> addReport(name, report));
+          }
+        });
+  }
+
+  @Nullable ReportedGroup findReport(GroupId group) {
+    return reportsByGroup.get(group);
+  }
+
+  Collection<ReportedGroup> getReports() {
+    return reportsByGroup.values();
+  }
+
+  boolean isLive(String name) {
+    return contactsByName.containsKey(name) && getSilence(name).compareTo(LIVENESS_TIMEOUT) < 0;
+  }
+
+  /** Returns whether the node is live and is not shutting down. */
+  boolean isAvailable(String name) {
+    Contact contact = contactsByName.get(name);
+    return contact != null && isLive(name) && !contact.heartbeat().getStopping();
+  }
+
+  /** Returns whether the node has been available for at least {@code duration}. */
+  boolean isAvailableFor(String name, Duration duration) {
+    Contact contact = contactsByName.get(name);
+    return contact != null
+        && isAvailable(name)
+        && clock.getMonotonicNanos() - contact.liveSinceNanos() >= duration.toNanos();
+  }
+
+  /** Returns the time since the node's last heartbeat, or since the session's start. */
+  Duration getSilence(String name) {
+    Contact contact = contactsByName.get(name);
+    return Duration.ofNanos(
+        clock.getMonotonicNanos() - (contact == null ? startNanos : contact.lastNanos()));
+  }
+
+  private void addReport(String reporterName, GroupReport report) {
+    GroupId group = WireNames.decodeGroup(report.getGroup(), partitionCount);
+    ReportedGroup previous = reportsByGroup.get(group);
+    if (previous == null || REPORT_RECENCY.compare(report, previous.report()) > 0) {
+      reportsByGroup.put(group, new ReportedGroup(group, new NodeId(site, reporterName), report));
+    }
+  }
+
+  private record Contact(HeartbeatRequest heartbeat, long lastNanos, long liveSinceNanos) {}
+}

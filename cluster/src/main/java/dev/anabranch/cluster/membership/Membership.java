@@ -1,0 +1,128 @@
+package dev.anabranch.cluster.membership;
+
+import com.google.protobuf.Empty;
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.consensus.GroupKind;
+import dev.anabranch.cluster.consensus.ReplicaHost;
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.storage.Disk;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.PeerTransport;
+import dev.anabranch.protocol.membership.MemberState;
+import dev.anabranch.protocol.membership.SetMemberStateRequest;
+import dev.anabranch.protocol.membership.SiteStatus;
+import io.micrometer.core.instrument.Gauge;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Assembles membership, placement and routing on one node. Create it, let the other services use
+ * its router, then call {@link #start}. Thread-safe.
+ */
+public final class Membership {
+  private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(10);
+
+  private final EventLoop loop;
+  private final ReplicaHost replicaHost;
+  private final ClusterView view;
+  private final LeaderRouter router;
+  private final MemberAgent agent;
+
+  /** Blocks while it reads the stored site state from {@code disk}. */
+  public Membership(
+      MembershipOptions options,
+      NodeRuntime runtime,
+      Disk disk,
+      PeerTransport transport,
+      ReplicaHost replicaHost)
+      throws IOException {
+    this.loop = runtime.getControlLoop();
+    this.replicaHost = replicaHost;
+    this.view = new ClusterView(options, runtime.getClock(), transport.getNetwork());
+    this.router = new LeaderRouter(runtime, transport, replicaHost, view);
+    this.agent =
+        new MemberAgent(
+            options, loop, transport, replicaHost, router, view, new SiteStateFile(runtime, disk));
+    hostController(
+        new SiteController.Context(options, runtime.getClock(), transport, router, view));
+    for (GroupKind kind : GroupKind.values()) {
+      hostReconciler(kind, runtime.getClock());
+    }
+    Gauge.builder("anabranch.membership.nodes.live", () -> view.getLiveNodes().size())
+        .register(runtime.getMeterRegistry());
+    Gauge.builder(
+            "anabranch.membership.nodes", () -> view.getNodes(options.localNode().site()).size())
+        .register(runtime.getMeterRegistry());
+  }
+
+  public GroupRouter getRouter() {
+    return router;
+  }
+
+  public Topology getTopology() {
+    return view;
+  }
+
+  /** Starts the local replicas, and founds or joins the site in the background. */
+  public void start() {
+    replicaHost.start(router);
+    loop.execute(agent::start);
+  }
+
+  /** Returns whether this node has joined a founded site and its replicas have caught up. */
+  public boolean isReady() {
+    return agent.isReady();
+  }
+
+  /** Leaves the site's live nodes, then transfers the groups that this node leads. */
+  public CompletableFuture<Void> handOverLeadership() {
+    return agent
+        .announceStop()
+        .thenCompose(_ -> new LeadershipHandover(loop, replicaHost, view).transferGroups());
+  }
+
+  public CompletableFuture<SiteStatus> getSiteStatus(String site) {
+    return router.callLeader(
+        site,
+        GroupId.SITE_METADATA,
+        MembershipMethods.GET_SITE_STATUS,
+        Empty.getDefaultInstance(),
+        ADMIN_TIMEOUT);
+  }
+
+  /** Commits the state of {@code node}. Replicas then move in the background. */
+  public CompletableFuture<SiteStatus> setMemberState(NodeId node, MemberState state) {
+    SetMemberStateRequest request =
+        SetMemberStateRequest.newBuilder().setName(node.name()).setState(state).build();
+    return router.callLeader(
+        node.site(),
+        GroupId.SITE_METADATA,
+        MembershipMethods.SET_MEMBER_STATE,
+        request,
+        ADMIN_TIMEOUT);
+  }
+
+  private void hostController(SiteController.Context context) {
+    LeaderEndpoint<SiteController> endpoint =
+        router.hostService(
+            GroupKind.SITE_METADATA, session -> SiteController.loadController(session, context));
+    endpoint.register(MembershipMethods.HEARTBEAT, SiteController::handleHeartbeat);
+    endpoint.register(MembershipMethods.SET_MEMBER_STATE, SiteController::setMemberState);
+    endpoint.register(
+        MembershipMethods.GET_SITE_STATUS, (controller, _) -> controller.getSiteStatus());
+  }
+
+  private void hostReconciler(GroupKind kind, NodeClock clock) {
+    LeaderEndpoint<GroupReconciler> endpoint =
+        router.hostService(
+            kind,
+            session ->
+                CompletableFuture.completedFuture(
+                    new GroupReconciler(
+                        session.getGroupId(), replicaHost, clock, view.getLocalNode())));
+    endpoint.register(MembershipMethods.getReconcileMethod(kind), GroupReconciler::reconcileGroup);
+  }
+}

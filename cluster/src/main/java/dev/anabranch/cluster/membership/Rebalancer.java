@@ -1,0 +1,95 @@
+package dev.anabranch.cluster.membership;
+
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.consensus.GroupKind;
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.membership.ReconcileGroupRequest;
+import dev.anabranch.protocol.membership.SiteState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves groups toward their placements, a limited number at a time. Part of the {@link
+ * SiteController}. It keeps no progress of its own: each tick compares placements with reports.
+ */
+final class Rebalancer {
+  private static final int MOVES_PER_NODE = 2;
+  private static final int LEADER_TRANSFERS_PER_TICK = 2;
+  private static final Duration STEP_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A node gets leaders back only after this time, so that a crash loop does not move them. */
+  private static final Duration STABLE_UPTIME = Duration.ofSeconds(5);
+
+  private final EventLoop loop;
+  private final GroupRouter router;
+  private final MemberTracker tracker;
+  private final String site;
+  private final Set<GroupId> calledGroups = new HashSet<>();
+
+  Rebalancer(EventLoop loop, GroupRouter router, MemberTracker tracker, String site) {
+    this.loop = loop;
+    this.router = router;
+    this.tracker = tracker;
+    this.site = site;
+  }
+
+  void advanceGroups(SiteState state) {
+    List<ReportedGroup> movableGroups = new ArrayList<>();
+    int transferCount = 0;
+    for (ReportedGroup reported : tracker.getReports()) {
+      List<NodeId> nodes = SiteStates.getPlacedNodes(state, site, reported.group());
+      if (!reported.matchesPlacement(nodes)) {
+        if (nodes.stream()
+            .allMatch(node -> reported.hasMember(node) || tracker.isAvailable(node.name()))) {
+          movableGroups.add(reported);
+        }
+      } else if (transferCount < LEADER_TRANSFERS_PER_TICK
+          && needsLeaderTransfer(reported, nodes.getFirst())) {
+        transferCount++;
+        requestStep(reported.group(), nodes, nodes.getFirst());
+      }
+    }
+    // Moves that have begun come first, so that they keep their turn until they end.
+    movableGroups.sort(Comparator.comparing(reported -> reported.report().getLearnersCount() == 0));
+    int moveLimit = MOVES_PER_NODE * state.getMembersCount();
+    for (int index = 0; index < movableGroups.size(); index++) {
+      GroupId group = movableGroups.get(index).group();
+      if (index < moveLimit || group.kind() != GroupKind.PARTITION) {
+        requestStep(group, SiteStates.getPlacedNodes(state, site, group), null);
+      }
+    }
+  }
+
+  private boolean needsLeaderTransfer(ReportedGroup reported, NodeId preferredLeader) {
+    return reported.group().kind() == GroupKind.PARTITION
+        && !reported.reporter().equals(preferredLeader)
+        && !reported.isLagging(preferredLeader)
+        && tracker.isAvailableFor(preferredLeader.name(), STABLE_UPTIME);
+  }
+
+  /** A step that fails is requested again by a later tick. */
+  private void requestStep(GroupId group, List<NodeId> voters, @Nullable NodeId leader) {
+    if (!calledGroups.add(group)) {
+      return;
+    }
+    ReconcileGroupRequest.Builder request =
+        ReconcileGroupRequest.newBuilder().addAllVoters(WireNames.encodeNodes(voters));
+    if (leader != null) {
+      request.setLeader(WireNames.encodeNode(leader));
+    }
+    router
+        .callLeader(
+            site,
+            group,
+            MembershipMethods.getReconcileMethod(group.kind()),
+            request.build(),
+            STEP_TIMEOUT)
+        .whenComplete((_, _) -> loop.execute(() -> calledGroups.remove(group)));
+  }
+}

@@ -1,0 +1,64 @@
+package dev.anabranch.cluster.membership;
+
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.Transport;
+import dev.anabranch.protocol.membership.DescribeSiteRequest;
+import dev.anabranch.protocol.membership.SiteMembers;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Learns the members of the other sites, so that nodes added there become reachable from here. */
+final class RemoteSitePoller {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+  private final EventLoop loop;
+  private final Transport transport;
+  private final Topology topology;
+  private final Consumer<SiteMembers> membersConsumer;
+  private int pollCount;
+
+  RemoteSitePoller(
+      EventLoop loop,
+      Transport transport,
+      Topology topology,
+      Consumer<SiteMembers> membersConsumer) {
+    this.loop = loop;
+    this.transport = transport;
+    this.topology = topology;
+    this.membersConsumer = membersConsumer;
+  }
+
+  /** Each round asks the next node of every site, which also covers a call that failed. */
+  void pollSites() {
+    for (String site : topology.getSites()) {
+      List<NodeId> nodes = topology.getNodes(site);
+      if (!site.equals(topology.getLocalNode().site())) {
+        askNode(nodes.get(pollCount % nodes.size()));
+      }
+    }
+    pollCount++;
+    loop.schedule(POLL_INTERVAL, this::pollSites);
+  }
+
+  private void askNode(NodeId node) {
+    transport
+        .call(
+            node,
+            MembershipMethods.DESCRIBE_SITE,
+            DescribeSiteRequest.getDefaultInstance(),
+            POLL_INTERVAL)
+        .thenAccept(
+            response -> {
+              if (response.getFormed()) {
+                SiteMembers members =
+                    SiteMembers.newBuilder()
+                        .setSite(node.site())
+                        .addAllMembers(response.getState().getMembersList())
+                        .build();
+                loop.execute(() -> membersConsumer.accept(members));
+              }
+            });
+  }
+}

@@ -1,0 +1,243 @@
+package dev.anabranch.cluster.membership;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.Transport;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.membership.HeartbeatRequest;
+import dev.anabranch.protocol.membership.HeartbeatResponse;
+import dev.anabranch.protocol.membership.Member;
+import dev.anabranch.protocol.membership.MemberState;
+import dev.anabranch.protocol.membership.SetMemberStateRequest;
+import dev.anabranch.protocol.membership.SiteMembers;
+import dev.anabranch.protocol.membership.SiteState;
+import dev.anabranch.protocol.membership.SiteStatus;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The membership service on the site metadata leader. It owns the {@link SiteState}, tracks
+ * liveness, and has the {@link Rebalancer} move replicas and leaders.
+ *
+ * <p>Nodes and the rebalancer see only committed states. A stale controller can at worst request
+ * needless moves: every change of a group's members is decided in that group's own log.
+ */
+final class SiteController implements GroupLeader {
+  private static final Logger LOG = LoggerFactory.getLogger(SiteController.class);
+  private static final byte[] STATE_KEY = {0x10};
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+
+  private final LeaderSession session;
+  private final MembershipOptions options;
+  private final ClusterView view;
+  private final String site;
+  private final MemberTracker tracker;
+  private final Rebalancer rebalancer;
+  private SiteState stagedState;
+  private SiteState committedState;
+
+  private SiteController(LeaderSession session, Context context, SiteState state) {
+    this.session = session;
+    this.options = context.options();
+    this.view = context.view();
+    this.site = options.localNode().site();
+    this.tracker = new MemberTracker(context.clock(), view);
+    this.rebalancer = new Rebalancer(session.getLoop(), context.router(), tracker, site);
+    this.stagedState = state;
+    this.committedState = state;
+  }
+
+  /** The node-level objects that a controller uses. */
+  record Context(
+      MembershipOptions options,
+      NodeClock clock,
+      Transport transport,
+      GroupRouter router,
+      ClusterView view) {}
+
+  /** The founding state is not stored: every founder has it, and the first change stores a row. */
+  static CompletableFuture<SiteController> loadController(LeaderSession session, Context context) {
+    return session
+        .read(reader -> parseState(reader.get(STATE_KEY), context.view().getState()))
+        .thenApply(
+            state -> {
+              SiteController controller = new SiteController(session, context, state);
+              controller.runTicks();
+              new RemoteSitePoller(
+                      session.getLoop(),
+                      context.transport(),
+                      context.view(),
+                      controller::updateRemoteSite)
+                  .pollSites();
+              return controller;
+            });
+  }
+
+  CompletableFuture<HeartbeatResponse> handleHeartbeat(HeartbeatRequest request) {
+    tracker.recordHeartbeat(request);
+    registerMember(request.getMember());
+    HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
+    if (request.getStateVersion() != committedState.getVersion()) {
+      response.setState(committedState);
+    }
+    for (Member member : committedState.getMembersList()) {
+      if (member.getState() == MemberState.MEMBER_STATE_ACTIVE
+          && tracker.isAvailable(member.getName())) {
+        response.addLiveNodes(member.getName());
+      }
+    }
+    ReportedGroup globalGroup = tracker.findReport(GroupId.GLOBAL_METADATA);
+    if (globalGroup != null) {
+      response.addAllGlobalVoters(globalGroup.report().getVotersList());
+    }
+    NodeId node = new NodeId(site, request.getMember().getName());
+    request.getHostedGroupsList().stream()
+        .filter(
+            routingKey ->
+                hasLeftGroup(node, WireNames.decodeGroup(routingKey, options.partitionCount())))
+        .forEach(response::addObsoleteGroups);
+    return CompletableFuture.completedFuture(response.build());
+  }
+
+  CompletableFuture<SiteStatus> setMemberState(SetMemberStateRequest request) {
+    Member member = SiteStates.findMember(stagedState, request.getName());
+    if (member == null) {
+      throw new ApiException(
+          Code.NOT_FOUND,
+          "site %s has no node '%s'; a new node joins when its process starts"
+              .formatted(site, request.getName()));
+    }
+    boolean activating = request.getState() == MemberState.MEMBER_STATE_ACTIVE;
+    if (activating || member.getState() != MemberState.MEMBER_STATE_REMOVED) {
+      SiteState state =
+          SiteStates.putMember(
+              stagedState, member.toBuilder().setState(request.getState()).build());
+      if (!activating) {
+        checkReplaceable(member.getName(), state);
+      }
+      LOG.info("An operator set node {} to {}", member.getName(), request.getState());
+      stageState(state);
+    }
+    return getSiteStatus();
+  }
+
+  CompletableFuture<SiteStatus> getSiteStatus() {
+    SiteState state = stagedState;
+    return session
+        .confirmLeadership()
+        .thenApply(_ -> SiteStatusBuilder.buildStatus(state, view, tracker));
+  }
+
+  @Override
+  public void close() {}
+
+  private static SiteState parseState(byte @Nullable [] row, SiteState foundingState) {
+    try {
+      return row == null ? foundingState : SiteState.parseFrom(row);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("the site state row is corrupt", e);
+    }
+  }
+
+  private void checkReplaceable(String name, SiteState state) {
+    if (isPlaced(SiteStates.updatePlacements(state), name)) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "site %s has no other active node to take the replicas of %s; add a node first"
+              .formatted(site, name));
+    }
+  }
+
+  private void registerMember(Member reported) {
+    Member known = SiteStates.findMember(stagedState, reported.getName());
+    MemberState state =
+        known == null || known.getState() == MemberState.MEMBER_STATE_DEAD
+            ? MemberState.MEMBER_STATE_ACTIVE
+            : known.getState();
+    Member member = reported.toBuilder().setState(state).build();
+    if (known == null || !member.equals(known)) {
+      LOG.info("Node {} has joined at {}", member.getName(), member.getPeerAddress());
+      stageState(SiteStates.putMember(stagedState, member));
+    }
+  }
+
+  private void runTicks() {
+    tracker.refreshReports();
+    if (!stagedState.getFounding()) {
+      stagedState.getMembersList().forEach(this::reviewMember);
+    } else if (view.getSiteGroups().stream().allMatch(group -> tracker.findReport(group) != null)) {
+      LOG.info("Site {} is founded", site);
+      stageState(stagedState.toBuilder().setFounding(false).build());
+    }
+    if (!committedState.getFounding()) {
+      rebalancer.advanceGroups(committedState);
+    }
+    session.getLoop().schedule(TICK_INTERVAL, this::runTicks);
+  }
+
+  private void reviewMember(Member member) {
+    String name = member.getName();
+    if (member.getState() == MemberState.MEMBER_STATE_ACTIVE
+        && tracker.getSilence(name).compareTo(options.deadNodeTimeout()) > 0) {
+      LOG.warn(
+          "Node {} has been silent for {} s; moving its replicas",
+          name,
+          options.deadNodeTimeout().toSeconds());
+      stageState(
+          SiteStates.putMember(
+              stagedState, member.toBuilder().setState(MemberState.MEMBER_STATE_DEAD).build()));
+    } else if (member.getState() == MemberState.MEMBER_STATE_LEAVING
+        && hasLeftAllGroups(new NodeId(site, name))) {
+      LOG.info("Node {} is removed", name);
+      stageState(
+          SiteStates.putMember(
+              stagedState, member.toBuilder().setState(MemberState.MEMBER_STATE_REMOVED).build()));
+    }
+  }
+
+  private boolean hasLeftAllGroups(NodeId node) {
+    return hasLeftGroup(node, GroupId.GLOBAL_METADATA)
+        && view.getSiteGroups().stream().allMatch(group -> hasLeftGroup(node, group));
+  }
+
+  private boolean hasLeftGroup(NodeId node, GroupId group) {
+    ReportedGroup reported = tracker.findReport(group);
+    return reported != null
+        && !SiteStates.getPlacedNodes(committedState, site, group).contains(node)
+        && !reported.hasMember(node);
+  }
+
+  private static boolean isPlaced(SiteState state, String name) {
+    return Stream.concat(state.getPartitionsList().stream(), Stream.of(state.getMetadata()))
+        .anyMatch(placement -> placement.getNodesList().contains(name));
+  }
+
+  private void updateRemoteSite(SiteMembers remoteSite) {
+    Map<String, SiteMembers> sites = new TreeMap<>();
+    stagedState.getRemoteSitesList().forEach(known -> sites.put(known.getSite(), known));
+    if (!remoteSite.equals(sites.put(remoteSite.getSite(), remoteSite))) {
+      stageState(
+          stagedState.toBuilder().clearRemoteSites().addAllRemoteSites(sites.values()).build());
+    }
+  }
+
+  /** The commit fails only if the session closes, which ends this controller. */
+  private void stageState(SiteState changedState) {
+    SiteState plannedState =
+        changedState.getFounding() ? changedState : SiteStates.updatePlacements(changedState);
+    SiteState state = plannedState.toBuilder().setVersion(stagedState.getVersion() + 1).build();
+    stagedState = state;
+    session.put(STATE_KEY, state.toByteArray());
+    session.awaitCommit().thenRun(() -> committedState = state);
+  }
+}

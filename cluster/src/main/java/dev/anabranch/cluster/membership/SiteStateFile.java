@@ -1,0 +1,49 @@
+package dev.anabranch.cluster.membership;
+
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.storage.Disk;
+import dev.anabranch.cluster.storage.StorageCorruptionException;
+import dev.anabranch.cluster.storage.ValueFile;
+import dev.anabranch.protocol.membership.SiteState;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's copy of the {@link SiteState}. It can be fetched again, so no failure is fatal. */
+final class SiteStateFile {
+  private static final Logger LOG = LoggerFactory.getLogger(SiteStateFile.class);
+  private static final int FORMAT_VERSION = 1;
+
+  private final ValueFile file;
+  private final Executor writer;
+
+  SiteStateFile(NodeRuntime runtime, Disk disk) {
+    this.file = new ValueFile(disk, "membership/site-state", FORMAT_VERSION);
+    this.writer = runtime.createSerialExecutor("membership-writer");
+  }
+
+  /** Blocks. Returns null if there is no intact copy. */
+  @Nullable SiteState readState() throws IOException {
+    try {
+      byte[] value = file.readValue();
+      return value == null ? null : SiteState.parseFrom(value);
+    } catch (StorageCorruptionException e) {
+      LOG.warn("The stored site state is corrupt, and will be fetched from the site", e);
+      return null;
+    }
+  }
+
+  /** Writes in the background. */
+  void writeState(SiteState state) {
+    writer.execute(
+        () -> {
+          try {
+            file.writeValue(state.toByteArray());
+          } catch (IOException e) {
+            LOG.warn("Cannot store version {} of the site state", state.getVersion(), e);
+          }
+        });
+  }
+}

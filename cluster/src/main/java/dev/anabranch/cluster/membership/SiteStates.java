@@ -1,0 +1,89 @@
+package dev.anabranch.cluster.membership;
+
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.membership.Member;
+import dev.anabranch.protocol.membership.Placement;
+import dev.anabranch.protocol.membership.SiteMembers;
+import dev.anabranch.protocol.membership.SiteState;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Pure functions of a {@link SiteState}. */
+final class SiteStates {
+  private static final int GLOBAL_VOTERS_PER_SITE = 3;
+
+  private SiteStates() {}
+
+  /**
+   * Returns the first state of the local site. Nodes with equal node lists compute equal states.
+   */
+  static SiteState createFoundingState(MembershipOptions options) {
+    List<Member> members = options.getConfiguredMembers(options.localNode().site());
+    SiteState.Builder state =
+        SiteState.newBuilder()
+            .setVersion(1)
+            .setFounding(true)
+            .setReplicaCount(options.replicaCount())
+            .addAllMembers(members)
+            .addAllPartitions(
+                Collections.nCopies(options.partitionCount(), Placement.getDefaultInstance()));
+    for (SiteMembers site : options.sites()) {
+      List<String> voters =
+          PlacementPlanner.planMetadataVoters(
+              options.getConfiguredMembers(site.getSite()), List.of(), GLOBAL_VOTERS_PER_SITE);
+      state.addAllGlobalFounders(WireNames.encodeNodes(createNodeIds(site.getSite(), voters)));
+    }
+    return updatePlacements(state.build());
+  }
+
+  /** Returns {@code state} with the placements that suit its members. */
+  static SiteState updatePlacements(SiteState state) {
+    List<Member> members = state.getMembersList();
+    int voterCount = Math.max(GLOBAL_VOTERS_PER_SITE, state.getReplicaCount());
+    List<String> voters =
+        PlacementPlanner.planMetadataVoters(
+            members, state.getMetadata().getNodesList(), voterCount);
+    return state.toBuilder()
+        .setMetadata(Placement.newBuilder().addAllNodes(voters))
+        .clearPartitions()
+        .addAllPartitions(
+            PlacementPlanner.planPartitions(
+                members, state.getPartitionsList(), state.getReplicaCount()))
+        .build();
+  }
+
+  /** Returns the nodes of {@code site} that should vote in {@code group}. */
+  static List<NodeId> getPlacedNodes(SiteState state, String site, GroupId group) {
+    List<String> metadataVoters = state.getMetadata().getNodesList();
+    return createNodeIds(
+        site,
+        switch (group.kind()) {
+          case PARTITION -> state.getPartitions(group.index()).getNodesList();
+          case SITE_METADATA -> metadataVoters;
+          case GLOBAL_METADATA -> metadataVoters.stream().limit(GLOBAL_VOTERS_PER_SITE).toList();
+        });
+  }
+
+  static @Nullable Member findMember(SiteState state, String name) {
+    return state.getMembersList().stream()
+        .filter(member -> member.getName().equals(name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns {@code state} with {@code member} added, or replacing the member of its name. */
+  static SiteState putMember(SiteState state, Member member) {
+    Map<String, Member> members = new TreeMap<>();
+    state.getMembersList().forEach(existing -> members.put(existing.getName(), existing));
+    members.put(member.getName(), member);
+    return state.toBuilder().clearMembers().addAllMembers(members.values()).build();
+  }
+
+  static List<NodeId> createNodeIds(String site, List<String> names) {
+    return names.stream().map(name -> new NodeId(site, name)).toList();
+  }
+}

@@ -1,0 +1,129 @@
+package dev.anabranch.cluster.transport.tcp;
+
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.transport.PeerHello;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/** Encodes and checks the preamble and the hello of a connection. */
+final class Handshake {
+  static final int PREAMBLE_BYTES = 8;
+  static final int MAX_HELLO_BYTES = 4096;
+  static final int MAX_STRIPES = 64;
+
+  private static final int MAGIC = 0x414e4252; // "ANBR"
+  private static final int FORMAT_VERSION = 1;
+  private static final int DNS_NAME_TYPE = 2;
+  private static final List<TrafficClass> TRAFFIC_CLASSES = List.of(TrafficClass.values());
+
+  private final TcpOptions options;
+
+  Handshake(TcpOptions options) {
+    this.options = options;
+  }
+
+  static ByteBuf encodePreamble(TrafficClass trafficClass) {
+    return Unpooled.buffer(PREAMBLE_BYTES)
+        .writeInt(MAGIC)
+        .writeShort(FORMAT_VERSION)
+        .writeByte(TRAFFIC_CLASSES.indexOf(trafficClass))
+        .writeByte(0);
+  }
+
+  static TrafficClass decodePreamble(ByteBuf preamble) throws RefusedPeerException {
+    if (preamble.readInt() != MAGIC) {
+      throw new RefusedPeerException("it is not an Anabranch node; this is the peer port");
+    }
+    int version = preamble.readUnsignedShort();
+    if (version != FORMAT_VERSION) {
+      throw new RefusedPeerException(
+          "it uses peer format %d, and this node supports format %d"
+              .formatted(version, FORMAT_VERSION));
+    }
+    int classIndex = preamble.readUnsignedByte();
+    preamble.skipBytes(1);
+    if (classIndex >= TRAFFIC_CLASSES.size()) {
+      throw new RefusedPeerException("it uses the unknown traffic class " + classIndex);
+    }
+    return TRAFFIC_CLASSES.get(classIndex);
+  }
+
+  static NodeId getSource(PeerHello hello) {
+    return new NodeId(hello.getSourceSite(), hello.getSourceName());
+  }
+
+  PeerHello createHello(NodeId target, int stripeIndex) {
+    return PeerHello.newBuilder()
+        .setDeployment(options.deployment())
+        .addAllSites(options.sites())
+        .setPartitionCount(options.partitionCount())
+        .setSourceSite(options.localNode().site())
+        .setSourceName(options.localNode().name())
+        .setTargetSite(target.site())
+        .setTargetName(target.name())
+        .setStripeIndex(stripeIndex)
+        .build();
+  }
+
+  /** Checks that the sender of {@code hello} belongs to this deployment and means this node. */
+  void checkHello(PeerHello hello, Channel channel) throws RefusedPeerException {
+    if (!hello.getRefusal().isEmpty()) {
+      throw new RefusedPeerException(hello.getRefusal());
+    }
+    NodeId source = getSource(hello);
+    checkEqual(source, "deployment", hello.getDeployment(), options.deployment());
+    checkEqual(source, "sites", hello.getSitesList(), options.sites());
+    checkEqual(source, "partitions", hello.getPartitionCount(), options.partitionCount());
+    NodeId target = new NodeId(hello.getTargetSite(), hello.getTargetName());
+    if (!target.equals(options.localNode())) {
+      throw new RefusedPeerException(
+          "%s expected %s at this address, but reached %s"
+              .formatted(source, target, options.localNode()));
+    }
+    if (!options.sites().contains(source.site()) || source.equals(options.localNode())) {
+      throw new RefusedPeerException(source + " is not a possible peer of " + options.localNode());
+    }
+    if (hello.getStripeIndex() < 0 || hello.getStripeIndex() >= MAX_STRIPES) {
+      throw new RefusedPeerException("stripe index " + hello.getStripeIndex() + " is out of range");
+    }
+    if (options.tls() != null) {
+      checkCertificate(source, channel.pipeline().get(SslHandler.class));
+    }
+  }
+
+  private void checkEqual(NodeId source, String key, Object theirs, Object ours)
+      throws RefusedPeerException {
+    if (!theirs.equals(ours)) {
+      throw new RefusedPeerException(
+          "%s has %s: %s, but %s has %s".formatted(source, key, theirs, options.localNode(), ours));
+    }
+  }
+
+  /** The CA vouches for the certificate; its names say which node may present it. */
+  private void checkCertificate(NodeId source, SslHandler tls) throws RefusedPeerException {
+    String domain = "." + source.site() + "." + options.deployment();
+    try {
+      X509Certificate certificate =
+          (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
+      Collection<List<?>> names =
+          Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.of());
+      if (!names.contains(List.of(DNS_NAME_TYPE, source.name() + domain))
+          && !names.contains(List.of(DNS_NAME_TYPE, "*" + domain))) {
+        throw new RefusedPeerException(
+            "the certificate of %s lacks the DNS name %s%s"
+                .formatted(source, source.name(), domain));
+      }
+    } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
+      throw new RefusedPeerException(source + " has no usable certificate: " + e.getMessage());
+    }
+  }
+}

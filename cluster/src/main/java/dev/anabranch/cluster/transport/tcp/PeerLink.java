@@ -1,0 +1,80 @@
+package dev.anabranch.cluster.transport.tcp;
+
+import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.transport.PeerHello;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The route to one peer for one traffic class and stripe. Thread-safe.
+ *
+ * <p>Frames go over the newest connection, whichever side dialed it. A node can therefore answer a
+ * peer whose address it does not know, and a peer that comes back is reachable as soon as it dials.
+ */
+final class PeerLink {
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final NodeId peer;
+  private final TrafficClass trafficClass;
+  private final int stripeIndex;
+  private final TcpPeerNetwork network;
+  private volatile @Nullable PeerConnection connection;
+  private long backoffNanos;
+  private long lastFailureNanos;
+
+  PeerLink(NodeId peer, TrafficClass trafficClass, int stripeIndex, TcpPeerNetwork network) {
+    this.peer = peer;
+    this.trafficClass = trafficClass;
+    this.stripeIndex = stripeIndex;
+    this.network = network;
+  }
+
+  NodeId getPeer() {
+    return peer;
+  }
+
+  TrafficClass getTrafficClass() {
+    return trafficClass;
+  }
+
+  PeerHello createHello() {
+    return network.getHandshake().createHello(peer, stripeIndex);
+  }
+
+  boolean sendFrame(ByteString frame) {
+    PeerConnection current = connection;
+    if (current == null) {
+      current = openConnection();
+    }
+    return current != null && current.offerFrame(frame);
+  }
+
+  synchronized void addAcceptedConnection(PeerConnection accepted) {
+    connection = accepted;
+    backoffNanos = 0;
+  }
+
+  /** Returns whether frames were going over {@code closed}. */
+  @SuppressWarnings("ReferenceEquality") // Connections have identity.
+  synchronized boolean removeConnection(PeerConnection closed, boolean wasEstablished) {
+    if (connection != closed) {
+      return false;
+    }
+    connection = null;
+    lastFailureNanos = System.nanoTime();
+    backoffNanos =
+        wasEstablished ? 0 : Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+    return true;
+  }
+
+  private synchronized @Nullable PeerConnection openConnection() {
+    if (connection == null
+        && (backoffNanos == 0 || System.nanoTime() - lastFailureNanos >= backoffNanos)) {
+      connection = network.dialPeer(this);
+    }
+    return connection;
+  }
+}

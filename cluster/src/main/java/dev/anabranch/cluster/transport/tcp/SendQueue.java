@@ -1,0 +1,63 @@
+package dev.anabranch.cluster.transport.tcp;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The frames that wait for a connection. Any thread adds; the connection's loop removes. */
+final class SendQueue {
+  /** The queue accepts frames while it holds less than this, so any single frame fits. */
+  private static final int MAX_QUEUED_BYTES = 32 << 20;
+
+  private static final int BATCH_BYTES = 64 << 10;
+
+  private final Queue<ByteString> frames = new ConcurrentLinkedQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+  boolean offerFrame(ByteString frame) {
+    if (queuedBytes.get() >= MAX_QUEUED_BYTES) {
+      return false;
+    }
+    queuedBytes.addAndGet(getEncodedSize(frame));
+    return frames.add(frame);
+  }
+
+  @Nullable ByteString pollFrame() {
+    ByteString frame = frames.poll();
+    if (frame != null) {
+      queuedBytes.addAndGet(-getEncodedSize(frame));
+    }
+    return frame;
+  }
+
+  /** Encodes the next frames into one buffer, or returns null if there is none. */
+  @Nullable ByteBuf pollBatch(ByteBufAllocator allocator) {
+    ByteString first = frames.peek();
+    if (first == null) {
+      return null;
+    }
+    int capacity = Math.max(getEncodedSize(first), (int) Math.min(queuedBytes.get(), BATCH_BYTES));
+    ByteBuf batch = allocator.ioBuffer(capacity);
+    for (ByteString frame = first;
+        frame != null && getEncodedSize(frame) <= batch.writableBytes();
+        frame = frames.peek()) {
+      encodeFrame(frame, batch);
+      pollFrame();
+    }
+    return batch;
+  }
+
+  static ByteBuf encodeFrame(ByteString frame, ByteBuf target) {
+    target.writeInt(frame.size()).ensureWritable(frame.size());
+    frame.copyTo(target.internalNioBuffer(target.writerIndex(), frame.size()));
+    return target.writerIndex(target.writerIndex() + frame.size());
+  }
+
+  private static int getEncodedSize(ByteString frame) {
+    return Integer.BYTES + frame.size();
+  }
+}

@@ -1,0 +1,261 @@
+package dev.anabranch.cluster.transport.tcp;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.PeerNetwork;
+import dev.anabranch.cluster.transport.TrafficClass;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.ReadTimeoutException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The production {@link PeerNetwork}. Connections open on first use. Frames of one traffic class
+ * stay in order while their connection lasts, except that replication frames take turns on several
+ * connections.
+ */
+public final class TcpPeerNetwork implements PeerNetwork {
+  private static final Logger LOG = LoggerFactory.getLogger(TcpPeerNetwork.class);
+  private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+  private static final WriteBufferWaterMark WATER_MARK =
+      new WriteBufferWaterMark(256 << 10, 1 << 20);
+
+  private final TcpOptions options;
+  private final Handshake handshake;
+  private final EventLoopGroup loops;
+  private final Map<NodeId, String> learnedAddresses = new ConcurrentHashMap<>();
+  private final Map<LinkKey, PeerLink> links = new ConcurrentHashMap<>();
+  private final Map<NodeId, AtomicInteger> replicationFrameCounts = new ConcurrentHashMap<>();
+  private final Map<TrafficClass, TrafficMeters> meters = new EnumMap<>(TrafficClass.class);
+  private final RateLimiter warningLimiter = RateLimiter.create(1);
+  private final Channel serverChannel;
+  private volatile @Nullable Receiver receiver;
+
+  /** Binds the listen address. Connections are accepted from {@link #start} on. */
+  public TcpPeerNetwork(TcpOptions options, int threadCount, MeterRegistry registry)
+      throws IOException {
+    this.options = options;
+    this.handshake = new Handshake(options);
+    this.loops = NettyTransports.createEventLoopGroup("peer-network", threadCount);
+    for (TrafficClass trafficClass : TrafficClass.values()) {
+      meters.put(trafficClass, TrafficMeters.registerMeters(registry, trafficClass));
+    }
+    ChannelFuture binding =
+        createServerBootstrap().bind(options.listenAddress()).awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      close();
+      throw new IOException(
+          "cannot listen for peers on "
+              + options.listenAddress()
+              + ": "
+              + binding.cause().getMessage(),
+          binding.cause());
+    }
+    this.serverChannel = binding.channel();
+  }
+
+  public InetSocketAddress getListenAddress() {
+    return (InetSocketAddress) serverChannel.localAddress();
+  }
+
+  @Override
+  public void start(Receiver frameReceiver) {
+    receiver = frameReceiver;
+    serverChannel.config().setAutoRead(true);
+  }
+
+  @Override
+  public boolean send(NodeId target, TrafficClass trafficClass, ByteString frame) {
+    checkArgument(
+        !frame.isEmpty() && frame.size() <= MAX_FRAME_BYTES,
+        "frame size %s is out of range",
+        frame.size());
+    try {
+      if (receiver != null
+          && getLink(target, trafficClass, selectStripe(target, trafficClass)).sendFrame(frame)) {
+        return true;
+      }
+    } catch (RejectedExecutionException e) {
+      LOG.debug("Dropped a frame to {} after the network was closed", target);
+    }
+    getMeters(trafficClass).droppedFrames().increment();
+    return false;
+  }
+
+  @Override
+  public void learnAddress(NodeId peer, String address) {
+    learnedAddresses.put(peer, address);
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  Handshake getHandshake() {
+    return handshake;
+  }
+
+  Receiver getReceiver() {
+    return requireNonNull(receiver);
+  }
+
+  PeerLink getLink(NodeId peer, TrafficClass trafficClass, int stripeIndex) {
+    LinkKey key = new LinkKey(peer, trafficClass, stripeIndex);
+    PeerLink link = links.get(key);
+    return link != null
+        ? link
+        : links.computeIfAbsent(key, _ -> new PeerLink(peer, trafficClass, stripeIndex, this));
+  }
+
+  void deliverFrame(NodeId source, TrafficClass trafficClass, ByteString frame) {
+    getMeters(trafficClass).receivedBytes().increment(Integer.BYTES + frame.size());
+    getReceiver().receiveFrame(source, trafficClass, frame);
+  }
+
+  void countSentBytes(TrafficClass trafficClass, int byteCount) {
+    getMeters(trafficClass).sentBytes().increment(byteCount);
+  }
+
+  /** Returns a connection that is being dialed, or null if the peer's address is unknown. */
+  @Nullable PeerConnection dialPeer(PeerLink link) {
+    String address =
+        options.peerAddresses().getOrDefault(link.getPeer(), learnedAddresses.get(link.getPeer()));
+    if (address == null) {
+      return null;
+    }
+    EventLoop loop = loops.next();
+    PeerConnection connection = new PeerConnection(loop, link.getTrafficClass(), this, link);
+    // Name resolution blocks, so it runs neither on the sender's loop nor on Netty's.
+    Thread.startVirtualThread(
+        () ->
+            createBootstrap(loop)
+                .connect(resolveAddress(address))
+                .addListener((ChannelFuture attempt) -> finishDial(attempt, link, connection)));
+    return connection;
+  }
+
+  /** A refusal needs an operator. A lost connection is routine, and liveness reports its effect. */
+  void logFailure(Object peer, Throwable failure) {
+    Throwable cause =
+        failure instanceof DecoderException
+            ? Objects.requireNonNullElse(failure.getCause(), failure)
+            : failure;
+    if (cause instanceof RefusedPeerException || cause instanceof SSLException) {
+      if (warningLimiter.tryAcquire()) {
+        LOG.warn("Connection with {} refused: {}", peer, cause.getMessage());
+      }
+    } else if (cause instanceof IOException
+        || cause instanceof ReadTimeoutException
+        || loops.isShuttingDown()) {
+      LOG.debug("Connection with {} ended: {}", peer, cause.toString());
+    } else {
+      LOG.error("Connection with {} failed", peer, cause);
+    }
+  }
+
+  private int selectStripe(NodeId target, TrafficClass trafficClass) {
+    if (trafficClass != TrafficClass.REPLICATION) {
+      return 0;
+    }
+    int frameIndex =
+        replicationFrameCounts.computeIfAbsent(target, _ -> new AtomicInteger()).getAndIncrement();
+    return Math.floorMod(frameIndex, options.replicationConnections());
+  }
+
+  private static SocketAddress resolveAddress(String address) {
+    HostAndPort parsed = HostAndPort.fromString(address);
+    return new InetSocketAddress(parsed.getHost(), parsed.getPort());
+  }
+
+  private void finishDial(ChannelFuture attempt, PeerLink link, PeerConnection connection) {
+    if (!attempt.isSuccess()) {
+      connection.closeConnection(attempt.cause());
+      return;
+    }
+    Channel channel = attempt.channel();
+    channel.write(Handshake.encodePreamble(link.getTrafficClass()));
+    if (options.tls() != null) {
+      channel.pipeline().addLast(options.tls().clientContext().newHandler(channel.alloc()));
+    }
+    channel.pipeline().addLast(connection);
+  }
+
+  private Bootstrap createBootstrap(EventLoop loop) {
+    return new Bootstrap()
+        .group(loop)
+        .channel(NettyTransports.getChannelClass())
+        .disableResolver()
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        .option(ChannelOption.TCP_NODELAY, true)
+        .option(ChannelOption.SO_KEEPALIVE, true)
+        .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
+        .handler(new ChannelInboundHandlerAdapter());
+  }
+
+  private ServerBootstrap createServerBootstrap() {
+    SslContext tlsContext = options.tls() == null ? null : options.tls().serverContext();
+    return new ServerBootstrap()
+        .group(loops)
+        .channel(NettyTransports.getServerChannelClass())
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .option(ChannelOption.AUTO_READ, false)
+        .childOption(ChannelOption.TCP_NODELAY, true)
+        .childOption(ChannelOption.SO_KEEPALIVE, true)
+        .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
+        .childHandler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                channel.pipeline().addLast(new PreambleDecoder(TcpPeerNetwork.this, tlsContext));
+              }
+            });
+  }
+
+  private TrafficMeters getMeters(TrafficClass trafficClass) {
+    return requireNonNull(meters.get(trafficClass));
+  }
+
+  private record LinkKey(NodeId peer, TrafficClass trafficClass, int stripeIndex) {}
+
+  private record TrafficMeters(Counter sentBytes, Counter receivedBytes, Counter droppedFrames) {
+    static TrafficMeters registerMeters(MeterRegistry registry, TrafficClass trafficClass) {
+      String tag = trafficClass.name().toLowerCase(Locale.ROOT);
+      return new TrafficMeters(
+          registry.counter("anabranch.peer.sent.bytes", "class", tag),
+          registry.counter("anabranch.peer.received.bytes", "class", tag),
+          registry.counter("anabranch.peer.frames.dropped", "class", tag));
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package dev.anabranch.cluster.transport.tcp;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.PeerNetwork;
+import dev.anabranch.cluster.transport.TrafficClass;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class TcpPeerNetworkTest {
+  private static final NodeId FIRST = new NodeId("east", "first");
+  private static final NodeId SECOND = new NodeId("west", "second");
+  private static final List<String> SITES = List.of("east", "west");
+  private static final ByteString FRAME = ByteString.copyFromUtf8("frame");
+
+  private final List<TcpPeerNetwork> networks = new ArrayList<>();
+
+  @AfterEach
+  void closeNetworks() {
+    networks.forEach(TcpPeerNetwork::close);
+  }
+
+  @Test
+  void deliversFramesOfEverySizeInOrder() throws Exception {
+    Endpoint first = startEndpoint(FIRST, "marlow", 8, 0);
+    Endpoint second = startEndpoint(SECOND, "marlow", 8, 0);
+    first.learnAddressOf(SECOND, second);
+    Random random = new Random(1);
+    List<ByteString> frames = new ArrayList<>();
+    for (int index = 0; index < 2_000; index++) {
+      byte[] bytes = new byte[index == 1_000 ? 20 << 20 : 1 + random.nextInt(3_000)];
+      random.nextBytes(bytes);
+      frames.add(ByteString.copyFrom(bytes));
+      assertThat(first.network.send(SECOND, TrafficClass.DATA, frames.getLast())).isTrue();
+    }
+
+    for (ByteString frame : frames) {
+      assertThat(takeEvent(second.receivedFrames)).isEqualTo(frame);
+    }
+  }
+
+  @Test
+  void answersAPeerWhoseAddressIsUnknownOnEveryStripe() throws Exception {
+    Endpoint first = startEndpoint(FIRST, "marlow", 8, 0);
+    Endpoint second = startEndpoint(SECOND, "marlow", 8, 0);
+    first.learnAddressOf(SECOND, second);
+    assertThat(second.network.send(FIRST, TrafficClass.REPLICATION, FRAME)).isFalse();
+
+    for (int index = 0; index < 4; index++) {
+      first.network.send(SECOND, TrafficClass.REPLICATION, FRAME);
+      takeEvent(second.receivedFrames);
+    }
+    for (int index = 0; index < 4; index++) {
+      assertThat(second.network.send(FIRST, TrafficClass.REPLICATION, FRAME)).isTrue();
+      assertThat(takeEvent(first.receivedFrames)).isEqualTo(FRAME);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"second, other, 8", "second, marlow, 16", "third, marlow, 8"})
+  void refusesAnIncompatiblePeer(String name, String deployment, int partitionCount)
+      throws Exception {
+    Endpoint first = startEndpoint(FIRST, "marlow", 8, 0);
+    Endpoint other = startEndpoint(new NodeId("west", name), deployment, partitionCount, 0);
+    first.learnAddressOf(SECOND, other);
+
+    first.network.send(SECOND, TrafficClass.CONTROL, FRAME);
+
+    assertThat(takeEvent(first.undeliveredFrames)).isEqualTo(FRAME);
+    assertThat(takeEvent(first.disconnectedPeers)).isEqualTo(SECOND);
+    assertThat(other.receivedFrames).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "414e425200020000",
+        "414e425200010900",
+        "474554202f204854",
+        "414e4252000100007fffffff",
+        "414e42520001000000000002ffff"
+      })
+  void closesAConnectionWithABadOpening(String hexBytes) throws Exception {
+    Endpoint endpoint = startEndpoint(FIRST, "marlow", 8, 0);
+    try (Socket socket = new Socket()) {
+      socket.connect(endpoint.network.getListenAddress());
+      socket.getOutputStream().write(HexFormat.of().parseHex(hexBytes));
+
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void reportsAClosedPeerAndReconnectsAfterItsRestart() throws Exception {
+    Endpoint first = startEndpoint(FIRST, "marlow", 8, 0);
+    Endpoint second = startEndpoint(SECOND, "marlow", 8, 0);
+    int port = second.network.getListenAddress().getPort();
+    first.learnAddressOf(SECOND, second);
+    first.network.send(SECOND, TrafficClass.DATA, FRAME);
+    takeEvent(second.receivedFrames);
+
+    second.network.close();
+    assertThat(takeEvent(first.disconnectedPeers)).isEqualTo(SECOND);
+    Endpoint restarted = startEndpoint(SECOND, "marlow", 8, port);
+    first.network.send(SECOND, TrafficClass.DATA, FRAME);
+
+    assertThat(takeEvent(restarted.receivedFrames)).isEqualTo(FRAME);
+  }
+
+  @Test
+  void closesAConnectionWhosePeerStopsAnsweringAndBoundsItsQueue() throws Exception {
+    Endpoint first = startEndpoint(FIRST, "marlow", 8, 0);
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      first.network.learnAddress(SECOND, "127.0.0.1:" + server.getLocalPort());
+      first.network.send(SECOND, TrafficClass.BULK, FRAME);
+      try (Socket socket = server.accept()) {
+        byte[] hello =
+            new Handshake(createOptions(SECOND, "marlow", 8, 0))
+                .createHello(FIRST, 0)
+                .toByteArray();
+        socket
+            .getOutputStream()
+            .write(ByteBuffer.allocate(4 + hello.length).putInt(hello.length).put(hello).array());
+        ByteString megabyte = ByteString.copyFrom(new byte[1 << 20]);
+
+        assertThat(
+                IntStream.range(0, 200)
+                    .filter(_ -> first.network.send(SECOND, TrafficClass.BULK, megabyte))
+                    .count())
+            .isLessThan(100);
+        assertThat(takeEvent(first.disconnectedPeers)).isEqualTo(SECOND);
+      }
+    }
+  }
+
+  private static <T> T takeEvent(BlockingQueue<T> events) throws InterruptedException {
+    return requireNonNull(events.poll(60, TimeUnit.SECONDS), "no event within 60 s");
+  }
+
+  private static TcpOptions createOptions(
+      NodeId node, String deployment, int partitionCount, int port) {
+    return new TcpOptions(
+        node,
+        deployment,
+        SITES,
+        partitionCount,
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+        Map.of(),
+        4,
+        null);
+  }
+
+  private Endpoint startEndpoint(NodeId node, String deployment, int partitionCount, int port)
+      throws IOException {
+    Endpoint endpoint =
+        new Endpoint(
+            new TcpPeerNetwork(
+                createOptions(node, deployment, partitionCount, port),
+                1,
+                new SimpleMeterRegistry()));
+    networks.add(endpoint.network);
+    endpoint.network.start(endpoint);
+    return endpoint;
+  }
+
+  private static final class Endpoint implements PeerNetwork.Receiver {
+    private final TcpPeerNetwork network;
+    private final BlockingQueue<ByteString> receivedFrames = new LinkedBlockingQueue<>();
+    private final BlockingQueue<ByteString> undeliveredFrames = new LinkedBlockingQueue<>();
+    private final BlockingQueue<NodeId> disconnectedPeers = new LinkedBlockingQueue<>();
+
+    Endpoint(TcpPeerNetwork network) {
+      this.network = network;
+    }
+
+    void learnAddressOf(NodeId peer, Endpoint endpoint) {
+      network.learnAddress(peer, "localhost:" + endpoint.network.getListenAddress().getPort());
+    }
+
+    @Override
+    public void receiveFrame(NodeId source, TrafficClass trafficClass, ByteString frame) {
+      receivedFrames.add(frame);
+    }
+
+    @Override
+    public void handleUndeliveredFrame(NodeId target, ByteString frame) {
+      undeliveredFrames.add(frame);
+    }
+
+    @Override
+    public void handleDisconnect(NodeId peer, TrafficClass trafficClass) {
+      disconnectedPeers.add(peer);
+    }
+  }
+}
