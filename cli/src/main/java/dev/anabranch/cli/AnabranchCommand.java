@@ -1,6 +1,9 @@
 package dev.anabranch.cli;
 
 import dev.anabranch.cli.admin.NamespaceCommand;
+import dev.anabranch.cli.server.DevCommand;
+import dev.anabranch.cli.server.NodeCommand;
+import dev.anabranch.cli.server.ServerCommand;
 import java.time.Duration;
 import java.util.Objects;
 import picocli.AutoComplete.GenerateCompletion;
@@ -21,6 +24,9 @@ import picocli.CommandLine.ScopeType;
     usageHelpAutoWidth = true,
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      DevCommand.class,
+      ServerCommand.class,
+      NodeCommand.class,
       NamespaceCommand.class,
       HelpCommand.class,
     })

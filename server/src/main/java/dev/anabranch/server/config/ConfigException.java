@@ -1,7 +1,7 @@
 package dev.anabranch.server.config;
 
 /** A configuration that cannot be used. The message is for the operator. */
-public final class ConfigException extends RuntimeException {
+public final class ConfigException extends IllegalArgumentException {
   private static final long serialVersionUID = 1L;
 
   public ConfigException(String message) {

@@ -18,7 +18,7 @@ final class ConfigValidator {
   private static final int MAX_PARTITIONS = 4096;
   private static final int MAX_SITES = 9;
   private static final int MAX_THREADS = 1024;
-  private static final long MIN_CACHE_BYTES = 1 << 20;
+  private static final long MIN_CACHE_BYTES = 8 << 20;
 
   private final NodeConfig config;
   private final ConfigBinder binder;
@@ -103,8 +103,7 @@ final class ConfigValidator {
         resources.minLoopCycle().compareTo(Duration.ofMillis(50)) <= 0,
         "resources.min-loop-cycle",
         "expected at most 50ms, found " + Durations.formatDuration(resources.minLoopCycle()));
-    checkCacheSize("resources.block-cache-size", resources.blockCacheSize());
-    checkCacheSize("resources.write-buffer-size", resources.writeBufferSize());
+    checkCacheSize("resources.store-memory", resources.storeMemory());
     Duration deadNodeTimeout = config.membership().deadNodeTimeout();
     check(
         deadNodeTimeout.compareTo(Duration.ofSeconds(5)) >= 0,
@@ -140,7 +139,7 @@ final class ConfigValidator {
   }
 
   private void checkCacheSize(String keyPath, ByteSize size) {
-    check(size.bytes() >= MIN_CACHE_BYTES, keyPath, "expected at least 1MiB, found " + size);
+    check(size.bytes() >= MIN_CACHE_BYTES, keyPath, "expected at least 8MiB, found " + size);
   }
 
   private void checkName(String keyPath, String name) {

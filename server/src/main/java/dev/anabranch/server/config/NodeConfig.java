@@ -56,8 +56,7 @@ public record NodeConfig(
       int backgroundThreads,
       int networkThreads,
       Duration minLoopCycle,
-      ByteSize blockCacheSize,
-      ByteSize writeBufferSize,
+      ByteSize storeMemory,
       int replicationConnections) {}
 
   public record Log(LogFormat format, LogLevel level) {}

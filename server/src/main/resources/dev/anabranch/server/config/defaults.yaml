@@ -15,8 +15,7 @@ resources:
   background-threads: 0
   network-threads: 0
   min-loop-cycle: 0ms
-  block-cache-size: 256MiB
-  write-buffer-size: 64MiB
+  store-memory: 512MiB
   replication-connections: 4
 security:
   api-keys: []

@@ -69,12 +69,12 @@ final class ConfigFileTest {
             MINIMAL_CONFIG + "listen: {client: 127.0.0.1:1, http: 127.0.0.1:2}",
             Map.of(
                 "ANABRANCH_LISTEN_CLIENT", "[::1]:9000",
-                "ANABRANCH_RESOURCES_BLOCK_CACHE_SIZE", "1.5 GiB",
+                "ANABRANCH_RESOURCES_STORE_MEMORY", "1.5 GiB",
                 "ANABRANCH_NAMESPACES", "[{name: a, active-site: east}]"));
 
     assertThat(config.listen().client()).isEqualTo(new Address("::1", 9000));
     assertThat(config.listen().http().port()).isEqualTo(2);
-    assertThat(config.resources().blockCacheSize().bytes()).isEqualTo(3L << 29);
+    assertThat(config.resources().storeMemory().bytes()).isEqualTo(3L << 29);
     assertThat(config.namespaces()).containsExactly(new NodeConfig.InitialNamespace("a", "east"));
   }
 

@@ -148,7 +148,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     try {
       network.getHandshake().checkHello(hello, helloChannel);
     } catch (RefusedPeerException e) {
-      writeHello(PeerHello.newBuilder().setRefusal(e.getMessage()).build());
+      writeHello(PeerHello.newBuilder().setRefusal(String.valueOf(e.getMessage())).build());
       throw e;
     }
     link = network.getLink(Handshake.getSource(hello), trafficClass, hello.getStripeIndex());

@@ -1,0 +1,161 @@
+package dev.anabranch.cli.server;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.anabranch.cli.AddressOptions;
+import dev.anabranch.cli.OutputOptions;
+import dev.anabranch.cli.TextTable;
+import dev.anabranch.protocol.membership.Member;
+import dev.anabranch.protocol.membership.MemberState;
+import dev.anabranch.protocol.membership.MemberStatus;
+import dev.anabranch.protocol.membership.SiteStatus;
+import dev.anabranch.protocol.node.ListNodesRequest;
+import dev.anabranch.protocol.node.NodeRequest;
+import dev.anabranch.protocol.node.NodeServiceGrpc;
+import dev.anabranch.protocol.node.NodeServiceGrpc.NodeServiceBlockingStub;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Lists, adds, drains and removes the nodes of a site. */
+@Command(
+    name = "node",
+    description = "List, add, drain and remove the nodes of a site.",
+    footer = {
+      "",
+      "Examples:",
+      "  anabranch node list",
+      "  anabranch node add east-4       After starting east-4, wait until it has its replicas",
+      "  anabranch node remove east-2    Move its replicas away; then stop its process"
+    })
+public final class NodeCommand {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  @Command(name = "list", description = "Show each node's state, replicas and leaders.")
+  void listNodes(@Mixin AddressOptions address, @Mixin OutputOptions output) {
+    SiteStatus status =
+        callService(address, stub -> stub.listNodes(ListNodesRequest.getDefaultInstance()));
+    output.print(status, writer -> printStatus(status, writer));
+  }
+
+  @Command(
+      name = "add",
+      description = "Give replicas to a running node that is new, drained or removed.")
+  void addNode(@Mixin Change change) {
+    change.applyChange(NodeServiceBlockingStub::addNode, MemberState.MEMBER_STATE_ACTIVE);
+  }
+
+  @Command(
+      name = "drain",
+      description = "Move all replicas off a node. 'node add' moves them back.")
+  void drainNode(@Mixin Change change) {
+    change.applyChange(NodeServiceBlockingStub::drainNode, MemberState.MEMBER_STATE_DRAINING);
+  }
+
+  @Command(
+      name = "remove",
+      description = "Drain a running or dead node, and remove it from the site.")
+  void removeNode(@Mixin Change change) {
+    change.applyChange(NodeServiceBlockingStub::removeNode, MemberState.MEMBER_STATE_LEAVING);
+  }
+
+  private static SiteStatus callService(
+      AddressOptions address, Function<NodeServiceBlockingStub, SiteStatus> call) {
+    return address.callSite(
+        channel ->
+            call.apply(NodeServiceGrpc.newBlockingStub(channel).withDeadlineAfter(CALL_TIMEOUT)));
+  }
+
+  private static void printStatus(SiteStatus status, PrintWriter writer) {
+    TextTable table =
+        new TextTable(
+            "NODE", "ZONE", "PEER ADDRESS", "STATE", "LIVE", "REPLICAS", "LAGGING", "LEADERS");
+    for (MemberStatus node : status.getNodesList()) {
+      Member member = node.getMember();
+      table.addRow(
+          member.getName(),
+          member.getZone(),
+          member.getPeerAddress(),
+          member.getState().name().replace("MEMBER_STATE_", "").toLowerCase(Locale.ROOT),
+          node.getLive() ? "yes" : "no",
+          node.getReplicaCount(),
+          node.getLaggingReplicaCount(),
+          node.getLeaderCount());
+    }
+    table.print(writer);
+    writer.printf(
+        "Site %s: %d partitions, %d groups moving, %d without a leader%n",
+        status.getSite(),
+        status.getPartitionCount(),
+        status.getMovingGroupCount(),
+        status.getLeaderlessGroupCount());
+  }
+
+  /** The arguments and the flow of the subcommands that change a node's state. */
+  static final class Change {
+    @Parameters(paramLabel = "NODE", description = "The node's name.")
+    private String name;
+
+    @Option(names = "--no-wait", description = "Return before the replicas have moved.")
+    private boolean returnAtOnce;
+
+    @Mixin private AddressOptions address;
+    @Mixin private OutputOptions output;
+
+    void applyChange(
+        BiFunction<NodeServiceBlockingStub, NodeRequest, SiteStatus> call,
+        MemberState requestedState) {
+      SiteStatus accepted =
+          callService(
+              address, stub -> call.apply(stub, NodeRequest.newBuilder().setName(name).build()));
+      SiteStatus status = returnAtOnce ? accepted : waitForMoves(accepted, requestedState);
+      output.print(status, writer -> printStatus(status, writer));
+    }
+
+    private SiteStatus waitForMoves(SiteStatus accepted, MemberState requestedState) {
+      SiteStatus status = accepted;
+      String lastProgress = "";
+      while (!isSettled(status, requestedState)) {
+        String progress = "Groups left to move: " + status.getMovingGroupCount();
+        if (!progress.equals(lastProgress)) {
+          output.printProgress(progress);
+          lastProgress = progress;
+        }
+        Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        status = pollStatus(status);
+      }
+      return status;
+    }
+
+    /** The metadata leader can itself be moving, so an unavailable site is asked again. */
+    private SiteStatus pollStatus(SiteStatus lastStatus) {
+      try {
+        return callService(address, stub -> stub.listNodes(ListNodesRequest.getDefaultInstance()));
+      } catch (StatusRuntimeException e) {
+        if (e.getStatus().getCode() != Status.Code.UNAVAILABLE) {
+          throw e;
+        }
+        output.printProgress("Waiting for the site: " + e.getStatus().getDescription());
+        return lastStatus;
+      }
+    }
+
+    private boolean isSettled(SiteStatus status, MemberState requestedState) {
+      if (requestedState == MemberState.MEMBER_STATE_LEAVING) {
+        return status.getNodesList().stream()
+            .map(MemberStatus::getMember)
+            .noneMatch(
+                member -> member.getName().equals(name) && member.getState() == requestedState);
+      }
+      return status.getMovingGroupCount() == 0 && status.getLeaderlessGroupCount() == 0;
+    }
+  }
+}

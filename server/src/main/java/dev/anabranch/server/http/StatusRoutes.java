@@ -1,0 +1,34 @@
+package dev.anabranch.server.http;
+
+import dev.anabranch.server.security.Principal;
+import dev.anabranch.server.security.Role;
+import java.nio.charset.StandardCharsets;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** The routes for load balancers and monitoring. */
+public final class StatusRoutes {
+  private static final String PROMETHEUS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  private StatusRoutes() {}
+
+  public static void addRoutes(
+      HttpListener listener, BooleanSupplier readiness, Supplier<String> metrics) {
+    listener.addPublicRoute("/health", () -> HttpReply.createText(200, "alive"));
+    listener.addPublicRoute(
+        "/ready",
+        () ->
+            readiness.getAsBoolean()
+                ? HttpReply.createText(200, "ready")
+                : HttpReply.createText(503, "not ready"));
+    listener.addRoute(
+        "GET",
+        "/metrics",
+        call -> {
+          // Metrics name namespaces, so they need a role in all of them.
+          call.principal().checkRole(Principal.ALL_NAMESPACES, Role.READER);
+          return new HttpReply(
+              200, PROMETHEUS_TYPE, metrics.get().getBytes(StandardCharsets.UTF_8));
+        });
+  }
+}

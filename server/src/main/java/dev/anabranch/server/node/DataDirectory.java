@@ -1,0 +1,117 @@
+package dev.anabranch.server.node;
+
+import com.google.common.collect.ImmutableMap;
+import dev.anabranch.cluster.storage.FileDisk;
+import dev.anabranch.server.config.NodeConfig;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+
+/** The exclusive use of a data directory, after a check that it belongs to the configured node. */
+final class DataDirectory implements Closeable {
+  private static final String IDENTITY_FILE = "identity.properties";
+  private static final int FORMAT_VERSION = 1;
+
+  private final FileChannel lockFile;
+
+  private DataDirectory(FileChannel lockFile) {
+    this.lockFile = lockFile;
+  }
+
+  /** Creates the directory if it does not exist, and stamps a new one with the node's identity. */
+  static DataDirectory openDirectory(NodeConfig config) throws IOException {
+    Path path = Files.createDirectories(config.dataDirectory());
+    FileChannel lockFile =
+        FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (!tryLock(lockFile)) {
+        throw new IOException("data directory " + path + " is in use by another process");
+      }
+      if (!checkIdentity(config)) {
+        writeIdentity(config);
+      }
+      return new DataDirectory(lockFile);
+    } catch (IOException e) {
+      lockFile.close();
+      throw e;
+    }
+  }
+
+  /** Returns false if the directory has no stamp yet. Changes nothing. */
+  static boolean checkIdentity(NodeConfig config) throws IOException {
+    Path file = config.dataDirectory().resolve(IDENTITY_FILE);
+    if (!Files.exists(file)) {
+      return false;
+    }
+    Properties stored = new Properties();
+    try (Reader reader = Files.newBufferedReader(file, StandardCharsets.ISO_8859_1)) {
+      stored.load(reader);
+    }
+    for (Map.Entry<String, String> expected : describeIdentity(config).entrySet()) {
+      String storedValue = stored.getProperty(expected.getKey(), "(missing)");
+      if (!storedValue.equals(expected.getValue())) {
+        throw new IOException(
+            "data directory %s has %s: %s, but this node has %s: %s; correct the configuration or use another directory"
+                .formatted(
+                    config.dataDirectory(),
+                    expected.getKey(),
+                    storedValue,
+                    expected.getKey(),
+                    expected.getValue()));
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockFile.close();
+  }
+
+  private static boolean tryLock(FileChannel file) throws IOException {
+    try {
+      return file.tryLock() != null;
+    } catch (OverlappingFileLockException e) {
+      return false;
+    }
+  }
+
+  private static ImmutableMap<String, String> describeIdentity(NodeConfig config) {
+    return ImmutableMap.of(
+        "format", Integer.toString(FORMAT_VERSION),
+        "deployment", config.deployment(),
+        "site", config.site(),
+        "node", config.node(),
+        "partitions", Integer.toString(config.partitions()),
+        "sites", String.join(",", config.getSiteNames()));
+  }
+
+  private static void writeIdentity(NodeConfig config) throws IOException {
+    List<String> lines =
+        describeIdentity(config).entrySet().stream()
+            .map(entry -> entry.getKey() + "=" + entry.getValue())
+            .toList();
+    Path temporaryFile = config.dataDirectory().resolve(IDENTITY_FILE + ".tmp");
+    Files.write(
+        temporaryFile,
+        lines,
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.SYNC);
+    Files.move(
+        temporaryFile,
+        config.dataDirectory().resolve(IDENTITY_FILE),
+        StandardCopyOption.ATOMIC_MOVE);
+    new FileDisk(config.dataDirectory()).syncDirectory("");
+  }
+}

@@ -1,0 +1,113 @@
+package dev.anabranch.server.node;
+
+import dev.anabranch.cluster.consensus.LocalReplicaHost;
+import dev.anabranch.cluster.consensus.ReplicaHost;
+import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.membership.Membership;
+import dev.anabranch.cluster.membership.MembershipOptions;
+import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.transport.PeerTransport;
+import dev.anabranch.protocol.membership.SiteMembers;
+import dev.anabranch.server.admin.AdminModule;
+import dev.anabranch.server.config.NodeConfig;
+import dev.anabranch.server.failover.FailoverModule;
+import dev.anabranch.server.frontend.ApiDispatcher;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One node without its sockets, threads and files, which its {@link NodeEnvironment} supplies.
+ *
+ * <p>Every service registers its handlers while the node is constructed. Only then do replicas
+ * start and peer messages flow, so no request meets a partly assembled node.
+ */
+public final class Node implements AutoCloseable {
+  private final PeerTransport transport;
+  private final ReplicaHost replicaHost;
+  private final Membership membership;
+  private final FailoverModule failover;
+  private final ApiDispatcher api;
+
+  private Node(NodeConfig config, NodeEnvironment environment) throws IOException {
+    NodeRuntime runtime = environment.runtime();
+    transport = new PeerTransport(config.getNodeId(), runtime, environment.network());
+    replicaHost =
+        LocalReplicaHost.open(
+            runtime,
+            environment.disk(),
+            environment.store(),
+            transport,
+            environment.consensusOptions());
+    membership =
+        new Membership(
+            createMembershipOptions(config), runtime, environment.disk(), transport, replicaHost);
+    api = new ApiDispatcher(runtime.getMeterRegistry());
+    GroupRouter router = membership.getRouter();
+    Topology topology = membership.getTopology();
+    failover = new FailoverModule(runtime, transport, router, topology, config.namespaces());
+    new AdminModule(runtime, router, topology, failover, config.deployment()).registerCalls(api);
+    new NodeApi(membership).registerHandlers(api);
+  }
+
+  /** Recovers the node's state from its disk, then joins the site in the background. */
+  public static Node start(NodeConfig config, NodeEnvironment environment) throws IOException {
+    Node node = new Node(config, environment);
+    node.membership.start();
+    node.transport.start();
+    node.failover.start();
+    return node;
+  }
+
+  public ApiDispatcher getApi() {
+    return api;
+  }
+
+  public Membership getMembership() {
+    return membership;
+  }
+
+  public ReplicaHost getReplicaHost() {
+    return replicaHost;
+  }
+
+  /** Returns whether clients should be sent to this node. */
+  public boolean isReady() {
+    return membership.isReady() && failover.getDirectory().isLoaded();
+  }
+
+  /** Moves this node's work to other nodes. It goes on forwarding requests until it stops. */
+  public CompletableFuture<Void> handOverWork() {
+    return membership.handOverLeadership();
+  }
+
+  /** Closes the node's files. Stop the runtime first. */
+  @Override
+  public void close() {
+    replicaHost.close();
+  }
+
+  private static MembershipOptions createMembershipOptions(NodeConfig config) {
+    List<SiteMembers> sites = new ArrayList<>();
+    for (NodeConfig.Site site : config.sites()) {
+      SiteMembers.Builder members = SiteMembers.newBuilder().setSite(site.name());
+      for (NodeConfig.SiteNode node : site.nodes()) {
+        members
+            .addMembersBuilder()
+            .setName(node.name())
+            .setPeerAddress(node.peerAddress().toString())
+            .setZone(Objects.requireNonNullElse(node.zone(), ""));
+      }
+      sites.add(members.build());
+    }
+    return new MembershipOptions(
+        config.getNodeId(),
+        sites,
+        config.partitions(),
+        config.replicas(),
+        config.membership().deadNodeTimeout());
+  }
+}

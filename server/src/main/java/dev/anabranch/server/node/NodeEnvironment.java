@@ -1,0 +1,15 @@
+package dev.anabranch.server.node;
+
+import dev.anabranch.cluster.consensus.ConsensusOptions;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.storage.Disk;
+import dev.anabranch.cluster.storage.KeyValueStore;
+import dev.anabranch.cluster.transport.PeerNetwork;
+
+/** What a {@link Node} runs on: real in a server process, virtual in the simulator. */
+public record NodeEnvironment(
+    NodeRuntime runtime,
+    Disk disk,
+    KeyValueStore store,
+    PeerNetwork network,
+    ConsensusOptions consensusOptions) {}

@@ -1,0 +1,61 @@
+package dev.anabranch.server.node;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.encoder.JsonEncoder;
+import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.encoder.Encoder;
+import dev.anabranch.server.config.NodeConfig;
+import dev.anabranch.server.security.AuditLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends a server's logs to standard error, as text or as one JSON object per line. */
+final class ProcessLogging {
+  private static final String TEXT_PATTERN =
+      "%d{\"yyyy-MM-dd'T'HH:mm:ss.SSS'Z'\", UTC} %-5level [%thread] %logger{0}: %msg %kvp%n";
+
+  private ProcessLogging() {}
+
+  static void configureLogging(NodeConfig config) {
+    LoggerContext context = (LoggerContext) LoggerFactory.getILoggerFactory();
+    context.reset();
+    context.setName(config.getNodeId().toString());
+    Encoder<ILoggingEvent> encoder =
+        switch (config.log().format()) {
+          case TEXT -> createTextEncoder();
+          case JSON -> createJsonEncoder();
+        };
+    encoder.setContext(context);
+    encoder.start();
+    ConsoleAppender<ILoggingEvent> appender = new ConsoleAppender<>();
+    appender.setContext(context);
+    appender.setTarget("System.err");
+    appender.setEncoder(encoder);
+    appender.start();
+    context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(appender);
+    // Libraries stay at WARN, because their debug output can contain payloads and credentials.
+    context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
+    context.getLogger("dev.anabranch").setLevel(Level.valueOf(config.log().level().name()));
+    context.getLogger(AuditLog.LOGGER_NAME).setLevel(Level.INFO);
+  }
+
+  private static Encoder<ILoggingEvent> createTextEncoder() {
+    PatternLayoutEncoder encoder = new PatternLayoutEncoder();
+    encoder.setPattern(TEXT_PATTERN);
+    return encoder;
+  }
+
+  private static Encoder<ILoggingEvent> createJsonEncoder() {
+    JsonEncoder encoder = new JsonEncoder();
+    encoder.setWithFormattedMessage(true);
+    encoder.setWithMessage(false);
+    encoder.setWithArguments(false);
+    encoder.setWithSequenceNumber(false);
+    encoder.setWithNanoseconds(false);
+    encoder.setWithMDC(false);
+    return encoder;
+  }
+}

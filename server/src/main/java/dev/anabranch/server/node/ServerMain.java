@@ -1,0 +1,65 @@
+package dev.anabranch.server.node;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.anabranch.server.config.ConfigException;
+import dev.anabranch.server.config.ConfigFile;
+import dev.anabranch.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a server until the process is terminated. Launchers use {@link #main}, which starts faster
+ * than the {@code anabranch server} command and takes the same options.
+ */
+public final class ServerMain {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerMain.class);
+  private static final List<String> SWITCHES = List.of("--restored", "--insecure");
+
+  private ServerMain() {}
+
+  public static void main(String[] arguments) {
+    List<String> argumentList = List.of(arguments);
+    if (arguments.length < 2
+        || !arguments[0].equals("--config")
+        || !SWITCHES.containsAll(argumentList.subList(2, arguments.length))) {
+      System.err.println("usage: ServerMain --config FILE [--restored] [--insecure]");
+      System.exit(2);
+    }
+    try {
+      runServer(
+          ConfigFile.readConfig(Path.of(arguments[1]), System.getenv()),
+          new ServerOptions(
+              argumentList.contains("--restored"), argumentList.contains("--insecure")),
+          _ -> {});
+    } catch (IOException | ConfigException e) {
+      System.err.println("error: " + e.getMessage());
+      System.exit(1);
+    }
+  }
+
+  /** Does not return. SIGTERM and SIGINT stop the server after a handover, with exit code 0. */
+  public static void runServer(
+      NodeConfig config, ServerOptions options, Consumer<ServerProcess> readinessListener)
+      throws IOException {
+    ProcessLogging.configureLogging(config);
+    ServerProcess server = ServerProcess.start(config, options);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "shutdown"));
+    server.getReadiness().join();
+    readinessListener.accept(server);
+    Uninterruptibles.awaitUninterruptibly(new CountDownLatch(1));
+  }
+
+  private static void stopServer(ServerProcess server) {
+    try {
+      server.close();
+      Runtime.getRuntime().halt(0);
+    } catch (IOException e) {
+      LOG.error("The node did not stop cleanly", e);
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package dev.anabranch.server.node;
+
+import com.google.common.base.Throwables;
+import com.google.common.io.Closer;
+import dev.anabranch.cluster.consensus.ConsensusOptions;
+import dev.anabranch.cluster.runtime.ThreadedRuntime;
+import dev.anabranch.cluster.storage.FileDisk;
+import dev.anabranch.cluster.storage.RocksStore;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.tcp.TcpOptions;
+import dev.anabranch.cluster.transport.tcp.TcpPeerNetwork;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.node.NodeServiceGrpc;
+import dev.anabranch.server.config.NodeConfig;
+import dev.anabranch.server.frontend.grpc.GrpcListener;
+import dev.anabranch.server.http.HttpListener;
+import dev.anabranch.server.http.StatusRoutes;
+import dev.anabranch.server.security.NodeSecurity;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Node} on real threads, files and sockets. */
+public final class ServerProcess implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerProcess.class);
+  private static final Duration READINESS_INTERVAL = Duration.ofMillis(50);
+  private static final int HALT_EXIT_CODE = 70;
+
+  private final NodeConfig config;
+  private final Closer resources;
+  private final ThreadedRuntime runtime;
+  private final Node node;
+  private final GrpcListener grpcListener;
+  private final HttpListener httpListener;
+  private final CompletableFuture<Void> readiness = new CompletableFuture<>();
+
+  /** {@code resources} closes in reverse order: sockets, threads, log, store, directory. */
+  private ServerProcess(NodeConfig config, ServerOptions options, Closer resources)
+      throws IOException {
+    this.config = config;
+    this.resources = resources;
+    NodeSecurity security =
+        resources.register(NodeSecurity.loadSecurity(config, options.insecure()));
+    resources.register(DataDirectory.openDirectory(config));
+    PrometheusMeterRegistry registry = createMeterRegistry(config);
+    RocksStore store =
+        RocksStore.open(
+            config.dataDirectory().resolve("store"), config.resources().storeMemory().bytes());
+    resources.register(store::close);
+    store.bindTo(registry);
+    Closer nodeFiles = resources.register(Closer.create());
+    runtime =
+        ThreadedRuntime.start(
+            createRuntimeSettings(config.resources()), registry, ServerProcess::haltProcess);
+    resources.register(runtime::close);
+    TcpPeerNetwork network =
+        new TcpPeerNetwork(
+            createTcpOptions(config, security),
+            getThreadCount(config.resources().networkThreads(), 4, 4),
+            registry);
+    resources.register(network::close);
+    ConsensusOptions consensusOptions = ConsensusOptions.DEFAULT.withRestored(options.restored());
+    node =
+        Node.start(
+            config,
+            new NodeEnvironment(
+                runtime, new FileDisk(config.dataDirectory()), store, network, consensusOptions));
+    nodeFiles.register(node::close);
+    node.getApi().addFilter(security.getCallFilter());
+    grpcListener = startGrpcListener(security);
+    resources.register(grpcListener::close);
+    httpListener = resources.register(HttpListener.start(config.listen().http(), security));
+    StatusRoutes.addRoutes(httpListener, node::isReady, registry::scrape);
+    runtime.getControlLoop().execute(this::checkReadiness);
+  }
+
+  /** Returns once the node listens. It becomes ready later; see {@link #getReadiness}. */
+  public static ServerProcess start(NodeConfig config, ServerOptions options) throws IOException {
+    Closer resources = Closer.create();
+    try {
+      return new ServerProcess(config, options, resources);
+    } catch (IOException | RuntimeException e) {
+      resources.close();
+      throw e;
+    }
+  }
+
+  /** Checks what {@link #start} would refuse, short of binding addresses. Changes nothing. */
+  public static void checkConfig(NodeConfig config, ServerOptions options) throws IOException {
+    NodeSecurity.loadSecurity(config, options.insecure()).close();
+    DataDirectory.checkIdentity(config);
+  }
+
+  /** Completes when the node first becomes ready. */
+  public CompletableFuture<Void> getReadiness() {
+    return readiness.copy();
+  }
+
+  public int getClientPort() {
+    return grpcListener.getPort();
+  }
+
+  public int getHttpPort() {
+    return httpListener.getPort();
+  }
+
+  /** Hands the node's work over, for at most the shutdown timeout, then stops it. */
+  @Override
+  public void close() throws IOException {
+    LOG.info("Node {} is stopping", config.getNodeId());
+    grpcListener.setServing(false);
+    node.handOverWork()
+        .orTimeout(config.membership().shutdownTimeout().toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(
+            failure -> {
+              LOG.warn("Stopping before the handover has finished: {}", failure.toString());
+              return null;
+            })
+        .join();
+    resources.close();
+    LOG.info("Node {} has stopped", config.getNodeId());
+  }
+
+  private void checkReadiness() {
+    if (node.isReady()) {
+      grpcListener.setServing(true);
+      LOG.info(
+          "Node {} is ready for clients on {}:{}",
+          config.getNodeId(),
+          config.listen().client().host(),
+          getClientPort());
+      readiness.complete(null);
+    } else {
+      runtime.getControlLoop().schedule(READINESS_INTERVAL, this::checkReadiness);
+    }
+  }
+
+  private GrpcListener startGrpcListener(NodeSecurity security) throws IOException {
+    try {
+      return GrpcListener.start(
+          config.listen().client().resolveHost(),
+          security.createGrpcContext(),
+          node.getApi(),
+          runtime.getClock(),
+          List.of(AdminServiceGrpc.getServiceDescriptor(), NodeServiceGrpc.getServiceDescriptor()));
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot listen for clients on "
+              + config.listen().client()
+              + ": "
+              + Throwables.getRootCause(e).getMessage(),
+          e);
+    }
+  }
+
+  private static void haltProcess(String reason, Throwable cause) {
+    LOG.error("Halting: {}", reason, cause);
+    Runtime.getRuntime().halt(HALT_EXIT_CODE);
+  }
+
+  private static PrometheusMeterRegistry createMeterRegistry(NodeConfig config) {
+    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    List.of(
+            new JvmMemoryMetrics(),
+            new JvmThreadMetrics(),
+            new FileDescriptorMetrics(),
+            new UptimeMetrics(),
+            new DiskSpaceMetrics(config.dataDirectory().toFile()))
+        .forEach(binder -> binder.bindTo(registry));
+    return registry;
+  }
+
+  private static ThreadedRuntime.Settings createRuntimeSettings(NodeConfig.Resources resources) {
+    int loopCount = getThreadCount(resources.eventLoops(), 2, 8);
+    int backgroundCount =
+        resources.backgroundThreads() > 0
+            ? resources.backgroundThreads()
+            : ThreadedRuntime.Settings.forDataLoops(loopCount).backgroundThreadCount();
+    return new ThreadedRuntime.Settings(loopCount, backgroundCount, resources.minLoopCycle());
+  }
+
+  private static int getThreadCount(int configuredCount, int processorsPerThread, int maxCount) {
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    return configuredCount > 0
+        ? configuredCount
+        : Math.clamp(processorCount / processorsPerThread, 1, maxCount);
+  }
+
+  private static TcpOptions createTcpOptions(NodeConfig config, NodeSecurity security)
+      throws IOException {
+    Map<NodeId, String> addresses = new HashMap<>();
+    for (NodeConfig.Site site : config.sites()) {
+      site.nodes()
+          .forEach(
+              peer ->
+                  addresses.put(
+                      new NodeId(site.name(), peer.name()), peer.peerAddress().toString()));
+    }
+    return new TcpOptions(
+        config.getNodeId(),
+        config.deployment(),
+        config.getSiteNames(),
+        config.partitions(),
+        config.listen().peer().resolveHost(),
+        addresses,
+        config.resources().replicationConnections(),
+        security.createPeerContexts());
+  }
+}
