@@ -28,6 +28,8 @@ import picocli.CommandLine.ScopeType;
       ServerCommand.class,
       NodeCommand.class,
       NamespaceCommand.class,
+      ClusterCommand.class,
+      BenchCommand.class,
       HelpCommand.class,
     })
 public final class AnabranchCommand {

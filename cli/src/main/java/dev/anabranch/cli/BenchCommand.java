@@ -1,0 +1,212 @@
+package dev.anabranch.cli;
+
+import dev.anabranch.testkit.bench.BenchOptions;
+import dev.anabranch.testkit.bench.BenchReport;
+import dev.anabranch.testkit.bench.Benchmark;
+import dev.anabranch.testkit.bench.LatencyChart;
+import dev.anabranch.testkit.bench.WorkloadKind;
+import dev.anabranch.testkit.client.LatencySummary;
+import dev.anabranch.testkit.client.SiteClient;
+import dev.anabranch.testkit.cluster.ClusterStatus;
+import dev.anabranch.testkit.cluster.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "bench",
+    description = "Generate load on a Temporal-compatible server, and check every result.",
+    footer = {
+      "",
+      "Examples:",
+      "  anabranch bench --dir sites",
+      "  anabranch bench --dir sites --rate 1000,2000,4000 --chart latency.svg",
+      "  anabranch bench --address 127.0.0.1:7233 --server-pid 4711 --workload signals"
+    })
+final class BenchCommand implements Callable<Integer> {
+  @Option(
+      names = "--address",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Each gets a client and a worker. Default: the active nodes of DIR, or :7233.")
+  private List<String> addresses = new ArrayList<>();
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "A local cluster, whose CPU time is reported for each site.")
+  private @Nullable Path clusterDirectory;
+
+  @Option(
+      names = "--server-pid",
+      split = ",",
+      paramLabel = "PID",
+      description = "Server processes whose CPU time is reported.")
+  private List<Long> serverPids = new ArrayList<>();
+
+  @Option(names = "--namespace", paramLabel = "NAME", description = "Default: ${DEFAULT-VALUE}.")
+  private String namespace = LocalCluster.NAMESPACE;
+
+  @Option(
+      names = "--workload",
+      paramLabel = "NAME",
+      description = "${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+  private WorkloadKind workload = WorkloadKind.WARM;
+
+  @Option(
+      names = "--size",
+      paramLabel = "N",
+      description =
+          "Steps per workflow (warm: up to 400, fanout: 200, long-history: 6500) or workflows"
+              + " (cold: 10000, signals: 1000, timers: 10000).")
+  private int size;
+
+  @Option(
+      names = "--rate",
+      split = ",",
+      paramLabel = "STEPS/S",
+      description =
+          "One open-loop phase for each rate. Default: a closed-loop phase, then 70%% of its rate.")
+  private List<Double> rates = new ArrayList<>();
+
+  @Option(
+      names = "--concurrency",
+      paramLabel = "N",
+      description = "Concurrent operations in the closed-loop phase. Default: ${DEFAULT-VALUE}.")
+  private int concurrency = 64;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "DURATION",
+      defaultValue = "15s",
+      description = "Unmeasured load before the first phase. Default: ${DEFAULT-VALUE}.")
+  private Duration warmUp;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "DURATION",
+      defaultValue = "15s",
+      description = "The length of each phase. Default: ${DEFAULT-VALUE}.")
+  private Duration duration;
+
+  @Option(
+      names = "--driver",
+      paramLabel = "NAME",
+      description = "sdk (default): Java SDK workers. protocol: the same calls with less CPU.")
+  private BenchOptions.Driver driver = BenchOptions.Driver.SDK;
+
+  @Option(
+      names = "--pollers",
+      paramLabel = "N",
+      description = "Concurrent polls per worker and task kind. Default: ${DEFAULT-VALUE}.")
+  private int pollerCount = 32;
+
+  @Option(
+      names = "--chart",
+      paramLabel = "FILE",
+      description = "Write latency by throughput as SVG.")
+  private @Nullable Path chartFile;
+
+  @Mixin private OutputOptions output;
+
+  @Override
+  public Integer call() throws IOException {
+    Map<String, List<Long>> pidsByGroup = new LinkedHashMap<>();
+    if (!serverPids.isEmpty()) {
+      pidsByGroup.put("server", serverPids);
+    }
+    List<String> defaultAddresses = List.of("127.0.0.1:7233");
+    if (clusterDirectory != null) {
+      defaultAddresses = inspectCluster(LocalCluster.open(clusterDirectory), pidsByGroup);
+    }
+    BenchOptions options =
+        new BenchOptions(
+            addresses.isEmpty() ? defaultAddresses : addresses,
+            namespace,
+            workload,
+            driver,
+            rates,
+            concurrency,
+            size,
+            warmUp,
+            duration,
+            pollerCount,
+            pidsByGroup);
+    BenchReport report = Benchmark.runBenchmark(options, output::printProgress);
+    output.print(report, writer -> printReport(report, writer));
+    if (chartFile != null) {
+      Files.writeString(chartFile, LatencyChart.renderSvg(report));
+    }
+    return report.failureCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  /** Adds each site's PIDs to {@code pidsByGroup}, and returns the active nodes' addresses. */
+  private List<String> inspectCluster(LocalCluster cluster, Map<String, List<Long>> pidsByGroup)
+      throws IOException {
+    List<ClusterStatus.Site> sites = cluster.getStatus().sites();
+    ClusterStatus.Site liveSite =
+        sites.stream()
+            .filter(site -> !site.getRunningNodes().isEmpty())
+            .findFirst()
+            .orElseThrow(() -> new IOException("no node of " + clusterDirectory + " is running"));
+    String activeSite;
+    try (SiteClient client = new SiteClient(liveSite.address(), namespace)) {
+      activeSite = client.describeNamespace().getNamespace().getActiveSite();
+    }
+    List<String> activeAddresses = new ArrayList<>();
+    for (ClusterStatus.Site site : sites) {
+      boolean isActive = site.name().equals(activeSite);
+      List<Long> pids = new ArrayList<>();
+      for (ClusterStatus.Node node : site.getRunningNodes()) {
+        if (node.pid() != null) {
+          pids.add(node.pid());
+        }
+        if (isActive) {
+          activeAddresses.add(node.address());
+        }
+      }
+      pidsByGroup.put(isActive ? "active" : "standby-" + site.name(), pids);
+    }
+    return activeAddresses;
+  }
+
+  private static void printReport(BenchReport report, PrintWriter writer) {
+    for (BenchReport.Phase phase : report.phases()) {
+      long offeredRate = Math.round(phase.offeredStepsPerSecond());
+      writer.println();
+      TextTable table =
+          new TextTable(
+              "Load", offeredRate == 0 ? "closed loop" : offeredRate + " steps/s offered");
+      table.addRow("Throughput", Math.round(phase.stepsPerSecond()) + " steps/s");
+      addLatencyRow(table, "Step latency", phase.stepLatency());
+      addLatencyRow(table, "Start or signal latency", phase.callLatency());
+      addLatencyRow(table, "Replication lag", phase.replicationLag());
+      phase
+          .cpuMicrosPerStep()
+          .forEach((group, micros) -> table.addRow("CPU per step, " + group, micros + " us"));
+      table.print(writer);
+    }
+    writer.printf(
+        "%n%d workflow results checked, %d failures, %d steps repeated%n",
+        report.checkedWorkflowCount(), report.failureCount(), report.repeatedStepCount());
+    report.failures().forEach(failure -> writer.println("  " + failure));
+  }
+
+  private static void addLatencyRow(TextTable table, String label, LatencySummary latency) {
+    if (latency.count() > 0) {
+      table.addRow(label, latency.formatPercentiles());
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package dev.anabranch.testkit.bench;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The parameters of a benchmark run.
+ *
+ * @param addresses one client and one worker connect to each
+ * @param rates the steps per second of each open-loop phase; if empty, a closed-loop phase finds
+ *     the saturation throughput and one open-loop phase runs below it
+ * @param concurrency the concurrent operations of closed-loop phases
+ * @param size the workload's size parameter, or 0 for its default; see {@link WorkloadKind}
+ * @param serverPids the processes whose CPU time is reported, by the name of their group
+ */
+public record BenchOptions(
+    List<String> addresses,
+    String namespace,
+    WorkloadKind workload,
+    Driver driver,
+    List<Double> rates,
+    int concurrency,
+    int size,
+    Duration warmUp,
+    Duration duration,
+    int pollerCount,
+    Map<String, List<Long>> serverPids) {
+
+  /** The implementation of the workers. */
+  public enum Driver {
+    SDK,
+    PROTOCOL
+  }
+
+  public BenchOptions {
+    checkArgument(!addresses.isEmpty(), "no address is given");
+    checkArgument(rates.stream().allMatch(rate -> rate > 0), "rates must be positive: %s", rates);
+    checkArgument(concurrency > 0, "concurrency must be positive: %s", concurrency);
+    checkArgument(size >= 0, "size must not be negative: %s", size);
+    checkArgument(duration.isPositive(), "duration must be positive: %s", duration);
+    checkArgument(pollerCount >= 2, "the poller count must be at least 2: %s", pollerCount);
+  }
+
+  int getSizeOrDefault() {
+    return size == 0 ? workload.getDefaultSize() : size;
+  }
+}

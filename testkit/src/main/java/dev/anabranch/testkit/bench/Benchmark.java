@@ -1,0 +1,131 @@
+package dev.anabranch.testkit.bench;
+
+import dev.anabranch.testkit.client.SiteClient;
+import dev.anabranch.testkit.cluster.Polling;
+import io.temporal.api.workflowservice.v1.DescribeNamespaceRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/** Runs one workload, on a new task queue and with new workflow IDs. */
+public final class Benchmark {
+  /** The share of the saturation throughput that the open-loop phase offers by default. */
+  private static final double DEFAULT_UTILIZATION = 0.7;
+
+  private static final int WARM_CACHE_SIZE = 25_000;
+
+  /** Holds a woken workflow until its step completes, but rarely until its next signal. */
+  private static final int COLD_CACHE_SIZE = 200;
+
+  private static final int MAX_RAMP_UP_SECONDS = 30;
+  private static final double RAMPED_UP_SHARE = 0.9;
+
+  private final BenchOptions options;
+  private final Consumer<String> progress;
+  private final StepLedger ledger = new StepLedger();
+  private final String taskQueue = "bench-" + UUID.randomUUID().toString().substring(0, 8);
+  private final ScriptClient client;
+  private final PhaseMeter meter;
+
+  private Benchmark(BenchOptions options, List<SiteClient> sites, Consumer<String> progress) {
+    this.options = options;
+    this.progress = progress;
+    client = new ScriptClient(sites, ledger, taskQueue);
+    meter = new PhaseMeter(ledger, client, sites.getFirst(), options.serverPids());
+  }
+
+  public static BenchReport runBenchmark(BenchOptions options, Consumer<String> progress)
+      throws IOException {
+    List<SiteClient> sites = new ArrayList<>();
+    List<BenchWorker> workers = new ArrayList<>();
+    try {
+      options
+          .addresses()
+          .forEach(address -> sites.add(new SiteClient(address, options.namespace())));
+      Benchmark benchmark = new Benchmark(options, sites, progress);
+      sites.forEach(site -> workers.add(benchmark.startWorker(site)));
+      return benchmark.client.createReport(options, benchmark.measureWorkload());
+    } finally {
+      workers.forEach(BenchWorker::close);
+      sites.forEach(SiteClient::close);
+    }
+  }
+
+  private BenchWorker startWorker(SiteClient site) {
+    // Reports a wrong address or namespace at once, where the SDK would retry for a minute.
+    site.getWorkflowService()
+        .describeNamespace(
+            DescribeNamespaceRequest.newBuilder().setNamespace(options.namespace()).build());
+    int cacheSize = options.workload() == WorkloadKind.COLD ? COLD_CACHE_SIZE : WARM_CACHE_SIZE;
+    BenchWorker.Settings settings =
+        new BenchWorker.Settings(taskQueue, options.pollerCount(), cacheSize);
+    return switch (options.driver()) {
+      case SDK -> new SdkWorker(site, ledger, settings);
+      case PROTOCOL -> new ProtocolWorker(site, ledger, settings);
+    };
+  }
+
+  private List<BenchReport.Phase> measureWorkload() throws IOException {
+    int size = options.getSizeOrDefault();
+    return switch (options.workload()) {
+      case WARM -> measurePhases(StartWorkload.createWarm(client, size));
+      case FANOUT -> measurePhases(StartWorkload.createFanout(client, size));
+      case LONG_HISTORY -> measurePhases(StartWorkload.createLongHistory(client, size));
+      case COLD -> measurePhases(SignalWorkload.createCold(client, size));
+      case SIGNALS -> measurePhases(SignalWorkload.createHot(client, size));
+      case TIMERS ->
+          List.of(
+              new TimerBurst(client, ledger, meter)
+                  .measureBurst(size, options.duration(), progress));
+    };
+  }
+
+  private List<BenchReport.Phase> measurePhases(Workload workload) throws IOException {
+    progress.accept("Preparing the workload " + options.workload());
+    workload.prepareState();
+    List<BenchReport.Phase> phases = new ArrayList<>();
+    List<Double> rates = options.rates();
+    if (rates.isEmpty()) {
+      BenchReport.Phase saturation = measureLoad(workload, 0, options.warmUp());
+      phases.add(saturation);
+      rates = List.of(Math.max(1, Math.rint(saturation.stepsPerSecond() * DEFAULT_UTILIZATION)));
+    }
+    for (double rate : rates) {
+      phases.add(measureLoad(workload, rate, phases.isEmpty() ? options.warmUp() : Duration.ZERO));
+    }
+    workload.checkRemainingResults();
+    return phases;
+  }
+
+  /** Runs open loop at {@code rate} steps per second, or closed loop if it is 0. */
+  private BenchReport.Phase measureLoad(Workload workload, double rate, Duration warmUp)
+      throws IOException {
+    try (LoadSource load = new LoadSource(workload, client, ledger)) {
+      if (rate == 0) {
+        progress.accept("Closed loop with " + options.concurrency() + " concurrent operations");
+        load.startClosedLoop(options.concurrency());
+      } else {
+        progress.accept("Open loop at " + Math.round(rate) + " steps/s");
+        load.startOpenLoop(rate);
+      }
+      Polling.sleepFor(warmUp);
+      waitForRampUp(rate);
+      long endNanos = System.nanoTime() + options.duration().toNanos();
+      return meter.measurePhase(rate, () -> System.nanoTime() - endNanos >= 0);
+    }
+  }
+
+  /** Throughput reaches the offered rate only when the first workflows begin to complete. */
+  private void waitForRampUp(double rate) throws IOException {
+    for (int second = 0; second < MAX_RAMP_UP_SECONDS && rate > 0; second++) {
+      long previousStepCount = ledger.getStepCount();
+      Polling.sleepFor(Duration.ofSeconds(1));
+      if (ledger.getStepCount() - previousStepCount >= RAMPED_UP_SHARE * rate) {
+        return;
+      }
+    }
+  }
+}

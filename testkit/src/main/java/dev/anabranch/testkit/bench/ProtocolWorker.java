@@ -1,0 +1,220 @@
+package dev.anabranch.testkit.bench;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.util.Durations;
+import dev.anabranch.testkit.client.SiteClient;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.temporal.api.enums.v1.TaskQueueKind;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.taskqueue.v1.StickyExecutionAttributes;
+import io.temporal.api.taskqueue.v1.TaskQueue;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlockingStub;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Executes {@link Script} with the calls that a Java SDK worker makes, without the SDK's workflow
+ * threads and state machines: sticky and normal polls, eager activities, and a read of the whole
+ * history after a cache miss.
+ */
+final class ProtocolWorker implements BenchWorker {
+  private static final Logger logger = LoggerFactory.getLogger(ProtocolWorker.class);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final int MAX_ATTEMPTS = 100;
+  private static final int STICKY_TIMEOUT_SECONDS = 5;
+  private static final Set<Status.Code> RETRYABLE_CODES =
+      Set.of(
+          Status.Code.UNAVAILABLE, Status.Code.RESOURCE_EXHAUSTED, Status.Code.DEADLINE_EXCEEDED);
+
+  private final SiteClient client;
+  private final WorkflowServiceBlockingStub service;
+  private final StepLedger ledger;
+  private final String identity = "bench-" + UUID.randomUUID();
+  private final TaskQueue normalQueue;
+  private final TaskQueue stickyQueue;
+  private final Map<String, ScriptReplayer> replayersByRunId;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+  ProtocolWorker(SiteClient client, StepLedger ledger, Settings settings) {
+    this.client = client;
+    this.ledger = ledger;
+    service = client.getWorkflowService();
+    normalQueue =
+        TaskQueue.newBuilder()
+            .setName(settings.taskQueue())
+            .setKind(TaskQueueKind.TASK_QUEUE_KIND_NORMAL)
+            .build();
+    stickyQueue =
+        TaskQueue.newBuilder()
+            .setName(identity)
+            .setKind(TaskQueueKind.TASK_QUEUE_KIND_STICKY)
+            .setNormalName(settings.taskQueue())
+            .build();
+    replayersByRunId =
+        CacheBuilder.newBuilder()
+            .maximumSize(settings.cacheSize())
+            .<String, ScriptReplayer>build()
+            .asMap();
+    for (int index = 0; index < Math.max(2, settings.pollerCount()); index++) {
+      TaskQueue workflowQueue = index % 2 == 0 ? stickyQueue : normalQueue;
+      startPoller(() -> pollWorkflowTask(workflowQueue));
+      startPoller(this::pollActivityTask);
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+
+  private void startPoller(Runnable poll) {
+    threads.execute(
+        () -> {
+          while (!threads.isShutdown()) {
+            if (!runCalls(poll)) {
+              Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+            }
+          }
+        });
+  }
+
+  /** Returns false if a call failed. The server retries a task that is not completed. */
+  private boolean runCalls(Runnable calls) {
+    try {
+      calls.run();
+      return true;
+    } catch (StatusRuntimeException | RejectedExecutionException exception) {
+      logger.debug("A worker call failed", exception);
+      return false;
+    }
+  }
+
+  private void pollWorkflowTask(TaskQueue queue) {
+    PollWorkflowTaskQueueResponse task =
+        service.pollWorkflowTaskQueue(
+            PollWorkflowTaskQueueRequest.newBuilder()
+                .setNamespace(client.getNamespace())
+                .setTaskQueue(queue)
+                .setIdentity(identity)
+                .build());
+    if (!task.getTaskToken().isEmpty()) {
+      threads.execute(() -> runCalls(() -> executeWorkflowTask(task)));
+    }
+  }
+
+  private void pollActivityTask() {
+    PollActivityTaskQueueResponse task =
+        service.pollActivityTaskQueue(
+            PollActivityTaskQueueRequest.newBuilder()
+                .setNamespace(client.getNamespace())
+                .setTaskQueue(normalQueue)
+                .setIdentity(identity)
+                .build());
+    if (!task.getTaskToken().isEmpty()) {
+      startActivityTask(task);
+    }
+  }
+
+  private void executeWorkflowTask(PollWorkflowTaskQueueResponse task) {
+    String runId = task.getWorkflowExecution().getRunId();
+    ScriptReplayer replayer = replayersByRunId.remove(runId);
+    List<HistoryEvent> events = readRemainingPages(task);
+    long firstEventId = events.getFirst().getEventId();
+    if (replayer == null || replayer.getLastEventId() + 1 != firstEventId) {
+      if (firstEventId != 1) {
+        String workflowId = task.getWorkflowExecution().getWorkflowId();
+        List<HistoryEvent> history = callWithRetries(() -> client.readHistory(workflowId, runId));
+        events.addAll(0, history.subList(0, (int) firstEventId - 1));
+      }
+      replayer = new ScriptReplayer(events.getFirst(), normalQueue.getName());
+    }
+    RespondWorkflowTaskCompletedRequest completion =
+        RespondWorkflowTaskCompletedRequest.newBuilder()
+            .setNamespace(client.getNamespace())
+            .setIdentity(identity)
+            .setTaskToken(task.getTaskToken())
+            .addAllCommands(replayer.runWorkflowTask(events))
+            .setStickyAttributes(
+                StickyExecutionAttributes.newBuilder()
+                    .setWorkerTaskQueue(stickyQueue)
+                    .setScheduleToStartTimeout(Durations.fromSeconds(STICKY_TIMEOUT_SECONDS)))
+            .build();
+    // Cached before the call, because the next task can overtake the response. If the call fails,
+    // the next task carries the whole history, which replaces this entry.
+    if (!replayer.isCompleted()) {
+      replayersByRunId.put(runId, replayer);
+    }
+    callWithRetries(() -> service.respondWorkflowTaskCompleted(completion))
+        .getActivityTasksList()
+        .forEach(this::startActivityTask);
+  }
+
+  private List<HistoryEvent> readRemainingPages(PollWorkflowTaskQueueResponse task) {
+    List<HistoryEvent> events = new ArrayList<>(task.getHistory().getEventsList());
+    ByteString pageToken = task.getNextPageToken();
+    while (!pageToken.isEmpty()) {
+      GetWorkflowExecutionHistoryRequest request =
+          GetWorkflowExecutionHistoryRequest.newBuilder()
+              .setNamespace(client.getNamespace())
+              .setExecution(task.getWorkflowExecution())
+              .setNextPageToken(pageToken)
+              .build();
+      GetWorkflowExecutionHistoryResponse page =
+          callWithRetries(() -> service.getWorkflowExecutionHistory(request));
+      events.addAll(page.getHistory().getEventsList());
+      pageToken = page.getNextPageToken();
+    }
+    events.removeIf(event -> event.getEventId() > task.getStartedEventId());
+    return events;
+  }
+
+  private void startActivityTask(PollActivityTaskQueueResponse task) {
+    byte[] result = ledger.executeStep(ScriptReplayer.decodePayloads(task.getInput()));
+    RespondActivityTaskCompletedRequest completion =
+        RespondActivityTaskCompletedRequest.newBuilder()
+            .setNamespace(client.getNamespace())
+            .setIdentity(identity)
+            .setTaskToken(task.getTaskToken())
+            .setResult(ScriptReplayer.encodePayloads(result))
+            .build();
+    threads.execute(
+        () ->
+            runCalls(
+                () -> callWithRetries(() -> service.respondActivityTaskCompleted(completion))));
+  }
+
+  private <T> T callWithRetries(Supplier<T> call) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return call.get();
+      } catch (StatusRuntimeException exception) {
+        boolean retryable = RETRYABLE_CODES.contains(exception.getStatus().getCode());
+        if (!retryable || attempt == MAX_ATTEMPTS || threads.isShutdown()) {
+          throw exception;
+        }
+        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+      }
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.anabranch.testkit.bench;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/** Executes steps for all workers, and records their count and latency. Thread-safe. */
+final class StepLedger {
+  /** What the workers have executed for one workflow. */
+  static final class Entry {
+    final int workflowIndex;
+    private final long intendedStartMicros;
+    private final BitSet executedSteps = new BitSet();
+    private boolean sequenceEnded;
+
+    private Entry(int workflowIndex, long intendedStartMicros) {
+      this.workflowIndex = workflowIndex;
+      this.intendedStartMicros = intendedStartMicros;
+    }
+
+    synchronized int getExecutedStepCount() {
+      return executedSteps.cardinality();
+    }
+
+    /** Returns whether a step has told the workflow to omit its remaining sequential steps. */
+    synchronized boolean isSequenceEnded() {
+      return sequenceEnded;
+    }
+
+    /** Returns false if the step has been executed before. */
+    private synchronized boolean markExecuted(StepPayload step, boolean endsSequence) {
+      boolean isFirst = !executedSteps.get(step.stepIndex());
+      executedSteps.set(step.stepIndex());
+      sequenceEnded |= endsSequence;
+      return isFirst;
+    }
+  }
+
+  private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
+  private final AtomicInteger nextWorkflowIndex = new AtomicInteger();
+  private final LongAdder stepCount = new LongAdder();
+  private final LongAdder repeatedStepCount = new LongAdder();
+  private final Recorder stepLatencyMicros = new Recorder(3);
+  private volatile boolean endingSequences;
+
+  static long getWallTimeMicros() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
+
+  Entry addWorkflow(long intendedStartMicros) {
+    Entry entry = new Entry(nextWorkflowIndex.getAndIncrement(), intendedStartMicros);
+    entries.put(entry.workflowIndex, entry);
+    return entry;
+  }
+
+  void removeWorkflow(Entry entry) {
+    entries.remove(entry.workflowIndex);
+  }
+
+  /** While set, each step ends its workflow's sequential stage, so that a phase drains quickly. */
+  void setEndingSequences(boolean ending) {
+    endingSequences = ending;
+  }
+
+  byte[] executeStep(byte[] input) {
+    StepPayload step = StepPayload.decodeFrom(input, false);
+    long nowMicros = getWallTimeMicros();
+    boolean endsSequence = endingSequences;
+    Entry entry = entries.get(step.workflowIndex());
+    if (entry != null && entry.markExecuted(step, endsSequence)) {
+      long triggerMicros =
+          step.triggerTimeMicros() == 0 ? entry.intendedStartMicros : step.triggerTimeMicros();
+      stepLatencyMicros.recordValue(Math.max(0, nowMicros - triggerMicros));
+      stepCount.increment();
+    } else {
+      repeatedStepCount.increment();
+    }
+    return new StepPayload(step.workflowIndex(), step.stepIndex(), nowMicros, endsSequence)
+        .toBytes(true);
+  }
+
+  /** Returns the number of distinct steps executed. */
+  long getStepCount() {
+    return stepCount.sum();
+  }
+
+  long getRepeatedStepCount() {
+    return repeatedStepCount.sum();
+  }
+
+  /** Returns the step latencies since the previous call. */
+  Histogram takeStepLatencyMicros() {
+    return stepLatencyMicros.getIntervalHistogram();
+  }
+}
