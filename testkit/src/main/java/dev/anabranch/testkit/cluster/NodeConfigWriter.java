@@ -38,9 +38,8 @@ final class NodeConfigWriter {
             .setValue("listen.peer", Ports.formatAddress(node.peerPort()))
             .setValue("listen.http", Ports.formatAddress(node.httpPort()))
             .setValue("namespaces", List.of(namespace))
-            // Smaller than the defaults, because all nodes share one machine.
-            .setValue("resources.block-cache-size", "64MiB")
-            .setValue("resources.write-buffer-size", "32MiB");
+            // Smaller than the default, because all nodes share one machine.
+            .setValue("resources.store-memory", "96MiB");
     options.settings().forEach(builder::setValue);
     return builder.build();
   }
