@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       NamespaceCommand.class,
       ClusterCommand.class,
       BenchCommand.class,
+      SimulateCommand.class,
       HelpCommand.class,
     })
 public final class AnabranchCommand {

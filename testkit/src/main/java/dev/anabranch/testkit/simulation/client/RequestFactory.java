@@ -14,6 +14,7 @@ import io.temporal.api.update.v1.Request;
 import io.temporal.api.update.v1.WaitPolicy;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.QueryWorkflowRequest;
 import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
@@ -147,6 +148,10 @@ public final class RequestFactory {
         .build();
   }
 
+  public ListWorkflowExecutionsRequest createList() {
+    return ListWorkflowExecutionsRequest.newBuilder().setNamespace(namespace).build();
+  }
+
   public DescribeWorkflowExecutionRequest createDescribe(WorkflowExecution execution) {
     return DescribeWorkflowExecutionRequest.newBuilder()
         .setNamespace(namespace)
@@ -170,6 +175,6 @@ public final class RequestFactory {
   }
 
   private String createRequestId() {
-    return "request-" + ++requestCount;
+    return "request-" + namespace + "-" + ++requestCount;
   }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs events in virtual time on the calling thread. Events with equal times run in FIFO order. */
 public final class Scheduler {
-  private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(2);
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(2);
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final ScopedValue<Scheduler> RUNNING_SCHEDULER = ScopedValue.newInstance();
 

@@ -9,11 +9,14 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 
 /** The files and key-value rows of a machine, and their faults. */
 public final class VirtualDisk {
+  public static final Duration DEFAULT_SYNC_LATENCY = Duration.ofMillis(1);
   private static final int MAX_UNFLUSHED_BATCH_COUNT = 2048;
 
   private final Scheduler scheduler;
@@ -24,7 +27,8 @@ public final class VirtualDisk {
   private final List<RowTree> rowVersions = new ArrayList<>(List.of(RowTree.EMPTY));
 
   private FileTable fileTable = new FileTable();
-  private long syncLatencyNanos = Duration.ofMillis(1).toNanos();
+  private long syncLatencyNanos = DEFAULT_SYNC_LATENCY.toNanos();
+  private BiConsumer<byte[], byte[]> putListener = (_, _) -> {};
   private int syncCountUntilPowerCut;
   private boolean isFull;
   private boolean isSyncFailing;
@@ -59,6 +63,14 @@ public final class VirtualDisk {
     syncCountUntilPowerCut = syncIndex;
   }
 
+  /** Ends the faults that the methods above have set. */
+  public void healFaults() {
+    setSyncLatency(DEFAULT_SYNC_LATENCY);
+    setFull(false);
+    setSyncFailing(false);
+    cutPowerDuringSync(0);
+  }
+
   /** Returns the sorted paths of all files. */
   public List<String> getFilePaths() {
     return List.copyOf(fileTable.getFiles().keySet());
@@ -81,6 +93,11 @@ public final class VirtualDisk {
   /** Returns the current rows, for inspection by a test. Later writes do not change them. */
   public KeyValueReader getRows() {
     return rowVersions.getLast();
+  }
+
+  /** Calls {@code listener} with the key and value of each put, once its batch is applied. */
+  public void setPutListener(BiConsumer<byte[], byte[]> listener) {
+    putListener = listener;
   }
 
   /** Copies the data directory. The rows of a running process can lack its unflushed batches. */
@@ -121,12 +138,13 @@ public final class VirtualDisk {
     return rowVersions.getLast();
   }
 
-  void writeRows(VirtualProcess process, RowTree rows) {
+  void writeRows(VirtualProcess process, RowTree rows, List<Map.Entry<byte[], byte[]>> puts) {
     process.requireAlive();
     if (rowVersions.size() > MAX_UNFLUSHED_BATCH_COUNT) {
       rowVersions.subList(0, MAX_UNFLUSHED_BATCH_COUNT / 2).clear();
     }
     rowVersions.add(rows);
+    puts.forEach(put -> putListener.accept(put.getKey(), put.getValue()));
   }
 
   void flushRows(VirtualProcess process) {
@@ -141,7 +159,7 @@ public final class VirtualDisk {
 
   void requireFreeSpace() throws IOException {
     if (isFull) {
-      throw new IOException("No space left on device");
+      throw new InjectedFault("No space left on device");
     }
   }
 
@@ -154,7 +172,7 @@ public final class VirtualDisk {
     }
     if (isSyncFailing) {
       loseUnsyncedWrites();
-      throw new IOException("Input/output error");
+      throw new InjectedFault("Input/output error");
     }
     TaskQueue thread = scheduler.getCurrentQueue();
     if (thread != null) {
@@ -181,6 +199,15 @@ public final class VirtualDisk {
 
   private FileContent getFile(String path) {
     return Objects.requireNonNull(fileTable.getFiles().get(path), "no file has the path " + path);
+  }
+
+  /** The exception of a full disk or a failed sync. */
+  public static final class InjectedFault extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private InjectedFault(String message) {
+      super(message);
+    }
   }
 
   /** A copy of a data directory. */

@@ -88,7 +88,7 @@ public final class VirtualMachine {
   }
 
   public void resumeProcess() {
-    if (process != null) {
+    if (process != null && !process.canRunTasks()) {
       logAction("resumes");
       process.setPaused(false);
     }

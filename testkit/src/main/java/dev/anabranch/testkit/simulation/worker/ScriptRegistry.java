@@ -3,6 +3,7 @@ package dev.anabranch.testkit.simulation.worker;
 import com.google.common.base.Splitter;
 import dev.anabranch.testkit.simulation.client.TextPayloads;
 import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.history.v1.HistoryEvent;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,13 @@ public final class ScriptRegistry {
       scripts.add(List.copyOf(steps));
     }
     return new Position(scripts.indexOf(steps), 0).encodeInput();
+  }
+
+  /** Returns the name of the signal that a run with {@code history} needs in order to continue. */
+  public @Nullable String findAwaitedSignal(String workflowId, List<HistoryEvent> history) {
+    ScriptedRun run = new ScriptedRun(this, workflowId);
+    history.forEach(run::applyEvent);
+    return run.findAwaitedSignal();
   }
 
   @Nullable Step findStep(Position position) {

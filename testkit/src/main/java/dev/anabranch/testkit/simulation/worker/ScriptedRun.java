@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The in-memory state of one run in a worker: a function of the events that it has been given.
@@ -42,6 +43,14 @@ final class ScriptedRun {
 
   Payloads getResult() {
     return TextPayloads.encodeText(String.join(",", signalPayloads));
+  }
+
+  @Nullable String findAwaitedSignal() {
+    return !isCancelRequested
+            && scripts.findStep(position) instanceof Step.AwaitSignal wait
+            && !signalNames.contains(wait.signalName())
+        ? wait.signalName()
+        : null;
   }
 
   void applyEvent(HistoryEvent event) {
@@ -115,15 +124,8 @@ final class ScriptedRun {
               Commands.createStartChild(
                   workflowId + "/" + position.stepIndex(), scripts.registerScript(child.steps())));
       case Step.SendSignal signal ->
-          List.of(Commands.createSendSignal(signal, getOriginalRunId() + "/" + stepId));
+          List.of(Commands.createSendSignal(signal, workflowId + "/" + stepId));
     };
-  }
-
-  private String getOriginalRunId() {
-    return events
-        .getFirst()
-        .getWorkflowExecutionStartedEventAttributes()
-        .getOriginalExecutionRunId();
   }
 
   /** Once a step has depended on the signals, every later activity input reflects that. */

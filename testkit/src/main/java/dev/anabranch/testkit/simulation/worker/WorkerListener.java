@@ -5,10 +5,8 @@ import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import java.util.List;
 
 /** Observes what workflow code has acted on, which the calls of a worker do not show. */
+@FunctionalInterface
 public interface WorkerListener {
   /** The server has accepted the completion of {@code task}, decided from {@code events}. */
   void observeDecision(PollWorkflowTaskQueueResponse task, List<HistoryEvent> events);
-
-  /** The server has accepted the answer to the query of {@code task}, from {@code events}. */
-  void observeQueryAnswer(PollWorkflowTaskQueueResponse task, List<HistoryEvent> events);
 }

@@ -192,17 +192,10 @@ final class WorkflowExecutor {
             .setCompletedType(QueryResultType.QUERY_RESULT_TYPE_ANSWERED)
             .setQueryResult(run.getResult())
             .build();
-    List<HistoryEvent> events = List.copyOf(run.getEvents());
-    if (events.getLast().hasWorkflowTaskStartedEventAttributes()) {
+    if (run.getEvents().getLast().hasWorkflowTaskStartedEventAttributes()) {
       cacheRun(task, run);
     }
-    context
-        .scheduler()
-        .handleOutcome(
-            channel.callWithRetries(
-                WorkflowServiceGrpc.getRespondQueryTaskCompletedMethod(), request),
-            _ -> context.listener().observeQueryAnswer(task, events),
-            _ -> {});
+    channel.callWithRetries(WorkflowServiceGrpc.getRespondQueryTaskCompletedMethod(), request);
     releaseRun.run();
   }
 

@@ -1,0 +1,89 @@
+package dev.anabranch.testkit.simulation;
+
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.namespace.FailoverRecord;
+import dev.anabranch.protocol.namespace.FailoverState;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.testkit.simulation.ledger.StoredTransition;
+import dev.anabranch.testkit.simulation.ledger.WorkflowTree;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Counts of what simulations have exercised. A zero shows that a check had nothing to check. */
+public final class Coverage {
+  private final SortedMap<String, Long> counts = new TreeMap<>();
+
+  static String formatName(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  public SortedMap<String, Long> getCounts() {
+    return Collections.unmodifiableSortedMap(counts);
+  }
+
+  public void addCounts(Coverage other) {
+    other.counts.forEach(this::addCount);
+  }
+
+  void addCount(String name, long count) {
+    counts.merge(name, count, Long::sum);
+  }
+
+  void countFailovers(NamespaceRecord namespace) {
+    for (FailoverRecord failover : namespace.getFailoversList()) {
+      String kind = formatName(failover.getKind()).replace("failover-kind-", "");
+      boolean isAborted = failover.getState() == FailoverState.FAILOVER_STATE_ABORTED;
+      addCount("failover." + kind + (isAborted ? "-aborted" : ""), 1);
+    }
+  }
+
+  void countHistory(WorkflowTree tree) {
+    List<StoredTransition> losers = tree.getLosingTransitions();
+    Set<TransitionId> parentIds =
+        tree.getTransitions().stream()
+            .map(transition -> transition.getTransition().getParentId())
+            .collect(Collectors.toSet());
+    addCount("history.transitions", tree.getTransitions().size());
+    addCount("history.transitions-rolled-back", losers.size());
+    addCount("history.forks", tree.getTransitions().size() - parentIds.size());
+    countRecords("history.runs-lost", losers, TransitionRecord::hasRunStarted);
+    List<StoredTransition> winners = tree.getWinningTip().getBranch();
+    countRecords("history.runs", winners, TransitionRecord::hasRunStarted);
+    countRecords(
+        "history.resets", winners, record -> !record.getRunStarted().getBaseRunId().isEmpty());
+    countRecords(
+        "history.children",
+        winners,
+        record -> !record.getRunStarted().getParentMessageId().isEmpty());
+    countRecords(
+        "history.updates",
+        winners,
+        record -> record.getEvent().hasWorkflowExecutionUpdateCompletedEventAttributes());
+    countRecords("history.steps", winners, TransitionRecord::hasStep);
+    countRecords("history.steps-salvaged", winners, record -> record.getStep().getSalvaged());
+    countRecords("history.inputs", winners, TransitionRecord::hasInput);
+    countRecords("history.inputs-reinjected", winners, record -> record.getInput().hasOriginId());
+    countRecords(
+        "history.signals-late",
+        winners,
+        record -> record.getInput().getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE);
+  }
+
+  private void countRecords(
+      String name, List<StoredTransition> transitions, Predicate<TransitionRecord> filter) {
+    addCount(
+        name,
+        transitions.stream()
+            .flatMap(transition -> transition.getRecords().stream())
+            .filter(filter)
+            .count());
+  }
+}

@@ -1,0 +1,168 @@
+package dev.anabranch.testkit.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.anabranch.cluster.consensus.ConsensusOptions;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.testkit.simulation.client.ApiChannel;
+import dev.anabranch.testkit.simulation.environment.Scheduler;
+import dev.anabranch.testkit.simulation.environment.SimulationFailure;
+import dev.anabranch.testkit.simulation.environment.SimulationLog;
+import dev.anabranch.testkit.simulation.environment.VirtualEnvironment;
+import dev.anabranch.testkit.simulation.ledger.RunEvent;
+import dev.anabranch.testkit.simulation.ledger.WorkflowTree;
+import dev.anabranch.testkit.simulation.scenario.Scenario;
+import dev.anabranch.testkit.simulation.scenario.ScenarioOptions;
+import dev.anabranch.testkit.simulation.scenario.SimulatedSite;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One seed: a deployment of random shape runs a random workload under random faults. The faults are
+ * then healed, every workflow must finish, and all sites must converge.
+ */
+public final class RandomSimulation {
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration SIGNAL_INTERVAL = Duration.ofMillis(500);
+
+  private final VirtualEnvironment environment;
+  private final Scheduler scheduler;
+  private final SplittableRandom random;
+  private final Coverage coverage = new Coverage();
+  private final List<String> namespaces = new ArrayList<>(List.of(Scenario.NAMESPACE));
+
+  public RandomSimulation(long seed) {
+    this.environment = new VirtualEnvironment(seed);
+    this.scheduler = environment.getScheduler();
+    this.random = scheduler.splitRandom();
+  }
+
+  public SimulationLog getLog() {
+    return scheduler.getLog();
+  }
+
+  /** Runs the simulation. Call it once. */
+  public SeedResult run() {
+    Throwable failure = null;
+    try {
+      runPhases();
+    } catch (SimulationFailure simulationFailure) {
+      failure = simulationFailure;
+    } catch (RuntimeException exception) {
+      failure = scheduler.createFailure(exception.toString(), exception);
+    }
+    coverage.addCount("virtual-seconds", TimeUnit.NANOSECONDS.toSeconds(scheduler.getNowNanos()));
+    coverage.addCount("frames", environment.getNetwork().getFrameCount());
+    return new SeedResult(scheduler.getSeed(), scheduler.getTraceHash(), coverage, failure);
+  }
+
+  private void runPhases() {
+    Scenario scenario = startScenario();
+    WorkerPool workers = new WorkerPool(scenario, namespaces);
+    List<Workload> workloads =
+        namespaces.stream().map(namespace -> new Workload(scenario, namespace)).toList();
+    FaultSchedule faults = new FaultSchedule(scenario, namespaces, workers, coverage);
+    workloads.forEach(Workload::start);
+    faults.start();
+    scenario.runFor(Duration.ofSeconds(random.nextInt(15, 45)));
+
+    faults.stop();
+    workloads.forEach(Workload::stop);
+    do {
+      awaitProgress(scenario);
+      scenario.finish();
+    } while (!findOpenTrees(scenario).isEmpty());
+
+    scenario.getLedger().getTrees().forEach(coverage::countHistory);
+    for (String namespace : namespaces) {
+      String site = scenario.getSites().getFirst().getName();
+      coverage.countFailovers(
+          scenario.createClient(site, namespace).describeNamespace().getNamespace());
+    }
+  }
+
+  private Scenario startScenario() {
+    ScenarioOptions options = drawOptions();
+    getLog().logAction(options.toString().replace('\n', ' '));
+    for (String firstSite : options.sites()) {
+      for (String secondSite : options.sites()) {
+        environment
+            .getNetwork()
+            .setRoundTrip(firstSite, secondSite, Duration.ofMillis(random.nextInt(40, 151)));
+      }
+    }
+    Scenario scenario = Scenario.start(options, environment);
+    if (random.nextInt(5) == 0) {
+      namespaces.add("second");
+      scenario.createNamespace("second", options.sites().getLast(), options.settings());
+    }
+    return scenario;
+  }
+
+  /**
+   * Sites of one node are cheap and exercise the protocols between sites as well as larger ones.
+   */
+  private ScenarioOptions drawOptions() {
+    int segmentBytes = 16 << (10 + random.nextInt(4));
+    return ScenarioOptions.DEFAULT
+        .withSeed(scheduler.getSeed())
+        .withNodesPerSite(
+            WeightedChoice.drawUniformly(random, List.of(1, 1, 1, 1, 1, 3, 3, 3, 3, 4)))
+        .withPartitionCount(random.nextInt(1, 4))
+        .withConsensus(
+            new ConsensusOptions(
+                segmentBytes, (long) segmentBytes * random.nextInt(2, 10), 1 << 20, false))
+        .withSettings(
+            SettingsUpdate.newBuilder()
+                .setAutomaticFailover(random.nextInt(4) > 0)
+                .setForwardWrites(random.nextInt(4) == 0));
+  }
+
+  /**
+   * Waits until every workflow has closed. It signals only the runs whose script waits for a
+   * signal, because a signal would also revive a run whose task or timer was lost.
+   */
+  private void awaitProgress(Scenario scenario) {
+    long deadlineNanos = scheduler.getNowNanos() + PROGRESS_TIMEOUT.toNanos();
+    for (List<WorkflowTree> trees = findOpenTrees(scenario);
+        !trees.isEmpty();
+        trees = findOpenTrees(scenario)) {
+      if (scheduler.getNowNanos() > deadlineNanos) {
+        throw scenario.createFailure(
+            "Progress: %s is still open %s after healing"
+                .formatted(trees.getFirst().getWorkflowId(), PROGRESS_TIMEOUT));
+      }
+      trees.forEach(tree -> sendAwaitedSignal(scenario, tree));
+      scenario.runFor(SIGNAL_INTERVAL);
+    }
+  }
+
+  private void sendAwaitedSignal(Scenario scenario, WorkflowTree tree) {
+    String workflowId = tree.getWorkflowId();
+    RunEvent lastEvent = requireNonNull(tree.getWinningTip().findLastEvent());
+    String signalName = scenario.getScripts().findAwaitedSignal(workflowId, lastEvent.getHistory());
+    if (signalName != null && lastEvent.getEvent().hasWorkflowTaskCompletedEventAttributes()) {
+      String namespace =
+          namespaces.stream().filter(workflowId::startsWith).findFirst().orElseThrow();
+      var request = scenario.getContext(namespace).requests().createSignal(workflowId, signalName);
+      for (SimulatedSite site : scenario.getSites()) {
+        site.getClient()
+            .getChannel()
+            .call(
+                WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(),
+                request,
+                ApiChannel.CALL_TIMEOUT);
+      }
+    }
+  }
+
+  private static List<WorkflowTree> findOpenTrees(Scenario scenario) {
+    return scenario.getLedger().getTrees().stream()
+        .filter(tree -> tree.getWinningTip().isOpen())
+        .toList();
+  }
+}

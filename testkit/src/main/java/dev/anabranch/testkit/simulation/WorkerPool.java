@@ -1,0 +1,64 @@
+package dev.anabranch.testkit.simulation;
+
+import dev.anabranch.testkit.simulation.scenario.Scenario;
+import dev.anabranch.testkit.simulation.scenario.SimulatedSite;
+import dev.anabranch.testkit.simulation.worker.SimulatedWorker;
+import dev.anabranch.testkit.simulation.worker.WorkerOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** The workers of a random simulation: one or two of random SDKs per site and namespace. */
+final class WorkerPool {
+  private final Scenario scenario;
+  private final SplittableRandom random;
+  private final List<Member> members = new ArrayList<>();
+  private final List<String> namespaces;
+
+  private record Member(SimulatedWorker worker, String namespace) {}
+
+  WorkerPool(Scenario scenario, List<String> namespaces) {
+    this.scenario = scenario;
+    this.namespaces = namespaces;
+    this.random = scenario.getScheduler().splitRandom();
+    startMissingWorkers();
+    if (random.nextBoolean()) {
+      scenario.getSites().forEach(site -> startWorker(site, namespaces.getFirst()));
+    }
+  }
+
+  void replaceWorker() {
+    Member member = members.remove(random.nextInt(members.size()));
+    member.worker().kill();
+    startWorker(scenario.getSite(member.worker().getSite()), member.namespace());
+  }
+
+  void moveWorker(SimulatedSite site) {
+    WeightedChoice.drawUniformly(random, members).worker().moveToSite(site.getBalancer());
+    startMissingWorkers();
+  }
+
+  private void startMissingWorkers() {
+    for (SimulatedSite site : scenario.getSites()) {
+      for (String namespace : namespaces) {
+        if (members.stream()
+            .noneMatch(
+                member ->
+                    member.namespace().equals(namespace)
+                        && member.worker().getSite().equals(site.getName()))) {
+          startWorker(site, namespace);
+        }
+      }
+    }
+  }
+
+  private void startWorker(SimulatedSite site, String namespace) {
+    WorkerOptions options =
+        new WorkerOptions(
+            random.nextBoolean() ? WorkerOptions.Sdk.JAVA : WorkerOptions.Sdk.CORE,
+            random.nextInt(1, 3),
+            WeightedChoice.drawUniformly(random, List.of(0, 2, 100, 100)),
+            random.nextBoolean());
+    members.add(new Member(site.startWorker(scenario.getContext(namespace), options), namespace));
+  }
+}

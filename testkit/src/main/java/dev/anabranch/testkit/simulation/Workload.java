@@ -1,0 +1,229 @@
+package dev.anabranch.testkit.simulation;
+
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getListWorkflowExecutionsMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getQueryWorkflowMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getResetWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getStartWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod;
+
+import com.google.protobuf.Message;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.server.frontend.CallHeaders;
+import dev.anabranch.testkit.simulation.client.ApiChannel;
+import dev.anabranch.testkit.simulation.client.HistoryPages;
+import dev.anabranch.testkit.simulation.client.RequestFactory;
+import dev.anabranch.testkit.simulation.environment.Scheduler;
+import dev.anabranch.testkit.simulation.ledger.RunEvent;
+import dev.anabranch.testkit.simulation.ledger.WorkflowTree;
+import dev.anabranch.testkit.simulation.scenario.Scenario;
+import dev.anabranch.testkit.simulation.worker.Commands;
+import io.grpc.MethodDescriptor;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Clients at all sites that act on a few workflow IDs, some far busier than others. */
+final class Workload {
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(4);
+  private static final int MAX_ATTEMPT_COUNT = 4;
+
+  private final Scenario scenario;
+  private final Scheduler scheduler;
+  private final RequestFactory requests;
+  private final SplittableRandom random;
+  private final ScriptGenerator scriptGenerator;
+  private final List<String> workflowIds;
+  private final List<ApiChannel> channels;
+  private final WeightedChoice<Operation> operations;
+  private final long meanIntervalNanos;
+  private ApiChannel activeChannel;
+  private boolean isStopped;
+
+  /** Each seed enables the common operations and a random subset of the others. */
+  private enum Operation {
+    START(12, true),
+    SIGNAL(30, true),
+    SIGNAL_WITH_START(8, false),
+    READ_HISTORY(10, true),
+    AWAIT_RESULT(2, false),
+    QUERY(6, false),
+    LIST(4, false),
+    UPDATE(8, false),
+    CANCEL(1, false),
+    TERMINATE(2, false),
+    RESET(2, false);
+
+    private final int weight;
+    private final boolean isAlwaysEnabled;
+
+    Operation(int weight, boolean isAlwaysEnabled) {
+      this.weight = weight;
+      this.isAlwaysEnabled = isAlwaysEnabled;
+    }
+  }
+
+  Workload(Scenario scenario, String namespace) {
+    this.scenario = scenario;
+    this.scheduler = scenario.getScheduler();
+    this.requests = scenario.getContext(namespace).requests();
+    this.random = scheduler.splitRandom();
+    this.workflowIds =
+        IntStream.range(0, random.nextInt(2, 10))
+            .mapToObj(index -> namespace + "-" + index)
+            .toList();
+    this.scriptGenerator = new ScriptGenerator(random, workflowIds);
+    this.channels =
+        scenario.getSites().stream()
+            .map(site -> site.getBalancer().openChannel(CallHeaders.JAVA_SDK))
+            .toList();
+    this.activeChannel = channels.getFirst();
+    this.operations =
+        new WeightedChoice<>(
+            random,
+            List.of(Operation.values()),
+            operation -> operation.isAlwaysEnabled || random.nextBoolean() ? operation.weight : 0);
+    this.meanIntervalNanos = Duration.ofMillis(random.nextInt(80, 400)).toNanos();
+  }
+
+  void start() {
+    scheduler.scheduleNanos(
+        random.nextLong(2 * meanIntervalNanos),
+        () -> {
+          if (!isStopped) {
+            runOperation(operations.drawItem(), drawWorkflowId());
+            start();
+          }
+        });
+  }
+
+  /** Ends new operations and retries. */
+  void stop() {
+    isStopped = true;
+  }
+
+  private void runOperation(Operation operation, String workflowId) {
+    switch (operation) {
+      case START ->
+          sendWrite(
+              getStartWorkflowExecutionMethod(), requests.createStart(workflowId, drawInput()));
+      case SIGNAL ->
+          sendWrite(
+              getSignalWorkflowExecutionMethod(),
+              requests.createSignal(workflowId, drawSignalName()));
+      case SIGNAL_WITH_START ->
+          sendWrite(
+              getSignalWithStartWorkflowExecutionMethod(),
+              requests.createSignalWithStart(workflowId, drawInput(), drawSignalName()));
+      case READ_HISTORY -> readHistory(workflowId, false);
+      case AWAIT_RESULT -> readHistory(workflowId, true);
+      case QUERY ->
+          drawChannel()
+              .call(getQueryWorkflowMethod(), requests.createQuery(workflowId), ATTEMPT_TIMEOUT);
+      case LIST ->
+          drawChannel()
+              .call(getListWorkflowExecutionsMethod(), requests.createList(), ATTEMPT_TIMEOUT);
+      case UPDATE -> {
+        String name = random.nextInt(4) == 0 ? Commands.REJECTED_UPDATE_NAME : "amend";
+        sendWrite(getUpdateWorkflowExecutionMethod(), requests.createUpdate(workflowId, name));
+      }
+      case CANCEL ->
+          sendWrite(getRequestCancelWorkflowExecutionMethod(), requests.createCancel(workflowId));
+      case TERMINATE ->
+          sendWrite(getTerminateWorkflowExecutionMethod(), requests.createTerminate(workflowId));
+      case RESET -> resetWorkflow(workflowId);
+    }
+  }
+
+  /** Reads the current run or any earlier one, in pages of random size. */
+  private void readHistory(String workflowId, boolean waitsForClose) {
+    RunEvent event = drawEvent(workflowId, _ -> true);
+    String runId = event == null || random.nextBoolean() ? "" : event.getRunId();
+    var request =
+        requests.createHistoryRequest(RequestFactory.createExecution(workflowId, runId)).toBuilder()
+            .setMaximumPageSize(random.nextBoolean() ? 0 : random.nextInt(3, 20))
+            .setWaitNewEvent(waitsForClose);
+    HistoryPages.readEvents(channels.get(random.nextInt(channels.size())), request.build());
+  }
+
+  private void resetWorkflow(String workflowId) {
+    RunEvent event = drawEvent(workflowId, HistoryEvent::hasWorkflowTaskCompletedEventAttributes);
+    if (event != null) {
+      WorkflowExecution execution = RequestFactory.createExecution(workflowId, event.getRunId());
+      sendWrite(
+          getResetWorkflowExecutionMethod(),
+          requests.createReset(execution, event.getEvent().getEventId()));
+    }
+  }
+
+  private <Q extends Message> void sendWrite(
+      MethodDescriptor<Q, ? extends Message> method, Q request) {
+    sendAttempt(method, request, drawChannel(), MAX_ATTEMPT_COUNT);
+  }
+
+  /** Retries at any site with the same request ID, as a client does across a failover. */
+  private <Q extends Message> void sendAttempt(
+      MethodDescriptor<Q, ? extends Message> method,
+      Q request,
+      ApiChannel channel,
+      int attemptCount) {
+    scheduler.handleOutcome(
+        channel.call(method, request, ATTEMPT_TIMEOUT),
+        _ -> activeChannel = channel,
+        failure -> {
+          boolean isRetryable =
+              ApiChannel.isRetryable(failure)
+                  || ApiException.fromFailure(failure).hasDetail(NamespaceNotActiveFailure.class);
+          if (isRetryable && attemptCount > 1) {
+            ApiChannel nextChannel = channels.get(random.nextInt(channels.size()));
+            scheduler.schedule(
+                Duration.ofMillis(random.nextInt(1500)),
+                () -> {
+                  if (!isStopped) {
+                    sendAttempt(method, request, nextChannel, attemptCount - 1);
+                  }
+                });
+          }
+        });
+  }
+
+  /** Draws an event of any branch, at any site. */
+  private @Nullable RunEvent drawEvent(String workflowId, Predicate<HistoryEvent> filter) {
+    WorkflowTree tree = scenario.getLedger().findTree(workflowId);
+    if (tree == null) {
+      return null;
+    }
+    List<RunEvent> events =
+        tree.getTransitions().stream()
+            .flatMap(transition -> transition.getEvents().stream())
+            .filter(event -> filter.test(event.getEvent()))
+            .toList();
+    return events.isEmpty() ? null : events.get(random.nextInt(events.size()));
+  }
+
+  private ApiChannel drawChannel() {
+    return random.nextInt(5) > 0 ? activeChannel : channels.get(random.nextInt(channels.size()));
+  }
+
+  private String drawWorkflowId() {
+    return workflowIds.get(random.nextInt(1 + random.nextInt(workflowIds.size())));
+  }
+
+  private String drawSignalName() {
+    return random.nextInt(6) == 0 ? ScriptGenerator.AWAITED_SIGNAL_NAME : "tracking";
+  }
+
+  private Payloads drawInput() {
+    return scenario.getScripts().registerScript(scriptGenerator.generateScript());
+  }
+}

@@ -1,0 +1,33 @@
+package dev.anabranch.testkit.simulation.invariant;
+
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
+import dev.anabranch.testkit.simulation.ledger.WorkflowTree;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What a converged deployment reports about one namespace.
+ *
+ * @param trees the workflow IDs of the namespace
+ * @param sites the reports of the sites that store the namespace
+ */
+public record FinalState(List<WorkflowTree> trees, List<SiteState> sites) {
+  /**
+   * What one site reports.
+   *
+   * @param description includes the status of every partition
+   * @param histories by run ID, for every run of any branch that the site finds
+   * @param openRunIds the runs that the site describes as running
+   * @param stores the rows of each node
+   */
+  public record SiteState(
+      String name,
+      DescribeNamespaceResponse description,
+      Map<String, List<HistoryEvent>> histories,
+      Set<String> openRunIds,
+      Map<NodeId, KeyValueReader> stores) {}
+}

@@ -1,0 +1,16 @@
+package dev.anabranch.testkit.simulation.invariant;
+
+import dev.anabranch.testkit.simulation.client.CallRecord;
+import dev.anabranch.testkit.simulation.ledger.StoredTransition;
+
+/** A property of every execution. A method reports a violation with a {@link VerifyException}. */
+interface Invariant {
+  /** Receives every attempt of a client or worker when it ends. */
+  default void observeCall(CallRecord call) {}
+
+  /** Receives every transition once, when its origin site has committed it. */
+  default void observeTransition(StoredTransition transition) {}
+
+  /** Runs when all faults have been healed and replication has drained. */
+  default void checkFinalState(FinalState state) {}
+}

@@ -1,0 +1,113 @@
+package dev.anabranch.testkit.simulation.invariant;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.VerifyException;
+import dev.anabranch.testkit.simulation.client.CallRecord;
+import dev.anabranch.testkit.simulation.environment.Scheduler;
+import dev.anabranch.testkit.simulation.ledger.StoredTransition;
+import dev.anabranch.testkit.simulation.ledger.TransitionLedger;
+import dev.anabranch.testkit.simulation.worker.WorkerListener;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Feeds everything that happens in a deployment to the invariants. A violation fails the simulation
+ * with the invariant's name and the trees of the workflows that its message names.
+ */
+public final class InvariantMonitor implements WorkerListener {
+  private final Scheduler scheduler;
+  private final TransitionLedger ledger;
+  private final WinningBranchDispatchInvariant dispatchInvariant;
+  private final List<Invariant> invariants;
+
+  public InvariantMonitor(Scheduler scheduler, List<String> sites) {
+    this.scheduler = scheduler;
+    this.ledger = new TransitionLedger(scheduler);
+    this.dispatchInvariant = new WinningBranchDispatchInvariant(ledger);
+    this.invariants =
+        List.of(
+            new SavedStepInvariant(),
+            new SingleOpenRunInvariant(),
+            new StableHistoryInvariant(ledger),
+            new LagWindowInvariant(),
+            new SignalDeliveryInvariant(),
+            dispatchInvariant,
+            new SingleActiveSiteInvariant(ledger, sites),
+            new WellFormedHistoryInvariant(),
+            new ExpectedErrorInvariant(),
+            new ConvergenceInvariant(),
+            new ReplicaAgreementInvariant());
+  }
+
+  public TransitionLedger getLedger() {
+    return ledger;
+  }
+
+  public void observeCall(CallRecord call) {
+    if (scheduler.getLog().isDebugEnabled()) {
+      scheduler.getLog().logDetail(call.formatCall());
+    }
+    checkAll(invariant -> invariant.observeCall(call));
+  }
+
+  /** Receives every row that a replica at {@code site} applies. */
+  public void observePut(String site, byte[] key, byte[] value) {
+    runCheck(ledger, () -> recordPut(site, key, value));
+  }
+
+  @Override
+  public void observeDecision(PollWorkflowTaskQueueResponse task, List<HistoryEvent> events) {
+    runCheck(dispatchInvariant, () -> dispatchInvariant.observeDecision(task, events));
+  }
+
+  public void checkFinalState(FinalState state) {
+    checkAll(invariant -> invariant.checkFinalState(state));
+    scheduler.runFor(Duration.ZERO);
+  }
+
+  /** Appends the tree of each workflow that {@code message} names. */
+  public String appendTrees(String message) {
+    List<String> words = Splitter.onPattern("[\\s,:\\[\\]]").splitToList(message);
+    return ledger.getTrees().stream()
+        .filter(tree -> words.contains(tree.getWorkflowId()))
+        .map(tree -> "\n" + tree.formatTree())
+        .collect(Collectors.joining("", message, ""));
+  }
+
+  private void recordPut(String site, byte[] key, byte[] value) {
+    StoredTransition transition = ledger.recordPut(site, key, value);
+    if (transition == null) {
+      return;
+    }
+    boolean isOrigin = transition.getOriginSite().equals(site);
+    if (scheduler.getLog().isDebugEnabled()) {
+      scheduler
+          .getLog()
+          .logDetail(site + " stores " + (isOrigin ? transition.formatRecords() : transition));
+    }
+    if (isOrigin) {
+      scheduler.addToTrace(Arrays.hashCode(value));
+      checkAll(invariant -> invariant.observeTransition(transition));
+    }
+  }
+
+  private void checkAll(Consumer<Invariant> check) {
+    for (Invariant invariant : invariants) {
+      runCheck(invariant, () -> check.accept(invariant));
+    }
+  }
+
+  private void runCheck(Object checker, Runnable check) {
+    try {
+      check.run();
+    } catch (VerifyException violation) {
+      scheduler.reportFailure(
+          appendTrees(checker.getClass().getSimpleName() + ": " + violation.getMessage()), null);
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package dev.anabranch.testkit.simulation.invariant;
+
+import static com.google.common.base.Verify.verify;
+
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.server.namespace.FailoverVersions;
+import dev.anabranch.testkit.simulation.client.CallRecord;
+import dev.anabranch.testkit.simulation.client.TextPayloads;
+import dev.anabranch.testkit.simulation.ledger.StoredTransition;
+import dev.anabranch.testkit.simulation.ledger.TransitionLedger;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * A site that cannot confirm that it is active refuses writes (R1). Each version has one writer,
+ * and a transition that commits after a later version has begun is never acknowledged by its site
+ * and starts no task.
+ */
+final class SingleActiveSiteInvariant implements Invariant {
+  private final TransitionLedger ledger;
+  private final List<String> sites;
+
+  /** For each namespace ID, the first transition of each failover version. */
+  private final Map<String, NavigableMap<Long, StoredTransition>> firstTransitions =
+      new HashMap<>();
+
+  /** The latest transition that holds each signal payload, activity result or start request ID. */
+  private final Map<String, StoredTransition> transitionsByWrite = new HashMap<>();
+
+  SingleActiveSiteInvariant(TransitionLedger ledger, List<String> sites) {
+    this.ledger = ledger;
+    this.sites = sites;
+  }
+
+  @Override
+  public void observeTransition(StoredTransition transition) {
+    String owner = sites.get(FailoverVersions.getSiteIndex(transition.getVersion()));
+    verify(
+        owner.equals(transition.getOriginSite()),
+        "%s wrote %s under a version of %s",
+        transition.getOriginSite(),
+        transition,
+        owner);
+    getFirstTransitions(transition).putIfAbsent(transition.getVersion(), transition);
+    for (TransitionRecord record : transition.getRecords()) {
+      HistoryEvent event = StoredTransition.getRecordedEvent(record);
+      if (record.hasRunStarted()) {
+        transitionsByWrite.put(record.getRunStarted().getRequestId(), transition);
+      } else if (record.hasInput()) {
+        Payloads input = event.getWorkflowExecutionSignaledEventAttributes().getInput();
+        transitionsByWrite.put(TextPayloads.decodeText(input), transition);
+      } else if (record.hasStep()) {
+        Payloads result = event.getActivityTaskCompletedEventAttributes().getResult();
+        transitionsByWrite.put(TextPayloads.decodeText(result), transition);
+      }
+    }
+  }
+
+  @Override
+  public void observeCall(CallRecord call) {
+    if (call.error() != null) {
+      return;
+    }
+    for (DispatchedTask task : DispatchedTask.extractTasks(call, ledger)) {
+      checkCommitPrecedesSuccessor(task.startTransition(), "dispatched a task of");
+    }
+    String write =
+        switch (call.request()) {
+          case StartWorkflowExecutionRequest start -> start.getRequestId();
+          case SignalWorkflowExecutionRequest signal -> TextPayloads.decodeText(signal.getInput());
+          case RespondActivityTaskCompletedRequest step ->
+              TextPayloads.decodeText(step.getResult());
+          default -> "";
+        };
+    StoredTransition transition = write.isEmpty() ? null : transitionsByWrite.get(write);
+    // A successor that has received the transition can acknowledge a relayed retry as a duplicate.
+    if (transition != null
+        && transition.getCommitNanos() >= call.startNanos()
+        && sites.stream().filter(transition::isStoredAt).toList().equals(List.of(call.site()))) {
+      checkCommitPrecedesSuccessor(transition, "acknowledged");
+    }
+  }
+
+  private void checkCommitPrecedesSuccessor(StoredTransition transition, String action) {
+    for (StoredTransition successor :
+        getFirstTransitions(transition).tailMap(transition.getVersion(), false).values()) {
+      verify(
+          transition.getCommitNanos() < successor.getCommitNanos(),
+          "%s %s %s, which committed after %s",
+          transition.getOriginSite(),
+          action,
+          transition,
+          successor);
+    }
+  }
+
+  private NavigableMap<Long, StoredTransition> getFirstTransitions(StoredTransition transition) {
+    return firstTransitions.computeIfAbsent(
+        transition.getTree().getKey().namespaceId(), _ -> new TreeMap<>());
+  }
+}

@@ -1,0 +1,126 @@
+package dev.anabranch.testkit.simulation.invariant;
+
+import static com.google.common.base.Verify.verify;
+
+import dev.anabranch.testkit.simulation.client.CallRecord;
+import dev.anabranch.testkit.simulation.client.TextPayloads;
+import dev.anabranch.testkit.simulation.ledger.RunEvent;
+import dev.anabranch.testkit.simulation.ledger.StoredTransition;
+import dev.anabranch.testkit.simulation.ledger.TransitionLedger;
+import dev.anabranch.testkit.simulation.ledger.WorkflowTree;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
+import io.temporal.api.workflowservice.v1.QueryWorkflowRequest;
+import io.temporal.api.workflowservice.v1.QueryWorkflowResponse;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.stream.Stream;
+
+/**
+ * The order of events that a site shows never changes, except by a branch switch. Each page of a
+ * history is part of a branch that won at the site during the call and continues the previous page.
+ * A whole history, or the answer to a query, lacks nothing that had committed before the call.
+ */
+final class StableHistoryInvariant implements Invariant {
+  private final TransitionLedger ledger;
+
+  /** The last event of the page that returned each token, by site and token. */
+  private final Map<List<Object>, HistoryEvent> lastEventsByToken = new HashMap<>();
+
+  StableHistoryInvariant(TransitionLedger ledger) {
+    this.ledger = ledger;
+  }
+
+  @Override
+  public void observeCall(CallRecord call) {
+    if (call.request() instanceof GetWorkflowExecutionHistoryRequest request
+        && call.response() instanceof GetWorkflowExecutionHistoryResponse page) {
+      checkPage(call, request, page);
+    } else if (call.request() instanceof QueryWorkflowRequest request
+        && call.response() instanceof QueryWorkflowResponse answer) {
+      checkQueryAnswer(call, request, TextPayloads.decodeText(answer.getQueryResult()));
+    }
+  }
+
+  private void checkPage(
+      CallRecord call,
+      GetWorkflowExecutionHistoryRequest request,
+      GetWorkflowExecutionHistoryResponse page) {
+    List<HistoryEvent> events = new ArrayList<>(page.getHistory().getEventsList());
+    if (events.isEmpty()) {
+      return;
+    }
+    HistoryEvent previous = lastEventsByToken.get(List.of(call.site(), request.getNextPageToken()));
+    if (previous != null) {
+      events.addFirst(previous);
+    }
+    if (!page.getNextPageToken().isEmpty()) {
+      lastEventsByToken.put(List.of(call.site(), page.getNextPageToken()), events.getLast());
+    }
+    boolean isWhole = request.getNextPageToken().isEmpty() && page.getNextPageToken().isEmpty();
+    WorkflowTree tree = ledger.getTree(request.getExecution().getWorkflowId());
+    String runId = request.getExecution().getRunId();
+    List<RunEvent> candidateRuns = new ArrayList<>();
+    for (StoredTransition tip : tree.getTipsSince(call.site(), call.startNanos())) {
+      SequencedMap<String, RunEvent> runs = tip.getRuns();
+      if (!runId.isEmpty() && !runs.containsKey(runId) && isLostRun(tree, runId, events)) {
+        return;
+      }
+      candidateRuns.addAll(runs.values());
+    }
+    verify(
+        candidateRuns.stream().anyMatch(run -> containsEvents(run, events, isWhole)),
+        "%s returned events %s to %s of %s, which no branch that won during the call has",
+        call.site(),
+        events.getFirst().getEventId(),
+        events.getLast().getEventId(),
+        tree.getWorkflowId() + " run " + runId);
+  }
+
+  /** A run that is not on the winning branch reads as a losing branch and a termination. */
+  private static boolean isLostRun(WorkflowTree tree, String runId, List<HistoryEvent> events) {
+    List<HistoryEvent> storedEvents =
+        events.getLast().hasWorkflowExecutionTerminatedEventAttributes()
+            ? events.subList(0, events.size() - 1)
+            : events;
+    return storedEvents.isEmpty()
+        || tree.getTransitions().stream()
+            .flatMap(transition -> transition.getEvents().stream())
+            .filter(event -> event.getRunId().equals(runId))
+            .anyMatch(event -> containsEvents(event, storedEvents, false));
+  }
+
+  private static boolean containsEvents(RunEvent run, List<HistoryEvent> events, boolean isWhole) {
+    List<HistoryEvent> storedEvents = TransientEvents.removeTransientSuffix(run, events);
+    if (storedEvents.isEmpty()) {
+      return true;
+    }
+    int firstIndex = (int) storedEvents.getFirst().getEventId() - 1;
+    int endIndex = firstIndex + storedEvents.size();
+    long eventCount = run.getEvent().getEventId();
+    return (isWhole ? endIndex == eventCount : endIndex <= eventCount)
+        && run.getHistory().subList(firstIndex, endIndex).equals(storedEvents);
+  }
+
+  private void checkQueryAnswer(CallRecord call, QueryWorkflowRequest request, String answer) {
+    WorkflowTree tree = ledger.getTree(request.getExecution().getWorkflowId());
+    List<String> validAnswers = new ArrayList<>();
+    for (StoredTransition tip : tree.getTipsSince(call.site(), call.startNanos())) {
+      Stream.concat(
+              tip.getEvents().stream().filter(RunEvent::closesRun),
+              Stream.ofNullable(tip.findLastEvent()))
+          .forEach(event -> validAnswers.add(String.join(",", event.getSignalPayloads())));
+    }
+    verify(
+        validAnswers.contains(answer),
+        "%s answered a query of %s with [%s], expected one of %s",
+        call.site(),
+        tree.getWorkflowId(),
+        answer,
+        validAnswers);
+  }
+}

@@ -1,0 +1,81 @@
+package dev.anabranch.testkit.simulation.invariant;
+
+import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
+
+import dev.anabranch.testkit.simulation.client.CallRecord;
+import dev.anabranch.testkit.simulation.ledger.RunEvent;
+import dev.anabranch.testkit.simulation.ledger.StoredTransition;
+import dev.anabranch.testkit.simulation.ledger.TransitionLedger;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import java.util.List;
+
+/**
+ * Tasks from a losing branch are never dispatched. A site extends only its winning tip, a task is
+ * what the branch of its transition scheduled, and no decision comes from a worker that has cached
+ * another branch.
+ */
+final class WinningBranchDispatchInvariant implements Invariant {
+  private final TransitionLedger ledger;
+
+  WinningBranchDispatchInvariant(TransitionLedger ledger) {
+    this.ledger = ledger;
+  }
+
+  @Override
+  public void observeTransition(StoredTransition transition) {
+    for (StoredTransition other : transition.getTree().getTransitions()) {
+      StoredTransition parent = transition.findParent();
+      verify(
+          other.equals(transition)
+              || !other.isStoredAt(transition.getOriginSite())
+              || (parent != null && !other.outranks(parent)),
+          "%s does not extend %s, which its site stores",
+          transition,
+          other);
+    }
+  }
+
+  @Override
+  public void observeCall(CallRecord call) {
+    for (DispatchedTask dispatch : DispatchedTask.extractTasks(call, ledger)) {
+      StoredTransition start = dispatch.startTransition();
+      verify(
+          start.getOriginSite().equals(call.site()) && start.getCommitNanos() >= call.startNanos(),
+          "%s dispatched a task of %s, which it did not commit during the call",
+          call.site(),
+          start);
+      if (dispatch.task() instanceof PollActivityTaskQueueResponse task) {
+        checkActivityTask(dispatch, task);
+      }
+    }
+  }
+
+  void observeDecision(PollWorkflowTaskQueueResponse task, List<HistoryEvent> events) {
+    DispatchedTask dispatch = requireNonNull(DispatchedTask.findTask(task, ledger));
+    RunEvent lastEvent = dispatch.getLastEvent();
+    List<HistoryEvent> history = lastEvent.getHistory();
+    List<HistoryEvent> storedEvents = TransientEvents.removeTransientSuffix(lastEvent, events);
+    verify(
+        storedEvents.equals(history),
+        "the task of %s was decided from %s events that differ from its %s events",
+        dispatch.startTransition(),
+        storedEvents.size(),
+        history.size());
+  }
+
+  private static void checkActivityTask(
+      DispatchedTask dispatch, PollActivityTaskQueueResponse task) {
+    RunEvent step = dispatch.getLastEvent().getEventById(dispatch.token().getScheduledEventId());
+    var scheduled = step.getEvent().getActivityTaskScheduledEventAttributes();
+    verify(
+        scheduled.getActivityId().equals(task.getActivityId())
+            && scheduled.getInput().equals(task.getInput()),
+        "the task %s of %s differs from %s",
+        task.getActivityId(),
+        dispatch.startTransition(),
+        step);
+  }
+}

@@ -1,0 +1,76 @@
+package dev.anabranch.testkit.simulation.ledger;
+
+import com.google.common.base.VerifyException;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Shorts;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.cluster.storage.KeyParser;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import java.util.Arrays;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Locates the rows of partitions in a node's store, where each group has a 16-bit key prefix. */
+public final class PartitionRows {
+  private static final int PREFIX_BYTES = 2;
+  private static final int FIRST_PARTITION_PREFIX = 3;
+
+  private PartitionRows() {}
+
+  /** Returns the partition of {@code storeKey}, or a negative number for any other row. */
+  static int getPartitionIndex(byte[] storeKey) {
+    return Short.toUnsignedInt(Shorts.fromByteArray(storeKey)) - FIRST_PARTITION_PREFIX;
+  }
+
+  static boolean isInTable(byte[] storeKey, byte[] tablePrefix) {
+    return storeKey.length > PREFIX_BYTES
+        && storeKey[PREFIX_BYTES] == tablePrefix[0]
+        && getPartitionIndex(storeKey) >= 0;
+  }
+
+  /** Returns a parser that is positioned after the table's byte. */
+  static KeyParser parseKey(byte[] storeKey) {
+    return new KeyParser(Arrays.copyOfRange(storeKey, PREFIX_BYTES + 1, storeKey.length));
+  }
+
+  /** Returns a partition's rows whose keys start with {@code keyPrefix}, by their whole key. */
+  public static SortedMap<ByteString, ByteString> readRows(
+      KeyValueReader store, int partitionIndex, byte[] keyPrefix) {
+    byte[] groupPrefix = Shorts.toByteArray((short) (FIRST_PARTITION_PREFIX + partitionIndex));
+    byte[] startKey = Bytes.concat(groupPrefix, keyPrefix);
+    SortedMap<ByteString, ByteString> rows =
+        new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+    store.scan(
+        startKey,
+        KeyBuilder.getPrefixEnd(startKey),
+        (key, value) -> {
+          rows.put(
+              ByteString.copyFrom(key, PREFIX_BYTES, key.length - PREFIX_BYTES),
+              ByteString.copyFrom(value));
+          return true;
+        });
+    return rows;
+  }
+
+  /** Returns the replica's serialized log position, or null if the store has no such replica. */
+  public static @Nullable ByteString findAppliedState(KeyValueReader store, int partitionIndex) {
+    byte[] value =
+        store.get(
+            Bytes.concat(
+                new byte[PREFIX_BYTES], Ints.toByteArray(FIRST_PARTITION_PREFIX + partitionIndex)));
+    return value == null ? null : ByteString.copyFrom(value);
+  }
+
+  public static <M> M parseRow(Parser<M> parser, ByteString value) {
+    try {
+      return parser.parseFrom(value);
+    } catch (InvalidProtocolBufferException exception) {
+      throw new VerifyException("a value of " + value.size() + " bytes is malformed", exception);
+    }
+  }
+}

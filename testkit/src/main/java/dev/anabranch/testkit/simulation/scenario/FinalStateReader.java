@@ -1,0 +1,77 @@
+package dev.anabranch.testkit.simulation.scenario;
+
+import com.google.rpc.Code;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
+import dev.anabranch.testkit.simulation.invariant.FinalState;
+import dev.anabranch.testkit.simulation.ledger.RunEvent;
+import dev.anabranch.testkit.simulation.ledger.WorkflowTree;
+import io.temporal.api.enums.v1.WorkflowExecutionStatus;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Reads what each site reports about a namespace, through the same API as a user. */
+final class FinalStateReader {
+  private FinalStateReader() {}
+
+  static FinalState readState(Scenario scenario, String namespace, List<String> siteNames) {
+    SiteClient firstClient = scenario.createClient(siteNames.getFirst(), namespace);
+    String namespaceId = firstClient.describeNamespace().getNamespace().getId();
+    List<WorkflowTree> trees =
+        scenario.getLedger().getTrees().stream()
+            .filter(tree -> tree.getKey().namespaceId().equals(namespaceId))
+            .toList();
+    return new FinalState(
+        trees,
+        siteNames.stream()
+            .map(
+                site ->
+                    readSite(scenario.getSite(site), scenario.createClient(site, namespace), trees))
+            .toList());
+  }
+
+  private static FinalState.SiteState readSite(
+      SimulatedSite site, SiteClient client, List<WorkflowTree> trees) {
+    DescribeNamespaceResponse description =
+        client.pollUntil(
+            "an answer from every partition of " + site.getName(),
+            client::describeNamespace,
+            status -> status.getUnavailablePartitionsCount() == 0);
+    Map<String, List<HistoryEvent>> histories = new TreeMap<>();
+    Set<String> openRunIds = new TreeSet<>();
+    for (WorkflowTree tree : trees) {
+      for (String runId : getRunIds(tree)) {
+        try {
+          if (client.describeRun(tree.getWorkflowId(), runId).getWorkflowExecutionInfo().getStatus()
+              == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING) {
+            openRunIds.add(runId);
+          }
+          histories.put(runId, client.getHistory(tree.getWorkflowId(), runId));
+        } catch (ApiException error) {
+          if (error.getCode() != Code.NOT_FOUND) {
+            throw error;
+          }
+        }
+      }
+    }
+    Map<NodeId, KeyValueReader> stores = new TreeMap<>();
+    site.getNodes().stream()
+        .filter(SimulatedNode::isReady)
+        .forEach(node -> stores.put(node.getNodeId(), node.getMachine().getDisk().getRows()));
+    return new FinalState.SiteState(site.getName(), description, histories, openRunIds, stores);
+  }
+
+  private static List<String> getRunIds(WorkflowTree tree) {
+    return tree.getTransitions().stream()
+        .flatMap(transition -> transition.getEvents().stream())
+        .map(RunEvent::getRunId)
+        .distinct()
+        .toList();
+  }
+}

@@ -1,0 +1,93 @@
+package dev.anabranch.testkit.simulation.scenario;
+
+import dev.anabranch.cluster.consensus.ConsensusOptions;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.server.config.NodeConfig;
+import dev.anabranch.server.node.Node;
+import dev.anabranch.server.node.NodeEnvironment;
+import dev.anabranch.testkit.simulation.client.ApiEndpoint;
+import dev.anabranch.testkit.simulation.client.SiteBalancer;
+import dev.anabranch.testkit.simulation.environment.VirtualMachine;
+import dev.anabranch.testkit.simulation.environment.VirtualProcess;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A machine that runs the production {@link Node}. Inject faults through {@link #getMachine}. */
+public final class SimulatedNode {
+  private final VirtualMachine machine;
+  private final NodeConfig config;
+  private final ConsensusOptions consensus;
+  private final SiteBalancer balancer;
+  private final List<MeterRegistry> meterRegistries = new ArrayList<>();
+  private @Nullable Node node;
+
+  SimulatedNode(VirtualMachine machine, ScenarioOptions options, SiteBalancer balancer) {
+    this.machine = machine;
+    this.config = options.createConfig(machine.getNodeId());
+    this.consensus = options.consensus();
+    this.balancer = balancer;
+  }
+
+  public NodeId getNodeId() {
+    return machine.getNodeId();
+  }
+
+  public VirtualMachine getMachine() {
+    return machine;
+  }
+
+  /** Returns the node of the running process, or null if it is down or still starting. */
+  public @Nullable Node findNode() {
+    return machine.isRunning() ? node : null;
+  }
+
+  public boolean isReady() {
+    return machine.isRunning() && node != null && node.isReady();
+  }
+
+  /** Starts a process, unless one is running. */
+  public void start() {
+    startProcess(consensus);
+  }
+
+  /** Starts a process as {@code server --restored} does, unless one is running. */
+  public void startRestored() {
+    startProcess(consensus.withRestored(true));
+  }
+
+  /** Returns the sum of the counters with {@code name}, over all processes so far. */
+  public long getCounterTotal(String name) {
+    return (long)
+        meterRegistries.stream()
+            .flatMap(registry -> registry.find(name).counters().stream())
+            .mapToDouble(Counter::count)
+            .sum();
+  }
+
+  private void startProcess(ConsensusOptions options) {
+    if (machine.isRunning()) {
+      return;
+    }
+    node = null;
+    VirtualProcess process = machine.startProcess();
+    meterRegistries.add(process.getMeterRegistry());
+    NodeEnvironment environment =
+        new NodeEnvironment(
+            process, process.getDisk(), process.getStore(), process.getPeerNetwork(), options);
+    process
+        .createSerialExecutor("main")
+        .execute(
+            () -> {
+              try {
+                node = Node.start(config, environment);
+                balancer.addEndpoint(new ApiEndpoint(process, node.getApi()));
+              } catch (IOException exception) {
+                process.halt("the node failed to start", exception);
+              }
+            });
+  }
+}
