@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /**
  * Truncates the write-ahead log each time it starts a new segment. The steps run in this order:
@@ -29,14 +28,14 @@ final class Checkpointer {
   private final HostContext host;
   private final List<ReplicaLoop> replicaLoops;
   private final EventLoop controlLoop;
-  private final Executor flushExecutor;
+
   private int checkpointSegment;
 
   Checkpointer(HostContext host, List<ReplicaLoop> replicaLoops) {
     this.host = host;
     this.replicaLoops = replicaLoops;
     controlLoop = host.runtime().getControlLoop();
-    flushExecutor = host.runtime().createSerialExecutor("checkpoint");
+
     checkpointSegment = host.writeAheadLog().getLastSegment();
   }
 
@@ -51,6 +50,7 @@ final class Checkpointer {
       return;
     }
     checkpointSegment = lastSegment;
+    host.witness().appendState();
     writeCheckpoint(lastSegment)
         .whenComplete(
             (_, failure) -> {
@@ -70,7 +70,7 @@ final class Checkpointer {
     }
     CompletableFuture<Integer> firstSegment =
         CompletableFuture.allOf(progressByLoop.toArray(CompletableFuture[]::new))
-            .thenRunAsync(host.store()::flush, flushExecutor)
+            .thenCompose(_ -> host.storeFlusher().flushStore())
             .thenApply(_ -> lastSegment);
     for (int index = 0; index < replicaLoops.size(); index++) {
       firstSegment =

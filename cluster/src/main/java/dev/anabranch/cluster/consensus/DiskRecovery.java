@@ -1,33 +1,44 @@
 package dev.anabranch.cluster.consensus;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.wal.LogScan;
 import dev.anabranch.cluster.wal.LogScanner;
 import dev.anabranch.protocol.consensus.AppliedState;
 import dev.anabranch.protocol.consensus.LogRecord;
+import dev.anabranch.protocol.consensus.WitnessState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What a node finds in its write-ahead log and its store when it starts. */
-record DiskRecovery(LogScan scan, List<RecoveredReplica> replicas) {
+record DiskRecovery(LogScan scan, WitnessState witnessState, List<RecoveredReplica> replicas) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DiskRecovery.class);
+
   /** Reads the disk without changing it. */
   static DiskRecovery readDisk(Disk disk, KeyValueStore store) throws IOException {
     SortedMap<GroupId, LogReplay> replays = new TreeMap<>();
+    var witnessState = new AtomicReference<>(WitnessState.getDefaultInstance());
     LogScan scan =
         LogScanner.scanLog(
             disk,
             (position, payload) -> {
               LogRecord record = LogRecord.parseFrom(payload);
-              GroupId group = GroupId.fromNumber(record.getGroup());
-              replays.computeIfAbsent(group, LogReplay::new).replayRecord(position, record);
+              if (record.hasWitnessState()) {
+                witnessState.set(record.getWitnessState());
+              } else {
+                GroupId group = GroupId.fromNumber(record.getGroup());
+                replays.computeIfAbsent(group, LogReplay::new).replayRecord(position, record);
+              }
             });
-    if (scan.corruption() != null) {
-      throw new IOException("the write-ahead log is corrupt: " + scan.corruption());
-    }
+
     SortedMap<GroupId, AppliedState> appliedStates = ReplicaRows.readAppliedStates(store);
     appliedStates.keySet().forEach(group -> replays.computeIfAbsent(group, LogReplay::new));
     List<RecoveredReplica> replicas = new ArrayList<>();
@@ -36,6 +47,23 @@ record DiskRecovery(LogScan scan, List<RecoveredReplica> replicas) {
             replicas.add(
                 replay.joinRows(
                     appliedStates.getOrDefault(group, AppliedState.getDefaultInstance()))));
-    return new DiskRecovery(scan, replicas);
+    WitnessState.Builder recoveredState = requireNonNull(witnessState.get()).toBuilder();
+    if (scan.corruption() != null) {
+      checkRepairable(scan.corruption(), replicas);
+      recoveredState.setLogDamaged(true);
+    }
+    return new DiskRecovery(scan, recoveredState.build(), replicas);
+  }
+
+  private static void checkRepairable(String corruption, List<RecoveredReplica> replicas)
+      throws IOException {
+    for (RecoveredReplica replica : replicas) {
+      if (replica.index().getLatestMembers().voters().size() == 1) {
+        throw new IOException(
+            "the write-ahead log is corrupt (%s), and %s has no other voter to repair it from; restore the data directory from a backup"
+                .formatted(corruption, replica.group()));
+      }
+    }
+    LOGGER.error("The write-ahead log is corrupt ({}). Repairing it from peers", corruption);
   }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.rpc.Code;
+import dev.anabranch.cluster.consensus.witness.DiskWitness;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.storage.Disk;
@@ -15,15 +16,16 @@ import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.cluster.wal.WriteAheadLog;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.consensus.ChunkRequest;
 import dev.anabranch.protocol.consensus.RaftMessage;
 import dev.anabranch.protocol.consensus.RaftMessageBatch;
+import dev.anabranch.protocol.consensus.StateChunk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -58,7 +60,18 @@ public final class LocalReplicaHost implements ReplicaHost {
       throws IOException {
     DiskRecovery recovery = DiskRecovery.readDisk(disk, store);
     var writeAheadLog = WriteAheadLog.open(runtime, disk, options.segmentBytes(), recovery.scan());
-    var host = new HostContext(runtime, writeAheadLog, store, transport, options);
+    boolean isDiskSuspect = options.restored() || recovery.scan().corruption() != null;
+    var host =
+        new HostContext(
+            runtime,
+            writeAheadLog,
+            store,
+            transport,
+            new StoreFlusher(runtime, store),
+            new TransferPacer(runtime.getClock(), options.transferBytesPerSecond()),
+            new DiskWitness(
+                runtime, transport, writeAheadLog, recovery.witnessState(), isDiskSuspect),
+            options);
     return new LocalReplicaHost(host, recovery.replicas());
   }
 
@@ -80,6 +93,8 @@ public final class LocalReplicaHost implements ReplicaHost {
     host.transport().subscribe(METADATA_MESSAGES, this::dispatchMessages);
     host.transport().subscribe(PARTITION_MESSAGES, this::dispatchMessages);
     host.transport().addDisconnectListener(this::dispatchDisconnect);
+    host.transport().register(StateTransfer.FETCH_CHUNK, (_, request) -> readChunk(request));
+    host.witness().start(new WitnessedReplicas(replicaLoops));
     new Checkpointer(host, replicaLoops).start();
   }
 
@@ -100,22 +115,22 @@ public final class LocalReplicaHost implements ReplicaHost {
 
   @Override
   public CompletableFuture<Void> addLearner(GroupId group, NodeId node) {
-    return callReplica(group, replica -> replica.addLearner(node));
+    return callReplica(group, replica -> replica.getSessions().addLearner(node));
   }
 
   @Override
   public CompletableFuture<Void> promoteLearner(GroupId group, NodeId node) {
-    return callReplica(group, replica -> replica.promoteLearner(node));
+    return callReplica(group, replica -> replica.getSessions().promoteLearner(node));
   }
 
   @Override
   public CompletableFuture<Void> removeMember(GroupId group, NodeId node) {
-    return callReplica(group, replica -> replica.removeMember(node));
+    return callReplica(group, replica -> replica.getSessions().removeMember(node));
   }
 
   @Override
   public CompletableFuture<Void> transferLeadership(GroupId group, NodeId target) {
-    return callReplica(group, replica -> replica.transferLeadership(target));
+    return callReplica(group, replica -> replica.getSessions().transferLeadership(target));
   }
 
   @Override
@@ -131,9 +146,7 @@ public final class LocalReplicaHost implements ReplicaHost {
   @Override
   public List<ReplicaStatus> getStatuses() {
     return replicaLoops.stream()
-        .flatMap(loop -> loop.getReplicas().stream())
-        .map(Replica::getStatus)
-        .filter(Objects::nonNull)
+        .flatMap(ReplicaLoop::streamStatuses)
         .sorted(Comparator.comparing(ReplicaStatus::group))
         .toList();
   }
@@ -141,7 +154,8 @@ public final class LocalReplicaHost implements ReplicaHost {
   @Override
   public <T> CompletableFuture<T> readLocalReplica(
       GroupId group, Function<KeyValueReader, T> query) {
-    return callReplica(group, replica -> replica.readRows(query, () -> null));
+    return callReplica(
+        group, replica -> replica.runQuery(rows -> rows.readCompleteSnapshot(query)));
   }
 
   @Override
@@ -163,6 +177,15 @@ public final class LocalReplicaHost implements ReplicaHost {
     return group.kind() == GroupKind.PARTITION
         ? loops.get(1 + group.index() % (loops.size() - 1))
         : loops.getFirst();
+  }
+
+  private CompletableFuture<StateChunk> readChunk(ChunkRequest request) {
+    if (!GroupId.isValidNumber(request.getGroup())) {
+      throw new ApiException(Code.INVALID_ARGUMENT, "invalid group number " + request.getGroup());
+    }
+    return callReplica(
+        GroupId.fromNumber(request.getGroup()),
+        replica -> replica.runQuery(rows -> rows.readChunk(request)));
   }
 
   private void dispatchMessages(NodeId source, RaftMessageBatch batch) {

@@ -1,25 +1,27 @@
 package dev.anabranch.cluster.consensus;
 
-import com.google.rpc.Code;
-import dev.anabranch.cluster.consensus.microraft.MicroRaftLog;
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.anabranch.cluster.consensus.raft.GroupMembers;
 import dev.anabranch.cluster.consensus.raft.RaftContext;
+import dev.anabranch.cluster.consensus.raft.RaftReplica;
 import dev.anabranch.cluster.consensus.raft.ReplicatedLog;
 import dev.anabranch.cluster.runtime.EventLoop;
-import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.cluster.storage.StorageCorruptionException;
 import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.consensus.AppliedState;
 import dev.anabranch.protocol.consensus.EntryId;
+import dev.anabranch.protocol.consensus.HardState;
 import dev.anabranch.protocol.consensus.LogEntry;
 import dev.anabranch.protocol.consensus.RaftMessage;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One group's replica on this node: it connects the protocol to the log, the rows and the leader
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * they are declared here.
  */
 final class Replica {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
   private static final int MAX_APPLY_BYTES = 512 << 10;
 
   private final GroupId group;
@@ -34,12 +37,14 @@ final class Replica {
   private final ReplicaLoop replicaLoop;
   private final ReplicaLog log;
   private final ReplicaRows rows;
+  private final StateTransfer transfer;
   private final ReplicatedLog replicatedLog;
   private final SessionController sessions;
   private List<LogEntry> committedEntries = List.of();
   private boolean isQueued;
   private boolean isBeforeProposal;
   private boolean isClosed;
+  private boolean isRewriteDue;
   private @Nullable GroupMembers publishedMembers;
   private volatile @Nullable ReplicaStatus status;
 
@@ -52,18 +57,18 @@ final class Replica {
         new EntryLoader(
             host.writeAheadLog(), getLoop(), this::requestCycle, this::handleReadFailure);
     log = new ReplicaLog(recovered, host.writeAheadLog(), loader);
-    if (!recovered.isLogUsable()) {
-      log.resetEntries(recovered.applied());
-    }
+    reconcileDisk(recovered);
+    transfer = new StateTransfer(host, this, log, rows);
     var context =
         new RaftContext(
             host.transport().getLocalNode(),
             log,
+            transfer,
             (target, message) ->
                 replicaLoop.queueMessage(target, message.setGroup(group.getNumber()).build()),
             host.runtime().getClock(),
             host.runtime().getRandom());
-    replicatedLog = new MicroRaftLog(context, getLoop(), this::requestCycle, recovered.applied());
+    replicatedLog = new RaftReplica(context);
     sessions = new SessionController(this, replicatedLog, log, replicaLoop.getListener());
   }
 
@@ -75,7 +80,7 @@ final class Replica {
     return replicaLoop.getLoop();
   }
 
-  /** Any thread can call this. Returns null until the first cycle, and after a drop. */
+  /** Any thread can call this. Returns null until the first cycle, and while it is dropped. */
   @Nullable ReplicaStatus getStatus() {
     return status;
   }
@@ -95,6 +100,9 @@ final class Replica {
   }
 
   void handleTick(long tickNumber) {
+    if (isDropped()) {
+      return;
+    }
     replicatedLog.handleTick(tickNumber);
     sessions.handleTick();
     log.discardUnusedReads();
@@ -103,6 +111,13 @@ final class Replica {
   }
 
   void handleMessage(NodeId source, RaftMessage message) {
+    if (isDropped()) {
+      // A dropped replica must not vote: the candidate may be another that was removed.
+      if (!message.hasAppendRequest() || message.getTerm() < log.getCurrentTerm()) {
+        return;
+      }
+      log.saveHardState(log.getHardState().toBuilder().setDropped(false).build());
+    }
     replicatedLog.handleMessage(source, message);
     requestCycle();
   }
@@ -119,7 +134,7 @@ final class Replica {
     replicatedLog.advanceCommit();
     long appliedIndex = getAppliedIndex();
     long pendingCount = replicatedLog.getCommitIndex() - appliedIndex;
-    if (pendingCount > 0) {
+    if (pendingCount > 0 && !transfer.isApplyPaused()) {
       List<LogEntry> entries = log.readEntries(appliedIndex + 1, MAX_APPLY_BYTES);
       committedEntries = entries.subList(0, (int) Math.min(entries.size(), pendingCount));
       if (!entries.isEmpty() && entries.size() < pendingCount) {
@@ -139,6 +154,7 @@ final class Replica {
   /** Follows the write of the batch that {@link #applyEntries} added to. */
   void reportApplied() {
     sessions.handleApplied(getAppliedIndex());
+    transfer.advanceTransfer(replicatedLog.getLeader(), replicatedLog.getCommitIndex());
   }
 
   /** Ends a cycle. Returns whether it has appended records that need a sync. */
@@ -146,14 +162,18 @@ final class Replica {
     sessions.proposeEntries();
     isBeforeProposal = false;
     replicatedLog.sendMessages();
+    recordAdmission();
+    if (isRewriteDue) {
+      isRewriteDue = !log.rewriteEntries();
+    }
     log.evictEntries(Math.min(getAppliedIndex(), replicatedLog.getSentIndex()));
-    if (hasStatusChanged()) {
+    if (!isDropped() && hasStatusChanged()) {
       publishStatus();
     }
     return log.pollSyncRequest();
   }
 
-  /** Refreshes {@link #getStatus}, and reports a new term, leader or members to the listener. */
+  /** Refreshes {@link #getStatus}, and reports a change of role or members to the listener. */
   void publishStatus() {
     boolean isChanged = hasStatusChanged();
     GroupMembers members = log.getMembers();
@@ -176,59 +196,38 @@ final class Replica {
 
   /** Appends the first entry, which is the same on every founder and precedes the first term. */
   void foundGroup(List<NodeId> voters) {
-    var members = new GroupMembers(voters, List.of());
-    log.appendEntry(LogEntry.newBuilder().setIndex(1).setMembers(members.encode()).build());
-  }
-
-  CompletableFuture<Void> addLearner(NodeId node) {
-    return sessions.changeMembers(log.getMembers().withLearner(node));
-  }
-
-  CompletableFuture<Void> promoteLearner(NodeId node) {
-    sessions.checkReadyForOperation();
-    GroupMembers members = log.getMembers();
-    if (!members.isMember(node)) {
-      throw new ApiException(Code.FAILED_PRECONDITION, node + " is not a member of " + group);
+    if (log.getLastIndex() != 0 || isDropped()) {
+      return;
     }
-    if (members.learners().contains(node)) {
-      sessions.checkCaughtUp(node);
+    boolean hasLostData = log.getVoteFloor().getIndex() != 0;
+    checkState(
+        voters.size() > 1 || !(hasLostData || host.witness().isLogDamaged()),
+        "the only replica of %s has lost data; restore the data directory from a backup",
+        group);
+    if (!hasLostData) {
+      var members = new GroupMembers(voters, List.of());
+      log.appendEntry(LogEntry.newBuilder().setIndex(1).setMembers(members.encode()).build());
+      requestCycle();
     }
-    return sessions.changeMembers(members.withVoter(node));
   }
 
-  CompletableFuture<Void> removeMember(NodeId node) {
-    if (node.equals(host.transport().getLocalNode())) {
-      throw new ApiException(
-          Code.FAILED_PRECONDITION, node + " must transfer leadership of " + group + " first");
+  SessionController getSessions() {
+    return sessions;
+  }
+
+  /** Runs {@code query} off the loop. The result completes on the loop. */
+  <T> CompletableFuture<T> runQuery(Function<ReplicaRows, T> query) {
+    return CompletableFuture.supplyAsync(
+            () -> query.apply(rows), host.runtime().getBackgroundExecutor())
+        .whenCompleteAsync((_, failure) -> haltIfCorrupt(failure), getLoop());
+  }
+
+  /** Ends recovery if the replica counted in run {@code runId} and has lost nothing since. */
+  void trustRun(long runId) {
+    if (log.getHardState().getAdmittedRunId() == runId && transfer.isComplete()) {
+      replicatedLog.finishRecovery();
+      requestCycle();
     }
-    return sessions.changeMembers(log.getMembers().withoutMember(node));
-  }
-
-  CompletableFuture<Void> transferLeadership(NodeId target) {
-    return sessions.transferLeadership(target);
-  }
-
-  /**
-   * Runs {@code query} off the loop. Back on the loop, a failure from {@code validator} replaces
-   * the result.
-   */
-  <T> CompletableFuture<T> readRows(
-      Function<KeyValueReader, T> query, Supplier<@Nullable ApiException> validator) {
-    var result = new CompletableFuture<T>();
-    CompletableFuture.supplyAsync(
-            () -> rows.readSnapshot(query), host.runtime().getBackgroundExecutor())
-        .whenCompleteAsync(
-            (value, queryFailure) -> {
-              Throwable validationFailure = validator.get();
-              Throwable failure = validationFailure != null ? validationFailure : queryFailure;
-              if (failure == null) {
-                result.complete(value);
-              } else {
-                result.completeExceptionally(failure);
-              }
-            },
-            getLoop());
-    return result;
   }
 
   EntryId getAppliedEntry() {
@@ -240,26 +239,59 @@ final class Replica {
    * that precede {@code retainedSegment}. Returns the oldest segment that it still needs.
    */
   int truncateLog(EntryId flushed, int retainedSegment) {
-    log.saveHardState(log.getHardState().toBuilder().setFlushed(flushed).build());
-    long unneededIndex =
-        Math.max(replicatedLog.getReplicatedIndex(), log.findLastIndexBefore(retainedSegment));
+    if (isClosed) {
+      return Integer.MAX_VALUE;
+    }
+    log.raiseVoteFloor(flushed);
+    long expiredIndex = log.findLastIndexBefore(retainedSegment);
+    long unneededIndex = Math.max(replicatedLog.getReplicatedIndex(), expiredIndex);
     log.advanceBase(Math.min(flushed.getIndex(), unneededIndex));
+    // A group without a quorum cannot apply its last entries, so they move to the newest segment.
+    isRewriteDue = expiredIndex > log.getBaseIndex();
     requestCycle();
     return log.getFirstSegment();
   }
 
-  /** Deletes the rows and the log. */
-  void dropData() {
+  /** Stops this replica. Returns the state of the empty one that takes its place. */
+  RecoveredReplica closeForDrop() {
     isClosed = true;
     status = null;
     sessions.close();
-    log.saveHardState(log.getHardState().toBuilder().setDropped(true).build());
-    log.resetEntries(AppliedState.getDefaultInstance());
-    rows.resetRows(AppliedState.getDefaultInstance());
+    log.raiseVoteFloor(getAppliedEntry());
+    HardState dropped = log.getHardState().toBuilder().setDropped(true).build();
+    return new RecoveredReplica(group, dropped, new EntryIndex(), rows.getApplied(), false);
+  }
+
+  boolean isDropped() {
+    return log.getHardState().getDropped();
   }
 
   boolean isClosed() {
     return isClosed;
+  }
+
+  private void reconcileDisk(RecoveredReplica recovered) {
+    AppliedState applied = recovered.applied();
+    if (isDropped()
+        && (applied.getIndex() != 0 || log.getLastIndex() != 0 || !recovered.isLogUsable())) {
+      log.discardEntries(AppliedState.getDefaultInstance());
+      rows.resetRows(AppliedState.getDefaultInstance());
+    } else if (log.getBaseIndex() > applied.getIndex()
+        || (log.getVoteFloor().getIndex() > Math.max(applied.getIndex(), log.getLastIndex()))) {
+      log.discardEntries(applied);
+    } else if (!recovered.isLogUsable()) {
+      // The store is ahead, so the log has no entry that is missing from it and can commit.
+      log.resetEntries(applied);
+    }
+  }
+
+  /** Notes durably that the replica counts in this run, so that witnesses can vouch for it. */
+  private void recordAdmission() {
+    long runId = host.witness().getRunId();
+    if (!replicatedLog.isRecovering() && log.getHardState().getAdmittedRunId() != runId) {
+      host.witness().startRun();
+      log.saveHardState(log.getHardState().toBuilder().setAdmittedRunId(runId).build());
+    }
   }
 
   private long getAppliedIndex() {
@@ -271,10 +303,23 @@ final class Replica {
     return published == null
         || published.term() != log.getCurrentTerm()
         || !Objects.equals(published.leader(), replicatedLog.getLeader())
+        || published.recovering() != replicatedLog.isRecovering()
         || !log.getMembers().equals(publishedMembers);
   }
 
+  /** A member that needed the unreadable entries copies the state instead. */
   private void handleReadFailure(long lastIndex, Throwable failure) {
-    host.runtime().halt("cannot read the log of " + group + " up to index " + lastIndex, failure);
+    if (lastIndex <= getAppliedIndex()) {
+      LOGGER.error("Cannot read the log of {} up to index {}", group, lastIndex, failure);
+      log.advanceBase(lastIndex);
+    } else {
+      host.runtime().halt("cannot read the log of " + group + " up to index " + lastIndex, failure);
+    }
+  }
+
+  private void haltIfCorrupt(@Nullable Throwable failure) {
+    if (failure != null && failure.getCause() instanceof StorageCorruptionException corruption) {
+      host.runtime().halt("the store is corrupt", corruption);
+    }
   }
 }

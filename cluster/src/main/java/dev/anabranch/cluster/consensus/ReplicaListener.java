@@ -7,6 +7,6 @@ public interface ReplicaListener {
   /** Follows each {@link #handleSessionOpened} once, before the group's next session opens. */
   void handleSessionClosed(LeaderSession session);
 
-  /** Reports a replica that has started, or a change of its term, leader or members. */
+  /** Reports a replica that has started, or a change of its term, leader, members or recovery. */
   void handleStatusChanged(ReplicaStatus status);
 }

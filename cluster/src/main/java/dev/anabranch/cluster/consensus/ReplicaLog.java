@@ -2,6 +2,7 @@ package dev.anabranch.cluster.consensus;
 
 import static com.google.common.base.Verify.verify;
 
+import dev.anabranch.cluster.consensus.raft.EntryIds;
 import dev.anabranch.cluster.consensus.raft.GroupMembers;
 import dev.anabranch.cluster.consensus.raft.RaftStorage;
 import dev.anabranch.cluster.transport.NodeId;
@@ -73,6 +74,11 @@ final class ReplicaLog implements RaftStorage {
   }
 
   @Override
+  public EntryId getVoteFloor() {
+    return hardState.getVoteFloor();
+  }
+
+  @Override
   public long getBaseIndex() {
     return index.getBaseIndex();
   }
@@ -134,7 +140,20 @@ final class ReplicaLog implements RaftStorage {
     appendRecord(LogRecord.newBuilder().setHardState(next));
   }
 
-  /** Discards all entries. The next one follows {@code applied}. */
+  /** Appends the hard state, with a vote floor of at least the {@code committed} entry. */
+  void raiseVoteFloor(EntryId committed) {
+    EntryId voteFloor = EntryIds.getMax(getVoteFloor(), committed);
+    saveHardState(hardState.toBuilder().setVoteFloor(voteFloor).build());
+  }
+
+  /** Like {@link #resetEntries}, for entries that the replica may have acknowledged. */
+  void discardEntries(AppliedState applied) {
+    hardState = hardState.toBuilder().clearAdmittedRunId().build();
+    raiseVoteFloor(ReplicaRows.getEntryId(applied));
+    resetEntries(applied);
+  }
+
+  /** Removes all entries. The next one follows {@code applied}. */
   void resetEntries(AppliedState applied) {
     EntryId base = ReplicaRows.getEntryId(applied);
     appendRecord(LogRecord.newBuilder().setResetBase(base));

@@ -9,8 +9,10 @@ import dev.anabranch.protocol.consensus.RaftMessageBatch;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,41 +50,39 @@ final class ReplicaLoop {
     return listener;
   }
 
-  /** Any thread can iterate over the result. */
+  /** Any thread can call this. */
+  Stream<ReplicaStatus> streamStatuses() {
+    return replicas.values().stream().map(Replica::getStatus).filter(Objects::nonNull);
+  }
+
   Collection<Replica> getReplicas() {
     return replicas.values();
   }
 
   @Nullable Replica findReplica(GroupId group) {
-    return replicas.get(group.getNumber());
+    Replica replica = replicas.get(group.getNumber());
+    return replica == null || replica.isDropped() ? null : replica;
   }
 
   void start(List<RecoveredReplica> recoveredReplicas) {
-    recoveredReplicas.stream()
-        .filter(recovered -> !recovered.hardState().getDropped())
-        .forEach(this::addReplica);
+    recoveredReplicas.forEach(this::addReplica);
     scheduleTick();
   }
 
   void createGroup(GroupId group, List<NodeId> voters) {
-    if (findReplica(group) == null) {
-      addReplica(RecoveredReplica.createEmpty(group)).foundGroup(voters);
-    }
+    getOrAddReplica(group.getNumber()).foundGroup(voters);
   }
 
   void dropReplica(GroupId group) {
-    Replica replica = replicas.remove(group.getNumber());
-    if (replica != null) {
-      replica.dropData();
+    Replica replica = getOrAddReplica(group.getNumber());
+    if (!replica.isDropped()) {
+      addReplica(replica.closeForDrop());
     }
   }
 
   void handleMessages(NodeId source, List<RaftMessage> messages) {
     for (RaftMessage message : messages) {
-      Replica replica = replicas.get(message.getGroup());
-      if (replica != null) {
-        replica.handleMessage(source, message);
-      }
+      getOrAddReplica(message.getGroup()).handleMessage(source, message);
     }
   }
 
@@ -99,6 +99,13 @@ final class ReplicaLoop {
       loop.execute(this::runCycle);
     }
     queuedReplicas.add(replica);
+  }
+
+  private Replica getOrAddReplica(int groupNumber) {
+    Replica replica = replicas.get(groupNumber);
+    return replica != null
+        ? replica
+        : addReplica(RecoveredReplica.createEmpty(GroupId.fromNumber(groupNumber)));
   }
 
   private Replica addReplica(RecoveredReplica recovered) {

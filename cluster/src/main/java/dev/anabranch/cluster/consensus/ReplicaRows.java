@@ -3,13 +3,20 @@ package dev.anabranch.cluster.consensus;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.consensus.raft.EntryIds;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.consensus.AppliedState;
+import dev.anabranch.protocol.consensus.ChunkRequest;
 import dev.anabranch.protocol.consensus.EntryId;
 import dev.anabranch.protocol.consensus.LogEntry;
+import dev.anabranch.protocol.consensus.StateChunk;
+import dev.anabranch.protocol.consensus.TransferProgress;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.SortedMap;
@@ -48,7 +55,7 @@ final class ReplicaRows {
   }
 
   static EntryId getEntryId(AppliedState state) {
-    return EntryId.newBuilder().setTerm(state.getTerm()).setIndex(state.getIndex()).build();
+    return EntryIds.create(state.getTerm(), state.getIndex());
   }
 
   AppliedState getApplied() {
@@ -89,6 +96,65 @@ final class ReplicaRows {
     try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
       return query.apply(keySpace.createReader(snapshot));
     }
+  }
+
+  /** Like {@link #readSnapshot}, but fails with {@code UNAVAILABLE} unless the rows are a state. */
+  <T> T readCompleteSnapshot(Function<KeyValueReader, T> query) {
+    try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
+      readCompleteState(snapshot);
+      return query.apply(keySpace.createReader(snapshot));
+    }
+  }
+
+  /** Reads rows for a transfer to another node. It blocks, and any thread can call it. */
+  StateChunk readChunk(ChunkRequest request) {
+    int maxBytes = Math.clamp(request.getMaxBytes(), 1, TransferPacer.MAX_CHUNK_BYTES);
+    var writes = new WriteBatch();
+    StateChunk.Builder chunk = StateChunk.newBuilder().setLast(true);
+    try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
+      chunk.setAppliedEntry(getEntryId(readCompleteState(snapshot)));
+      keySpace.scanFrom(
+          snapshot,
+          request.getStartKey().toByteArray(),
+          (key, value) -> {
+            if (writes.getEncodedBytes() >= maxBytes) {
+              chunk.setLast(false).setNextKey(ByteString.copyFrom(key));
+              return false;
+            }
+            writes.put(key, value);
+            return true;
+          });
+    }
+    return chunk.setWrites(writes.drainEncoded()).build();
+  }
+
+  void writeChunk(StateChunk chunk) {
+    EntryId newestEntry =
+        EntryIds.getMax(applied.getTransfer().getNewestChunkEntry(), chunk.getAppliedEntry());
+    TransferProgress.Builder progress =
+        TransferProgress.newBuilder()
+            .setNextKey(chunk.getNextKey())
+            .setCopied(chunk.getLast())
+            .setNewestChunkEntry(newestEntry);
+    store.write(
+        batch -> {
+          WriteBatch.replayWrites(chunk.getWrites(), keySpace.createWriter(batch));
+          saveApplied(applied.toBuilder().setTransfer(progress).build(), batch);
+        });
+  }
+
+  void finishTransfer() {
+    store.write(batch -> saveApplied(applied.toBuilder().clearTransfer().build(), batch));
+  }
+
+  private AppliedState readCompleteState(KeyValueReader snapshot) {
+    byte[] value = snapshot.get(appliedStateKey);
+    AppliedState state =
+        value == null ? AppliedState.getDefaultInstance() : parseAppliedState(value);
+    if (state.hasTransfer()) {
+      throw new ApiException(Code.UNAVAILABLE, "this node is still copying the group's state");
+    }
+    return state;
   }
 
   private void saveApplied(AppliedState next, KeyValueWriter batch) {

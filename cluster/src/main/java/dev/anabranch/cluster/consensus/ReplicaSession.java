@@ -10,6 +10,7 @@ import dev.anabranch.protocol.ApiException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -119,7 +120,20 @@ final class ReplicaSession implements LeaderSession {
 
   @Override
   public <T> CompletableFuture<T> read(Function<KeyValueReader, T> query) {
-    return replica.readRows(query, () -> isOpen ? null : createClosedFailure());
+    return replica
+        .runQuery(rows -> rows.readSnapshot(query))
+        .handle(
+            (result, failure) -> {
+              if (!isOpen) {
+                throw createClosedFailure();
+              }
+              if (failure != null) {
+                throw failure instanceof CompletionException wrapped
+                    ? wrapped
+                    : new CompletionException(failure);
+              }
+              return result;
+            });
   }
 
   /** Returns whether nothing is staged, in flight or awaited. */
@@ -131,7 +145,7 @@ final class ReplicaSession implements LeaderSession {
     return !stagedWrites.isEmpty() || !proposalTasks.isEmpty() || !stagedWaiters.isEmpty();
   }
 
-  /** Proposes the staged writes. Returns false if they are refused: the session must close. */
+  /** Proposes the staged writes. Returns false if they are too large: the session must close. */
   boolean proposeStagedWrites(ReplicatedLog replicatedLog) {
     while (!proposalTasks.isEmpty()) {
       proposalTasks.peek().run();
@@ -191,10 +205,10 @@ final class ReplicaSession implements LeaderSession {
           MAX_ENTRY_BYTES);
       return false;
     }
-    long index = replicatedLog.proposeWrites(stagedWrites.drainEncoded());
-    proposals.add(new Proposal(index, encodedBytes));
+    proposals.add(
+        new Proposal(replicatedLog.proposeWrites(stagedWrites.drainEncoded()), encodedBytes));
     proposedBytes += encodedBytes;
-    return index != 0;
+    return true;
   }
 
   private CompletableFuture<Void> addWaiter(boolean needsConfirmation) {

@@ -7,6 +7,7 @@ import dev.anabranch.cluster.consensus.raft.RaftStorage;
 import dev.anabranch.cluster.consensus.raft.ReplicatedLog;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.ApiException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -81,16 +82,47 @@ final class SessionController {
     }
   }
 
-  CompletableFuture<Void> changeMembers(GroupMembers members) {
+  CompletableFuture<Void> addLearner(NodeId node) {
+    return changeMembers(storage.getMembers().withLearner(node));
+  }
+
+  CompletableFuture<Void> promoteLearner(NodeId node) {
+    checkReadyForOperation();
+    GroupMembers members = storage.getMembers();
+    if (!members.isMember(node)) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION, node + " is not a member of " + replica.getGroupId());
+    }
+    if (members.learners().contains(node)) {
+      checkCaughtUp(node);
+    }
+    return changeMembers(members.withVoter(node));
+  }
+
+  CompletableFuture<Void> removeMember(NodeId node) {
+    checkReadyForOperation();
+    if (node.equals(replicatedLog.getLeader())) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          node + " must transfer leadership of " + replica.getGroupId() + " first");
+    }
+    return changeMembers(storage.getMembers().withoutMember(node));
+  }
+
+  private CompletableFuture<Void> changeMembers(GroupMembers members) {
     checkReadyForOperation();
     if (members.equals(storage.getMembers())) {
       return CompletableFuture.completedFuture(null);
     }
-    long index = replicatedLog.proposeMembers(members);
-    if (index == 0) {
-      throw createFailure("the change of members was refused");
+    List<NodeId> laggingMembers = replicatedLog.getLaggingMembers();
+    long availableVoterCount =
+        members.voters().stream().filter(voter -> !laggingMembers.contains(voter)).count();
+    if (availableVoterCount < members.getMajority()) {
+      throw createFailure(
+          "voters " + members.voters() + " would have no majority without " + laggingMembers);
     }
-    memberChange = new MemberChange(index, new CompletableFuture<>());
+    memberChange =
+        new MemberChange(replicatedLog.proposeMembers(members), new CompletableFuture<>());
     return memberChange.future();
   }
 
@@ -109,13 +141,13 @@ final class SessionController {
     return transfer.future();
   }
 
-  void checkCaughtUp(NodeId member) {
+  private void checkCaughtUp(NodeId member) {
     if (replicatedLog.getLaggingMembers().contains(member)) {
       throw createFailure(member + " has not caught up");
     }
   }
 
-  void checkReadyForOperation() {
+  private void checkReadyForOperation() {
     if (session == null || !isBarrierCurrent()) {
       throw createFailure("this node is not the leader");
     }

@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
 public record RaftContext(
     NodeId localNode,
     RaftStorage storage,
+    ReplicatedState replicatedState,
     BiConsumer<NodeId, RaftMessage.Builder> sender,
     NodeClock clock,
     RandomGenerator random) {}

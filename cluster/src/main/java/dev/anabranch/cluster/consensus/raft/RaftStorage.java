@@ -1,6 +1,7 @@
 package dev.anabranch.cluster.consensus.raft;
 
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.consensus.EntryId;
 import dev.anabranch.protocol.consensus.LogEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ public interface RaftStorage {
 
   /** Returns whether the last {@link #saveVote} is durable. */
   boolean isVoteDurable();
+
+  /** Returns a committed entry that this replica once had, even if its log has since lost it. */
+  EntryId getVoteFloor();
 
   /** Returns the index that precedes the oldest stored entry. It is committed. */
   long getBaseIndex();

@@ -38,7 +38,7 @@ public interface ReplicatedLog {
   /** Returns whether this replica leads the group and is not handing leadership over. */
   boolean canPropose();
 
-  /** Appends {@code writes} in the current term. Returns their index, or 0 if they are refused. */
+  /** Appends {@code writes} in the current term. Returns their index. Needs {@link #canPropose}. */
   long proposeWrites(ByteString writes);
 
   /**
@@ -64,5 +64,9 @@ public interface ReplicatedLog {
   /** Returns the index up to which no entry is about to be sent to a member. */
   long getSentIndex();
 
+  /** Returns whether the replica may have forgotten something, and so counts towards no quorum. */
   boolean isRecovering();
+
+  /** Ends recovery, given evidence that the storage has everything that it ever acknowledged. */
+  void finishRecovery();
 }

@@ -1,0 +1,172 @@
+package dev.anabranch.cluster.consensus;
+
+import dev.anabranch.cluster.consensus.raft.EntryIds;
+import dev.anabranch.cluster.consensus.raft.ReplicatedLog;
+import dev.anabranch.cluster.consensus.raft.ReplicatedState;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.PeerMethod;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.consensus.AppliedState;
+import dev.anabranch.protocol.consensus.ChunkRequest;
+import dev.anabranch.protocol.consensus.EntryId;
+import dev.anabranch.protocol.consensus.StateChunk;
+import dev.anabranch.protocol.consensus.TransferProgress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies a group's rows from its leader, for a replica whose missing entries have been truncated.
+ *
+ * <p>The replica follows the log from the start of the transfer, and between entries it fetches
+ * chunks in key order. Each chunk comes from the leader's state at that moment, and is used only if
+ * that is not older than the local applied entry. Entries are blind writes, so replaying them over
+ * a newer chunk converges: the rows are exact once the newest chunk's entry has been applied.
+ *
+ * <p>The leader therefore holds no snapshot and keeps no log for the transfer. The next key is
+ * stored with each chunk, so a transfer survives a change of leader and a restart of either side.
+ */
+final class StateTransfer implements ReplicatedState {
+  static final PeerMethod<ChunkRequest, StateChunk> FETCH_CHUNK =
+      new PeerMethod<>(
+          "raft.fetch-chunk", TrafficClass.BULK, ChunkRequest.parser(), StateChunk.parser());
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(StateTransfer.class);
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
+
+  private enum Step {
+    COMPLETE,
+    WAITING,
+    READY,
+    FETCHING,
+    REPLAYING,
+    FLUSHING
+  }
+
+  private final HostContext host;
+  private final Replica replica;
+  private final ReplicaLog log;
+  private final ReplicaRows rows;
+  private Step step;
+
+  /** Counts transfers, so that the callbacks of an abandoned one do nothing. */
+  private long attempt;
+
+  StateTransfer(HostContext host, Replica replica, ReplicaLog log, ReplicaRows rows) {
+    this.host = host;
+    this.replica = replica;
+    this.log = log;
+    this.rows = rows;
+    AppliedState applied = rows.getApplied();
+    if (applied.hasTransfer()) {
+      step = applied.getTransfer().getCopied() ? Step.REPLAYING : Step.READY;
+    } else {
+      step = Step.COMPLETE;
+    }
+  }
+
+  @Override
+  public AppliedState getApplied() {
+    return rows.getApplied();
+  }
+
+  @Override
+  public boolean isComplete() {
+    return step == Step.COMPLETE;
+  }
+
+  @Override
+  public EntryId getNewestEntry() {
+    AppliedState applied = rows.getApplied();
+    return EntryIds.getMax(
+        ReplicaRows.getEntryId(applied), applied.getTransfer().getNewestChunkEntry());
+  }
+
+  @Override
+  public void startTransfer(AppliedState base) {
+    LOGGER.info("Copying the state of {} from index {}", replica.getGroupId(), base.getIndex());
+    host.runtime().getMeterRegistry().counter("anabranch.consensus.transfers").increment();
+    log.discardEntries(base);
+    rows.resetRows(base.toBuilder().setTransfer(TransferProgress.getDefaultInstance()).build());
+    attempt++;
+    waitForNextChunk(Duration.ZERO);
+  }
+
+  /** Returns whether applying entries now would make the chunk in flight too old. */
+  boolean isApplyPaused() {
+    return step == Step.FETCHING;
+  }
+
+  /** Takes the next step. Call it after the committed entries have been applied. */
+  void advanceTransfer(@Nullable NodeId leader, long commitIndex) {
+    AppliedState applied = rows.getApplied();
+    if (step == Step.READY && leader != null && applied.getIndex() >= commitIndex) {
+      fetchChunk(leader, applied.getTransfer());
+    } else if (step == Step.REPLAYING && applied.getIndex() >= getNewestEntry().getIndex()) {
+      flushRows();
+    }
+  }
+
+  private void fetchChunk(NodeId leader, TransferProgress progress) {
+    step = Step.FETCHING;
+    ChunkRequest request =
+        ChunkRequest.newBuilder()
+            .setGroup(replica.getGroupId().getNumber())
+            .setStartKey(progress.getNextKey())
+            .setMaxBytes(host.transferPacer().getChunkBytes())
+            .build();
+    long fetchAttempt = attempt;
+    host.transport()
+        .call(leader, FETCH_CHUNK, request, FETCH_TIMEOUT)
+        .whenComplete(
+            (chunk, failure) ->
+                runOnLoop(fetchAttempt, () -> handleChunk(failure == null ? chunk : null)));
+  }
+
+  private void handleChunk(@Nullable StateChunk chunk) {
+    if (chunk == null || chunk.getAppliedEntry().getIndex() < rows.getApplied().getIndex()) {
+      waitForNextChunk(ReplicatedLog.TICK_INTERVAL);
+      return;
+    }
+    rows.writeChunk(chunk);
+    host.runtime()
+        .getMeterRegistry()
+        .counter("anabranch.consensus.transferred.bytes")
+        .increment(chunk.getWrites().size());
+    if (chunk.getLast()) {
+      step = Step.REPLAYING;
+    } else {
+      waitForNextChunk(Duration.ZERO);
+    }
+  }
+
+  private void waitForNextChunk(Duration extraDelay) {
+    step = Step.WAITING;
+    long waitAttempt = attempt;
+    Duration delay = host.transferPacer().reserveChunk().plus(extraDelay);
+    replica.getLoop().schedule(delay, () -> runOnLoop(waitAttempt, () -> step = Step.READY));
+  }
+
+  /** The rows are not in the log, so the replica must not count until they are durable. */
+  private void flushRows() {
+    step = Step.FLUSHING;
+    rows.finishTransfer();
+    long flushAttempt = attempt;
+    CompletableFuture<Void> flush = host.storeFlusher().flushStore();
+    flush.thenRun(() -> runOnLoop(flushAttempt, () -> step = Step.COMPLETE));
+  }
+
+  private void runOnLoop(long taskAttempt, Runnable task) {
+    replica
+        .getLoop()
+        .execute(
+            () -> {
+              if (taskAttempt == attempt && !replica.isClosed()) {
+                task.run();
+                replica.requestCycle();
+              }
+            });
+  }
+}

@@ -1,0 +1,66 @@
+package dev.anabranch.cluster.consensus.raft;
+
+import dev.anabranch.protocol.consensus.AdmissionGrant;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/**
+ * The leader's side of one member's recovery.
+ *
+ * <p>After it has seen the member's nonce, the leader confirms its leadership with a majority that
+ * excludes the member. No later term then has a leader, so everything that the member has ever
+ * acknowledged, and that can still commit, is in this leader's log. The member is admitted once it
+ * stores that log.
+ *
+ * <p>With five voters or more, such a majority can miss a candidate that holds a vote which the
+ * member has forgotten. Ballots therefore expire, and the leader first outwaits them.
+ */
+final class Admission {
+  static final Duration VOTE_LIFETIME = Duration.ofSeconds(4);
+
+  /** One more tick for the phase of the timer, and one for clock drift. */
+  private static final long DELAY_TICKS = VOTE_LIFETIME.dividedBy(ReplicatedLog.TICK_INTERVAL) + 2;
+
+  private final AdmissionGrant grant;
+  private long remainingTicks;
+  private long round;
+  private boolean isGranted;
+
+  Admission(long recoveryNonce, RaftStorage storage, boolean isGranted) {
+    this.isGranted = isGranted;
+    grant =
+        AdmissionGrant.newBuilder()
+            .setRecoveryNonce(recoveryNonce)
+            .setRequiredIndex(storage.getLastIndex())
+            .build();
+    remainingTicks = needsDelay(storage.getMembers()) ? DELAY_TICKS : 0;
+  }
+
+  static boolean needsDelay(GroupMembers members) {
+    return members.getMajority() < members.voters().size() - 1;
+  }
+
+  AdmissionGrant getGrant() {
+    return grant;
+  }
+
+  boolean isGranted() {
+    return isGranted;
+  }
+
+  void handleTick() {
+    remainingTicks--;
+  }
+
+  /** Starts the confirmation when it is due. Returns true once, when it has succeeded. */
+  boolean advanceConfirmation(long confirmedRound, LongSupplier roundStarter) {
+    if (isGranted || remainingTicks > 0) {
+      return false;
+    }
+    if (round == 0) {
+      round = roundStarter.getAsLong();
+    }
+    isGranted = confirmedRound >= round;
+    return isGranted;
+  }
+}

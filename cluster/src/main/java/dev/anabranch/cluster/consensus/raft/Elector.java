@@ -1,0 +1,235 @@
+package dev.anabranch.cluster.consensus.raft;
+
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.consensus.EntryId;
+import dev.anabranch.protocol.consensus.RaftMessage;
+import dev.anabranch.protocol.consensus.VoteRequest;
+import dev.anabranch.protocol.consensus.VoteResponse;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a replica's election timer, campaigns and votes.
+ *
+ * <p>A pre-election, which changes no term, precedes each election, and a voter that hears from a
+ * leader refuses both. A replica that is cut off therefore cannot depose a leader.
+ *
+ * <p>A vote is sent, and an election is won, only once the vote is durable. A replica grants one
+ * request per term, not even the same candidate's second: that candidate may have lost its disk.
+ */
+final class Elector {
+  private static final int LEADER_ALIVE_TICKS = 5;
+  private static final int MIN_TIMEOUT_TICKS = 6;
+  private static final int MAX_TIMEOUT_TICKS = 8;
+  private static final int MAX_RETRY_TICKS = 3;
+
+  private record UnsentVote(NodeId candidate, long term, long ballotId) {}
+
+  private final RaftState state;
+  private final RaftContext context;
+  private final RaftStorage storage;
+  private int remainingTicks;
+  private int leaderSilentTicks;
+  private boolean hasYielded;
+  private @Nullable Ballot preElection;
+  private @Nullable Ballot election;
+  private @Nullable UnsentVote unsentVote;
+
+  Elector(RaftState state) {
+    this.state = state;
+    context = state.getContext();
+    storage = context.storage();
+    // The first founder, or the last leader, campaigns at once. That keeps leaders spread.
+    if (state.getTerm() != 0 && !context.localNode().equals(storage.getVotedFor())) {
+      resetTimeout();
+    }
+  }
+
+  void handleTick() {
+    leaderSilentTicks++;
+    // While its own disk delays an election, a replica must not start the next one.
+    if (storage.isVoteDurable()) {
+      remainingTicks--;
+    }
+    if (remainingTicks <= 0) {
+      state.setLeader(null);
+    } else if (preElection != null) {
+      requestVotes(preElection, VoteRequest.newBuilder().setPreVote(true));
+    }
+  }
+
+  void handleLeaderContact() {
+    leaderSilentTicks = 0;
+    hasYielded = false;
+    preElection = null;
+    election = null;
+    resetTimeout();
+  }
+
+  void handleLeaderLoss() {
+    state.setLeader(null);
+    remainingTicks = 0;
+  }
+
+  void dropOutdatedBallots() {
+    if (preElection != null && preElection.getTerm() != state.getTerm()) {
+      preElection = null;
+      remainingTicks = Math.min(remainingTicks, 1);
+    }
+    if (election != null && election.getTerm() != state.getTerm()) {
+      election = null;
+    }
+  }
+
+  void handleCampaignRequest() {
+    if (!state.isRecovering() && canCampaign()) {
+      startElection(true);
+    }
+  }
+
+  void handleVoteRequest(NodeId candidate, long term, VoteRequest request) {
+    boolean isLeaderAlive =
+        state.isLeader()
+            || (state.getLeader() != null
+                && !candidate.equals(state.getLeader())
+                && leaderSilentTicks < LEADER_ALIVE_TICKS);
+    if (isLeaderAlive && !request.getTransfer()) {
+      return;
+    }
+    if (request.getPreVote()) {
+      answerPreVote(candidate, term, request);
+      return;
+    }
+    state.observeTerm(term);
+    dropOutdatedBallots();
+    if (term == state.getTerm() && storage.getVotedFor() == null && isLogSufficient(request)) {
+      storage.saveVote(term, candidate);
+      unsentVote = new UnsentVote(candidate, term, request.getBallotId());
+      resetTimeout();
+    } else {
+      sendVote(candidate, request.getBallotId(), false);
+    }
+  }
+
+  void handleVoteResponse(NodeId voter, VoteResponse response) {
+    Ballot ballot = findBallot(response.getBallotId());
+    if (ballot == null) {
+      return;
+    }
+    if (response.getGranted()) {
+      ballot.addVote(voter, response.getRecoveryNonce());
+    } else if (ballot == election) {
+      int retryTicks = context.random().nextInt(1, MAX_RETRY_TICKS + 1);
+      remainingTicks = Math.min(remainingTicks, retryTicks);
+    }
+  }
+
+  /** Starts the step of a campaign that is due. Returns the election if it has been won. */
+  @Nullable Ballot advanceCampaign() {
+    if (election != null
+        && election.isWon()
+        && storage.isVoteDurable()
+        && !election.isExpired(context.clock().getMonotonicNanos())) {
+      Ballot wonElection = election;
+      handleLeaderContact();
+      return wonElection;
+    }
+    if (remainingTicks <= 0 && canCampaign()) {
+      resetTimeout();
+      preElection = new Ballot(state);
+      requestVotes(preElection, VoteRequest.newBuilder().setPreVote(true));
+    }
+    if (preElection != null && preElection.isWon()) {
+      startElection(false);
+    }
+    return null;
+  }
+
+  void sendDurableVote() {
+    if (unsentVote != null && storage.isVoteDurable()) {
+      if (unsentVote.term() == state.getTerm()) {
+        sendVote(unsentVote.candidate(), unsentVote.ballotId(), true);
+      }
+      unsentVote = null;
+    }
+  }
+
+  private void answerPreVote(NodeId candidate, long term, VoteRequest request) {
+    boolean isGranted =
+        term >= state.getTerm() && isLogSufficient(request) && storage.isVoteDurable();
+    sendVote(candidate, request.getBallotId(), isGranted);
+    if (!isLogSufficient(request) && preElection == null && election == null) {
+      handleLeaderLoss();
+    } else if (isGranted && preElection != null && !hasYielded && isBetter(candidate, request)) {
+      // Avoids a split vote. Only once, because the rival may be unable to receive.
+      hasYielded = true;
+      preElection = null;
+      remainingTicks = MAX_RETRY_TICKS;
+    }
+  }
+
+  private boolean isBetter(NodeId rival, VoteRequest request) {
+    int logOrder = EntryIds.compare(request.getLastEntry(), state.getLastEntry());
+    List<NodeId> voters = storage.getMembers().voters();
+    return logOrder != 0
+        ? logOrder > 0
+        : voters.indexOf(rival) < voters.indexOf(context.localNode());
+  }
+
+  /**
+   * A replica without complete state cannot lead, so it demands no more than what is committed.
+   * None of its later entries has counted towards a commit.
+   */
+  private boolean isLogSufficient(VoteRequest request) {
+    ReplicatedState replicatedState = context.replicatedState();
+    EntryId localEntry =
+        replicatedState.isComplete() ? state.getLastEntry() : replicatedState.getNewestEntry();
+    EntryId requiredEntry = EntryIds.getMax(localEntry, storage.getVoteFloor());
+    return EntryIds.compare(request.getLastEntry(), requiredEntry) >= 0;
+  }
+
+  private boolean canCampaign() {
+    int rank = storage.getMembers().voters().indexOf(context.localNode());
+    return (state.getTerm() == 0 ? rank == 0 : rank >= 0)
+        && context.replicatedState().isComplete()
+        && EntryIds.compare(state.getLastEntry(), storage.getVoteFloor()) >= 0;
+  }
+
+  private void startElection(boolean isTransfer) {
+    storage.saveVote(state.getTerm() + 1, context.localNode());
+    state.setLeader(null);
+    resetTimeout();
+    preElection = null;
+    election = new Ballot(state);
+    requestVotes(election, VoteRequest.newBuilder().setTransfer(isTransfer));
+  }
+
+  private void requestVotes(Ballot ballot, VoteRequest.Builder request) {
+    request.setBallotId(ballot.getId()).setLastEntry(state.getLastEntry());
+    for (NodeId voter : storage.getMembers().voters()) {
+      if (!voter.equals(context.localNode())) {
+        state.sendMessage(voter, RaftMessage.newBuilder().setVoteRequest(request));
+      }
+    }
+  }
+
+  private void sendVote(NodeId candidate, long ballotId, boolean isGranted) {
+    VoteResponse.Builder response =
+        VoteResponse.newBuilder()
+            .setBallotId(ballotId)
+            .setGranted(isGranted)
+            .setRecoveryNonce(state.getRecoveryNonce());
+    state.sendMessage(candidate, RaftMessage.newBuilder().setVoteResponse(response));
+  }
+
+  private @Nullable Ballot findBallot(long ballotId) {
+    if (election != null && election.getId() == ballotId) {
+      return election;
+    }
+    return preElection != null && preElection.getId() == ballotId ? preElection : null;
+  }
+
+  private void resetTimeout() {
+    remainingTicks = context.random().nextInt(MIN_TIMEOUT_TICKS, MAX_TIMEOUT_TICKS + 1);
+  }
+}

@@ -1,0 +1,227 @@
+package dev.anabranch.cluster.consensus.raft;
+
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.consensus.AppendResponse;
+import dev.anabranch.protocol.consensus.EntryId;
+import dev.anabranch.protocol.consensus.LogEntry;
+import dev.anabranch.protocol.consensus.RaftMessage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Leads a group for one term.
+ *
+ * <p>Entries are sent while the leader's own write is in progress. An entry of this term commits
+ * when it is durable on a majority of the newest voters in the log, with or without the leader.
+ * Members change by one node at a time, so the old and the new majority intersect.
+ */
+final class Leader {
+  private static final int HEARTBEAT_TICKS = 2;
+  private static final int QUORUM_TIMEOUT_TICKS = 10;
+  private static final int DISK_STALL_TICKS = 8;
+
+  private final RaftState state;
+  private final RaftStorage storage;
+  private final long term;
+  private final Map<NodeId, Replicator> replicators = new LinkedHashMap<>();
+  private final List<Replicator> remoteVoters = new ArrayList<>();
+  private long round;
+  private long confirmedRound;
+
+  /** The commit index at the last heartbeat and at the one before it. */
+  private long recentCommitIndex;
+
+  private long olderCommitIndex;
+  private long observedDurableIndex;
+  private int diskStallTicks;
+  private @Nullable NodeId transferTarget;
+  private int transferTicks;
+  private boolean isCampaignRequested;
+
+  Leader(RaftState state, Ballot election) {
+    this.state = state;
+    storage = state.getContext().storage();
+    term = state.getTerm();
+    recentCommitIndex = state.getCommitIndex();
+    olderCommitIndex = recentCommitIndex;
+    updateMembers();
+    if (election.isUnanimous()) {
+      replicators.forEach(
+          (member, replicator) -> {
+            long recoveryNonce = election.getVotes().getOrDefault(member, 0L);
+            if (recoveryNonce != 0) {
+              replicator.grantAdmission(recoveryNonce);
+            }
+          });
+    }
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  long getConfirmedRound() {
+    return confirmedRound;
+  }
+
+  boolean isTransferring() {
+    return transferTarget != null;
+  }
+
+  boolean hasQuorum() {
+    return -getQuorumValue(0, voter -> -voter.getQuorumSilentTicks()) < QUORUM_TIMEOUT_TICKS;
+  }
+
+  List<NodeId> getLaggingMembers() {
+    return replicators.keySet().stream().filter(member -> !isCaughtUp(member)).toList();
+  }
+
+  long getReplicatedIndex() {
+    return getMinValue(Replicator::getMatchIndex);
+  }
+
+  long getSentIndex() {
+    return getMinValue(Replicator::getSentIndex);
+  }
+
+  void handleTick(long tickNumber) {
+    replicators.values().forEach(Replicator::handleTick);
+    if (tickNumber % HEARTBEAT_TICKS == 0) {
+      replicators.values().forEach(Replicator::requestHeartbeat);
+      olderCommitIndex = recentCommitIndex;
+      recentCommitIndex = state.getCommitIndex();
+    }
+    if (++transferTicks >= ReplicatedLog.TRANSFER_TIMEOUT_TICKS) {
+      transferTarget = null;
+    }
+    detectDiskStall();
+  }
+
+  void handleResponse(NodeId member, AppendResponse response) {
+    Replicator replicator = replicators.get(member);
+    if (replicator != null) {
+      replicator.handleResponse(response);
+    }
+    // A member that is copying the state may need a commit that only it still knows of.
+    EntryId committed = response.getCommittedEntry();
+    if (response.hasCommittedEntry()
+        && state.containsEntry(committed.getIndex(), committed.getTerm())) {
+      state.raiseCommitIndex(committed.getIndex());
+    }
+  }
+
+  void handleDisconnect(NodeId member) {
+    Replicator replicator = replicators.get(member);
+    if (replicator != null) {
+      replicator.handleDisconnect();
+    }
+  }
+
+  long appendEntry(LogEntry.Builder entry) {
+    long index = storage.getLastIndex() + 1;
+    storage.appendEntry(entry.setTerm(term).setIndex(index).build());
+    if (entry.hasMembers()) {
+      updateMembers();
+    }
+    return index;
+  }
+
+  long startConfirmationRound() {
+    remoteVoters.forEach(Replicator::requestHeartbeat);
+    return ++round;
+  }
+
+  void startTransfer(NodeId target) {
+    transferTarget = target;
+    transferTicks = 0;
+    isCampaignRequested = false;
+  }
+
+  void advanceCommit() {
+    long quorumIndex = getQuorumValue(storage.getDurableIndex(), Replicator::getQuorumIndex);
+    if (quorumIndex > state.getCommitIndex() && storage.getEntryTerm(quorumIndex) == term) {
+      state.raiseCommitIndex(quorumIndex);
+    }
+    if (confirmedRound < round) {
+      confirmedRound = Math.max(confirmedRound, getQuorumValue(round, Replicator::getQuorumRound));
+    }
+    for (Replicator replicator : replicators.values()) {
+      replicator.advanceAdmission(confirmedRound, this::startConfirmationRound);
+    }
+  }
+
+  void sendMessages() {
+    long replicatedIndex = getReplicatedIndex();
+    for (Replicator replicator : replicators.values()) {
+      replicator.sendRequests(round, replicatedIndex);
+    }
+    if (transferTarget != null && !isCampaignRequested) {
+      Replicator target = replicators.get(transferTarget);
+      if (target != null && target.isCaughtUp(storage.getLastIndex())) {
+        isCampaignRequested = true;
+        state.sendMessage(
+            transferTarget, RaftMessage.newBuilder().setCampaignRequest(state.getLastEntry()));
+      }
+    }
+  }
+
+  /** Hands leadership over if the other voters commit while the local disk makes no progress. */
+  private void detectDiskStall() {
+    long durableIndex = storage.getDurableIndex();
+    boolean isStalled =
+        durableIndex == observedDurableIndex && durableIndex < state.getCommitIndex();
+    observedDurableIndex = durableIndex;
+    diskStallTicks = isStalled ? diskStallTicks + 1 : 0;
+    if (diskStallTicks >= DISK_STALL_TICKS && transferTarget == null) {
+      diskStallTicks = 0;
+      storage.getMembers().voters().stream()
+          .filter(this::isCaughtUp)
+          .findFirst()
+          .ifPresent(this::startTransfer);
+    }
+  }
+
+  private boolean isCaughtUp(NodeId member) {
+    Replicator replicator = replicators.get(member);
+    return replicator != null && replicator.isCaughtUp(olderCommitIndex);
+  }
+
+  private void updateMembers() {
+    GroupMembers members = storage.getMembers();
+    replicators.keySet().removeIf(member -> !members.isMember(member));
+    remoteVoters.clear();
+    for (NodeId member : members.getAllMembers()) {
+      if (!member.equals(state.getContext().localNode())) {
+        Replicator replicator =
+            replicators.computeIfAbsent(member, _ -> new Replicator(state, member));
+        if (members.voters().contains(member)) {
+          remoteVoters.add(replicator);
+        }
+      }
+    }
+  }
+
+  /** Returns the greatest value that a majority of the voters has reached. */
+  private long getQuorumValue(long localValue, ToLongFunction<Replicator> remoteValue) {
+    long[] values = new long[remoteVoters.size() + 1];
+    for (int index = 0; index < remoteVoters.size(); index++) {
+      values[index] = remoteValue.applyAsLong(remoteVoters.get(index));
+    }
+    values[remoteVoters.size()] = localValue;
+    Arrays.sort(values);
+    return values[(values.length - 1) / 2];
+  }
+
+  private long getMinValue(ToLongFunction<Replicator> remoteValue) {
+    long minValue = storage.getLastIndex();
+    for (Replicator replicator : replicators.values()) {
+      minValue = Math.min(minValue, remoteValue.applyAsLong(replicator));
+    }
+    return minValue;
+  }
+}

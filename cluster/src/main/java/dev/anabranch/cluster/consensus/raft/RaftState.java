@@ -1,0 +1,99 @@
+package dev.anabranch.cluster.consensus.raft;
+
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.consensus.EntryId;
+import dev.anabranch.protocol.consensus.RaftMessage;
+import org.jspecify.annotations.Nullable;
+
+/** The volatile state that a replica's roles share. */
+final class RaftState {
+  private final RaftContext context;
+  private final RaftStorage storage;
+  private long commitIndex;
+  private @Nullable NodeId leader;
+  private long recoveryNonce;
+
+  RaftState(RaftContext context) {
+    this.context = context;
+    storage = context.storage();
+    commitIndex = context.replicatedState().getApplied().getIndex();
+    startRecovery();
+  }
+
+  RaftContext getContext() {
+    return context;
+  }
+
+  long getTerm() {
+    return storage.getCurrentTerm();
+  }
+
+  /** Moves on to {@code term} if it is newer than the current one. */
+  void observeTerm(long term) {
+    if (term > getTerm()) {
+      storage.saveVote(term, null);
+      leader = null;
+    }
+  }
+
+  long getCommitIndex() {
+    return commitIndex;
+  }
+
+  void raiseCommitIndex(long index) {
+    commitIndex = Math.max(commitIndex, index);
+  }
+
+  @Nullable NodeId getLeader() {
+    return leader;
+  }
+
+  void setLeader(@Nullable NodeId node) {
+    leader = node;
+  }
+
+  boolean isLeader() {
+    return context.localNode().equals(leader);
+  }
+
+  boolean isRecovering() {
+    return recoveryNonce != 0;
+  }
+
+  /** Returns the number that identifies this period of recovery, or 0 outside one. */
+  long getRecoveryNonce() {
+    return recoveryNonce;
+  }
+
+  void startRecovery() {
+    recoveryNonce = context.random().nextLong() | 1;
+  }
+
+  void finishRecovery() {
+    recoveryNonce = 0;
+  }
+
+  EntryId getLastEntry() {
+    return EntryIds.create(storage.getEntryTerm(storage.getLastIndex()), storage.getLastIndex());
+  }
+
+  /** Returns whether the log is known to have, or to have had, the entry. */
+  boolean containsEntry(long index, long term) {
+    return index >= storage.getBaseIndex()
+        && index <= storage.getLastIndex()
+        && storage.getEntryTerm(index) == term;
+  }
+
+  /** Returns the last index up to {@code maxIndex} whose term is at most {@code maxTerm}. */
+  long findLastIndex(long maxIndex, long maxTerm) {
+    long index = Math.min(maxIndex, storage.getLastIndex());
+    while (index >= storage.getBaseIndex() && storage.getEntryTerm(index) > maxTerm) {
+      index--;
+    }
+    return index;
+  }
+
+  void sendMessage(NodeId target, RaftMessage.Builder message) {
+    context.sender().accept(target, message.setTerm(getTerm()));
+  }
+}

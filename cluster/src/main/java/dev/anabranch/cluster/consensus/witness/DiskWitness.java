@@ -1,0 +1,233 @@
+package dev.anabranch.cluster.consensus.witness;
+
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.PeerMessageType;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.cluster.transport.Transport;
+import dev.anabranch.cluster.wal.WriteAheadLog;
+import dev.anabranch.protocol.consensus.DiskMark;
+import dev.anabranch.protocol.consensus.DiskQuery;
+import dev.anabranch.protocol.consensus.DiskVerdict;
+import dev.anabranch.protocol.consensus.DiskVerdict.Result;
+import dev.anabranch.protocol.consensus.LogRecord;
+import dev.anabranch.protocol.consensus.WitnessState;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The last resort for replicas that no leader can admit while a voter is down, as after a power cut
+ * that one node does not survive. It runs on the control loop.
+ *
+ * <p>A <em>run</em> is the life of a process from the moment at which one of its replicas counts
+ * towards a majority. During a run the node writes a numbered mark to its log twice a second and,
+ * once that is durable, sends it to its witnesses, which store it in their own logs. After a
+ * restart the node asks them about the last mark on its disk. If one finds it current and none
+ * finds it old, the replicas that counted in that mark's run count again.
+ *
+ * <p>Assumption: no disk is replaced by a copy that was taken within two seconds of the moment at
+ * which all its reachable witnesses stopped. Nothing distinguishes that from a power cut.
+ */
+public final class DiskWitness {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DiskWitness.class);
+  private static final Duration MARK_INTERVAL = Duration.ofMillis(500);
+
+  /** Gives the safer ways of recovery, and witnesses that would object, five seconds. */
+  private static final int VERDICT_DELAY_TICKS = 10;
+
+  private static final PeerMessageType<DiskMark> MARK =
+      new PeerMessageType<>("witness.mark", TrafficClass.CONTROL, DiskMark.parser());
+  private static final PeerMessageType<DiskQuery> QUERY =
+      new PeerMessageType<>("witness.query", TrafficClass.CONTROL, DiskQuery.parser());
+  private static final PeerMessageType<DiskVerdict> VERDICT =
+      new PeerMessageType<>("witness.verdict", TrafficClass.CONTROL, DiskVerdict.parser());
+
+  /** The replicas of the node. Its methods run on the control loop. */
+  public interface Replicas {
+    /** Returns the members of all local groups. */
+    NavigableSet<NodeId> getMembers();
+
+    boolean hasRecoveringReplica();
+
+    /** Ends the recovery of the replicas that counted towards majorities in run {@code runId}. */
+    void trustRun(long runId);
+  }
+
+  private final EventLoop loop;
+  private final Transport transport;
+  private final WriteAheadLog writeAheadLog;
+  private final PeerNotes peerNotes;
+  private final long runId;
+  private final boolean isLogDamaged;
+  private final DiskMark recoveredMark;
+  private final AtomicBoolean isRunRequested = new AtomicBoolean();
+  private final Set<NodeId> vouchers = new TreeSet<>();
+  private List<NodeId> witnesses = List.of();
+  private DiskMark mark;
+  private boolean isDecided;
+  private boolean isSyncRunning;
+  private long tickCount;
+
+  /** With {@code isDiskSuspect}, no witness can vouch for the disk, even after another restart. */
+  public DiskWitness(
+      NodeRuntime runtime,
+      Transport transport,
+      WriteAheadLog writeAheadLog,
+      WitnessState recovered,
+      boolean isDiskSuspect) {
+    this.transport = transport;
+    this.writeAheadLog = writeAheadLog;
+    loop = runtime.getControlLoop();
+    peerNotes = new PeerNotes(recovered.getNotesList());
+    runId = runtime.getRandom().nextLong() | 1;
+    isLogDamaged = recovered.getLogDamaged();
+    recoveredMark = recovered.getMark();
+    mark = isDiskSuspect ? createFirstMark() : recoveredMark;
+    isDecided = isDiskSuspect || recoveredMark.getRunId() == 0;
+    if (isDiskSuspect) {
+      appendState();
+    }
+  }
+
+  public long getRunId() {
+    return runId;
+  }
+
+  /** Returns whether synced records have ever been lost from this disk's log. */
+  public boolean isLogDamaged() {
+    return isLogDamaged;
+  }
+
+  public void start(Replicas replicas) {
+    transport.subscribe(MARK, (peer, peerMark) -> loop.execute(() -> handleMark(peer, peerMark)));
+    transport.subscribe(QUERY, (peer, query) -> loop.execute(() -> handleQuery(peer, query)));
+    transport.subscribe(
+        VERDICT, (peer, verdict) -> loop.execute(() -> handleVerdict(peer, verdict)));
+    transport.addDisconnectListener(
+        (peer, trafficClass) -> {
+          if (trafficClass == TrafficClass.CONTROL) {
+            loop.execute(() -> peerNotes.recordDisconnect(peer));
+          }
+        });
+    loop.execute(() -> handleTick(replicas));
+  }
+
+  /** Starts the run, unless it has started. Any thread can call this. */
+  public void startRun() {
+    if (!isRunRequested.getAndSet(true)) {
+      loop.execute(
+          () -> {
+            mark = mark.getRunId() == runId ? mark : createFirstMark();
+            writeMark();
+          });
+    }
+  }
+
+  /** Appends the mark and the notes, which makes their earlier records redundant. */
+  public void appendState() {
+    WitnessState.Builder state =
+        WitnessState.newBuilder()
+            .setMark(mark)
+            .setLogDamaged(isLogDamaged)
+            .addAllNotes(peerNotes.encodeNotes());
+    writeAheadLog.append(LogRecord.newBuilder().setWitnessState(state).build());
+  }
+
+  private DiskMark createFirstMark() {
+    return DiskMark.newBuilder()
+        .setRunNumber(recoveredMark.getRunNumber() + 1)
+        .setRunId(runId)
+        .build();
+  }
+
+  private void handleTick(Replicas replicas) {
+    witnesses = WitnessSelection.selectWitnesses(transport.getLocalNode(), replicas.getMembers());
+    peerNotes.handleTick();
+    if (!isSyncRunning && !(witnesses.isEmpty() && peerNotes.isEmpty())) {
+      writeMark();
+    }
+    if (!isDecided) {
+      seekVerdict(replicas);
+    }
+    loop.schedule(MARK_INTERVAL, () -> handleTick(replicas));
+  }
+
+  private void writeMark() {
+    boolean isRunning = mark.getRunId() == runId;
+    if (isRunning) {
+      mark = mark.toBuilder().setSequence(mark.getSequence() + 1).build();
+    }
+    DiskMark writtenMark = mark;
+    appendState();
+    isSyncRunning = true;
+    writeAheadLog.sync(
+        () ->
+            loop.execute(
+                () -> {
+                  isSyncRunning = false;
+                  if (isRunning) {
+                    witnesses.forEach(witness -> transport.send(witness, MARK, writtenMark));
+                  }
+                }));
+  }
+
+  private void handleMark(NodeId peer, DiskMark peerMark) {
+    if (peerNotes.recordMark(peer, peerMark)) {
+      appendState();
+      writeAheadLog.sync(() -> {});
+    }
+  }
+
+  private void handleQuery(NodeId peer, DiskQuery query) {
+    DiskVerdict.Builder verdict =
+        DiskVerdict.newBuilder()
+            .setCurrentRunId(query.getCurrentRunId())
+            .setResult(peerNotes.judgeDisk(peer, query));
+    transport.send(peer, VERDICT, verdict.build());
+  }
+
+  private void handleVerdict(NodeId witness, DiskVerdict verdict) {
+    if (isDecided || verdict.getCurrentRunId() != runId) {
+      return;
+    }
+    if (verdict.getResult() == Result.OLD) {
+      LOGGER.warn("Witness {} has seen a newer disk of this node. Catching up first", witness);
+      isDecided = true;
+    } else if (verdict.getResult() == Result.CURRENT) {
+      vouchers.add(witness);
+    }
+  }
+
+  private void seekVerdict(Replicas replicas) {
+    if (++tickCount > VERDICT_DELAY_TICKS) {
+      if (!replicas.hasRecoveringReplica()) {
+        isDecided = true;
+      } else if (isVouchedFor()) {
+        LOGGER.info("Witnesses {} vouch for this node's disk", vouchers);
+        isDecided = true;
+        replicas.trustRun(recoveredMark.getRunId());
+      }
+    }
+    DiskQuery query =
+        DiskQuery.newBuilder().setRecoveredMark(recoveredMark).setCurrentRunId(runId).build();
+    witnesses.forEach(witness -> transport.send(witness, QUERY, query));
+  }
+
+  /** A connection between sites can close while both nodes run, so local witnesses decide. */
+  private boolean isVouchedFor() {
+    return witnesses.stream().anyMatch(this::isLocal)
+        ? vouchers.stream().anyMatch(this::isLocal)
+        : !vouchers.isEmpty();
+  }
+
+  private boolean isLocal(NodeId node) {
+    return node.site().equals(transport.getLocalNode().site());
+  }
+}
