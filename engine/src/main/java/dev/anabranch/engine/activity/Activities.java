@@ -1,0 +1,101 @@
+package dev.anabranch.engine.activity;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_STARTED;
+
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.Times;
+import dev.anabranch.engine.task.EventBuffer;
+import dev.anabranch.engine.task.EventReferences;
+import dev.anabranch.engine.task.WorkflowTaskScheduler;
+import dev.anabranch.protocol.state.PendingActivity;
+import dev.anabranch.protocol.state.PendingActivityOrBuilder;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.RunStateOrBuilder;
+import dev.anabranch.protocol.transition.StepReceipt;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import io.temporal.api.history.v1.ActivityTaskCompletedEventAttributes;
+import io.temporal.api.history.v1.ActivityTaskStartedEventAttributes;
+import io.temporal.api.history.v1.HistoryEvent;
+import org.jspecify.annotations.Nullable;
+
+/** Lookups on pending activities, and the events that end one. */
+public final class Activities {
+  private Activities() {}
+
+  public static boolean isRunning(PendingActivityOrBuilder activity) {
+    return activity.hasStartTransitionId();
+  }
+
+  public static boolean isDispatchable(PendingActivity activity) {
+    return !isRunning(activity) && !activity.getInBackoff() && !activity.hasPause();
+  }
+
+  public static @Nullable PendingActivity findActivity(RunState run, long scheduledEventId) {
+    int index = findIndex(run, scheduledEventId);
+    return index < 0 ? null : run.getActivities(index);
+  }
+
+  static @Nullable PendingActivity findActivityById(RunState run, String activityId) {
+    return Runs.findFirst(
+        run.getActivitiesList(),
+        activity -> activity.getAttributes().getActivityId().equals(activityId));
+  }
+
+  static int findIndex(RunStateOrBuilder run, long scheduledEventId) {
+    return Runs.findIndex(
+        run.getActivitiesList(), activity -> activity.getScheduledEventId() == scheduledEventId);
+  }
+
+  /** Saves the result of a step, and schedules a workflow task. */
+  public static void completeActivity(
+      Decision decision,
+      PendingActivity activity,
+      ActivityTaskCompletedEventAttributes completion,
+      boolean salvaged) {
+    StepReceipt.Builder receipt =
+        StepReceipt.newBuilder()
+            .setStepKey(activity.getStepKey())
+            .setActivityId(activity.getAttributes().getActivityId())
+            .setActivityType(activity.getAttributes().getActivityType().getName())
+            .setAttempt(activity.getAttempt())
+            .setSalvaged(salvaged);
+    long startedEventId = addStartedEvent(decision, activity);
+    EventBuffer.addEvent(
+        decision,
+        decision
+            .createEvent(EVENT_TYPE_ACTIVITY_TASK_COMPLETED)
+            .setActivityTaskCompletedEventAttributes(
+                completion.toBuilder()
+                    .setScheduledEventId(activity.getScheduledEventId())
+                    .setStartedEventId(startedEventId)),
+        TransitionRecord.newBuilder().setStep(receipt));
+    WorkflowTaskScheduler.notifyWorkflow(decision);
+  }
+
+  /** Adds a Failed, TimedOut or Canceled event, after the Started event of a running attempt. */
+  static void closeActivity(
+      Decision decision, PendingActivity activity, HistoryEvent.Builder outcome) {
+    long startedEventId = isRunning(activity) ? addStartedEvent(decision, activity) : 0;
+    EventReferences.setReferences(outcome, activity.getScheduledEventId(), startedEventId);
+    EventBuffer.addEvent(decision, outcome);
+  }
+
+  /** Only the last attempt enters the history, together with its outcome. */
+  private static long addStartedEvent(Decision decision, PendingActivity activity) {
+    var attributes =
+        ActivityTaskStartedEventAttributes.newBuilder()
+            .setScheduledEventId(activity.getScheduledEventId())
+            .setIdentity(activity.getWorkerIdentity())
+            .setAttempt(activity.getAttempt());
+    if (activity.hasLastFailure()) {
+      attributes.setLastFailure(activity.getLastFailure());
+    }
+    HistoryEvent.Builder event = decision.createEvent(EVENT_TYPE_ACTIVITY_TASK_STARTED);
+    if (isRunning(activity)) {
+      event.setEventTime(Times.toTimestamp(activity.getStartedTimeMillis()));
+    }
+    return EventBuffer.addEvent(decision, event.setActivityTaskStartedEventAttributes(attributes));
+  }
+}

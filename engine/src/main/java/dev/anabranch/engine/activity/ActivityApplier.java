@@ -1,0 +1,167 @@
+package dev.anabranch.engine.activity;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.hash.Hasher;
+import dev.anabranch.engine.state.Fingerprints;
+import dev.anabranch.engine.state.Times;
+import dev.anabranch.engine.task.EventReferences;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.state.PendingActivity;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.ActivityAttemptFailed;
+import dev.anabranch.protocol.transition.ActivityAttemptReleased;
+import dev.anabranch.protocol.transition.ActivityAttemptStarted;
+import dev.anabranch.protocol.transition.ActivityHeartbeatRecorded;
+import dev.anabranch.protocol.transition.ActivityModified;
+import dev.anabranch.protocol.transition.ActivityRetryDue;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.function.Consumer;
+
+/** Applies the events of activities and the records of their attempts. */
+public final class ActivityApplier {
+  private ActivityApplier() {}
+
+  public static void applyScheduled(RunState.Builder run, HistoryEvent event) {
+    var attributes = event.getActivityTaskScheduledEventAttributes();
+    Hasher hasher = Fingerprints.createHasher().putLong(run.getLastStepKey());
+    Fingerprints.putString(hasher, attributes.getActivityType().getName());
+    long stepKey = Fingerprints.putPayloads(hasher, attributes.getInput()).hash().asLong();
+    long timeMillis = Times.toMillis(event.getEventTime());
+    if (event.getEventId() <= run.getOrigin().getBaseEventId()) {
+      // The timeouts of an activity that a reset inherits count from the reset.
+      timeMillis = run.getResetTimeMillis();
+    }
+    run.setLastStepKey(stepKey)
+        .addActivities(
+            PendingActivity.newBuilder()
+                .setScheduledEventId(event.getEventId())
+                .setAttributes(attributes)
+                .setScheduledTimeMillis(timeMillis)
+                .setAttemptTimeMillis(timeMillis)
+                .setStepKey(stepKey)
+                .setAttempt(1));
+  }
+
+  public static void applyCancelRequested(RunState.Builder run, HistoryEvent event) {
+    long scheduledEventId =
+        event.getActivityTaskCancelRequestedEventAttributes().getScheduledEventId();
+    // The activity is gone if its outcome is buffered.
+    if (Activities.findIndex(run, scheduledEventId) >= 0) {
+      modifyActivity(
+          run,
+          scheduledEventId,
+          activity -> activity.setCancelRequestedEventId(event.getEventId()));
+    }
+  }
+
+  public static void applyClosed(RunState.Builder run, HistoryEvent event) {
+    int index = Activities.findIndex(run, EventReferences.getInitiatingEventId(event));
+    if (index >= 0) {
+      run.removeActivities(index);
+    }
+  }
+
+  public static void applyAttemptStarted(
+      RunState.Builder run,
+      ActivityAttemptStarted started,
+      TransitionId transitionId,
+      long timeMillis) {
+    modifyActivity(
+        run,
+        started.getScheduledEventId(),
+        activity ->
+            activity
+                .setStartTransitionId(transitionId)
+                .setStartedTimeMillis(timeMillis)
+                .setWorkerIdentity(started.getIdentity())
+                .setRequestId(started.getRequestId()));
+  }
+
+  public static void applyAttemptReleased(RunState.Builder run, ActivityAttemptReleased released) {
+    modifyActivity(run, released.getScheduledEventId(), ActivityApplier::endAttempt);
+  }
+
+  public static void applyAttemptFailed(
+      RunState.Builder run, ActivityAttemptFailed failed, long timeMillis) {
+    modifyActivity(
+        run,
+        failed.getScheduledEventId(),
+        activity -> {
+          activity
+              .setAttempt(activity.getAttempt() + 1)
+              .setLastFailure(failed.getFailure())
+              .setLastFailureTimeMillis(timeMillis);
+          setAttemptTime(activity, failed.getRetryTimeMillis(), timeMillis);
+          endAttempt(activity);
+        });
+  }
+
+  public static void applyRetryDue(RunState.Builder run, ActivityRetryDue due) {
+    modifyActivity(run, due.getScheduledEventId(), PendingActivity.Builder::clearInBackoff);
+  }
+
+  public static void applyHeartbeat(
+      RunState.Builder run, ActivityHeartbeatRecorded heartbeat, long timeMillis) {
+    modifyActivity(
+        run,
+        heartbeat.getScheduledEventId(),
+        activity -> {
+          activity.setHeartbeatTimeMillis(timeMillis).clearHeartbeatDetails();
+          if (heartbeat.hasDetails()) {
+            activity.setHeartbeatDetails(heartbeat.getDetails());
+          }
+        });
+  }
+
+  public static void applyModified(
+      RunState.Builder run, ActivityModified modified, long timeMillis) {
+    modifyActivity(
+        run,
+        modified.getScheduledEventId(),
+        activity -> {
+          if (modified.hasPause()) {
+            activity.setPause(modified.getPause());
+          } else if (modified.getUnpause()) {
+            activity.clearPause();
+          }
+          if (modified.hasOptions()) {
+            ActivityOptionsCodec.replaceOptions(activity, modified.getOptions());
+          }
+          activity
+              .setResetAttempts(activity.getResetAttempts() || modified.getResetAttempts())
+              .setResetHeartbeat(activity.getResetHeartbeat() || modified.getResetHeartbeat());
+          if (!Activities.isRunning(activity)) {
+            endAttempt(activity);
+            if (modified.getRetryTimeMillis() != 0) {
+              setAttemptTime(activity, modified.getRetryTimeMillis(), timeMillis);
+            }
+          }
+        });
+  }
+
+  private static void setAttemptTime(
+      PendingActivity.Builder activity, long attemptTimeMillis, long nowMillis) {
+    activity.setAttemptTimeMillis(attemptTimeMillis).setInBackoff(attemptTimeMillis > nowMillis);
+  }
+
+  /** Forgets the running attempt, and performs the resets that waited for its end. */
+  private static void endAttempt(PendingActivity.Builder activity) {
+    if (activity.getResetAttempts()) {
+      activity.setAttempt(1);
+    }
+    if (activity.getResetHeartbeat()) {
+      activity.clearHeartbeatDetails().clearHeartbeatTimeMillis();
+    }
+    activity.clearStartTransitionId().clearRequestId().clearResetAttempts().clearResetHeartbeat();
+  }
+
+  private static void modifyActivity(
+      RunState.Builder run, long scheduledEventId, Consumer<PendingActivity.Builder> change) {
+    int index = Activities.findIndex(run, scheduledEventId);
+    checkState(index >= 0, "Run %s has no pending activity %s", run.getRunId(), scheduledEventId);
+    PendingActivity.Builder activity = run.getActivities(index).toBuilder();
+    change.accept(activity);
+    run.setActivities(index, activity);
+  }
+}

@@ -1,0 +1,63 @@
+package dev.anabranch.engine.activity;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.anabranch.engine.state.Priorities;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.TaskTokens;
+import dev.anabranch.engine.state.Times;
+import dev.anabranch.protocol.state.PendingActivity;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.protocol.state.WorkflowState;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+
+/** Builds what a worker receives for an attempt of an activity. */
+public final class ActivityPollResponses {
+  private ActivityPollResponses() {}
+
+  /** Returns the response for the running attempt of the activity {@code scheduledEventId}. */
+  public static PollActivityTaskQueueResponse buildResponse(
+      String namespaceId, String namespaceName, WorkflowState state, long scheduledEventId) {
+    RunState run = state.getRun();
+    PendingActivity activity = requireNonNull(Activities.findActivity(run, scheduledEventId));
+    var attributes = activity.getAttributes();
+    TaskToken token =
+        TaskTokens.createToken(namespaceId, state.getWorkflowId(), run)
+            .setScheduledEventId(scheduledEventId)
+            .setAttempt(activity.getAttempt())
+            .setStartTransitionId(activity.getStartTransitionId())
+            .setWorkflowTaskQueue(
+                run.hasStickyQueue()
+                    ? run.getStickyQueue().getName()
+                    : run.getStart().getTaskQueue().getName())
+            .setWorkflowTaskQueueIsSticky(run.hasStickyQueue())
+            .build();
+    var response =
+        PollActivityTaskQueueResponse.newBuilder()
+            .setTaskToken(token.toByteString())
+            .setWorkflowNamespace(namespaceName)
+            .setWorkflowType(run.getStart().getWorkflowType())
+            .setWorkflowExecution(Runs.toExecution(state.getWorkflowId(), run.getRunId()))
+            .setActivityType(attributes.getActivityType())
+            .setActivityId(attributes.getActivityId())
+            .setHeader(attributes.getHeader())
+            .setScheduledTime(Times.toTimestamp(activity.getScheduledTimeMillis()))
+            .setCurrentAttemptScheduledTime(Times.toTimestamp(activity.getAttemptTimeMillis()))
+            .setStartedTime(Times.toTimestamp(activity.getStartedTimeMillis()))
+            .setAttempt(activity.getAttempt())
+            .setScheduleToCloseTimeout(attributes.getScheduleToCloseTimeout())
+            .setStartToCloseTimeout(attributes.getStartToCloseTimeout())
+            .setHeartbeatTimeout(attributes.getHeartbeatTimeout())
+            .setRetryPolicy(attributes.getRetryPolicy())
+            .setPriority(
+                Priorities.inherit(run.getStart().getPriority(), attributes.getPriority()));
+    if (attributes.hasInput()) {
+      response.setInput(attributes.getInput());
+    }
+    if (activity.hasHeartbeatDetails()) {
+      response.setHeartbeatDetails(activity.getHeartbeatDetails());
+    }
+    return response.build();
+  }
+}

@@ -1,0 +1,148 @@
+package dev.anabranch.engine.activity;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_TIMED_OUT;
+import static io.temporal.api.enums.v1.RetryState.RETRY_STATE_IN_PROGRESS;
+import static io.temporal.api.enums.v1.RetryState.RETRY_STATE_TIMEOUT;
+import static io.temporal.api.enums.v1.TimeoutType.TIMEOUT_TYPE_HEARTBEAT;
+import static io.temporal.api.enums.v1.TimeoutType.TIMEOUT_TYPE_SCHEDULE_TO_CLOSE;
+import static io.temporal.api.enums.v1.TimeoutType.TIMEOUT_TYPE_SCHEDULE_TO_START;
+import static io.temporal.api.enums.v1.TimeoutType.TIMEOUT_TYPE_START_TO_CLOSE;
+
+import dev.anabranch.engine.state.Deadlines;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.RetryPolicies;
+import dev.anabranch.protocol.state.PendingActivity;
+import dev.anabranch.protocol.transition.ActivityRetryDue;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import io.temporal.api.enums.v1.RetryState;
+import io.temporal.api.enums.v1.TimeoutType;
+import io.temporal.api.failure.v1.Failure;
+import io.temporal.api.failure.v1.TimeoutFailureInfo;
+import io.temporal.api.history.v1.ActivityTaskTimedOutEventAttributes;
+
+/** The deadlines of an activity: its four timeouts and its retry backoff. */
+public final class ActivityTimeouts {
+  private ActivityTimeouts() {}
+
+  public static long getDeadlineMillis(PendingActivity activity) {
+    long timeoutMillis = getTimeoutMillis(activity, getEarliestTimeout(activity));
+    return activity.getInBackoff()
+        ? Math.min(timeoutMillis, activity.getAttemptTimeMillis())
+        : timeoutMillis;
+  }
+
+  /** Returns when the schedule-to-close timeout elapses, or {@link Deadlines#NONE}. */
+  public static long getExpirationMillis(PendingActivity activity) {
+    return Deadlines.addTimeout(
+        activity.getScheduledTimeMillis(), activity.getAttributes().getScheduleToCloseTimeout());
+  }
+
+  /** Records the timeouts and backoffs that have elapsed. Returns whether any activity ended. */
+  public static boolean fireDueDeadlines(Decision decision) {
+    boolean hasClosedActivity = false;
+    for (PendingActivity activity : decision.getRun().getActivitiesList()) {
+      TimeoutType type = getEarliestTimeout(activity);
+      if (getTimeoutMillis(activity, type) <= decision.getTimeMillis()) {
+        hasClosedActivity |= timeOutAttempt(decision, activity, type);
+      } else if (getDeadlineMillis(activity) <= decision.getTimeMillis()) {
+        decision.appendRecord(
+            TransitionRecord.newBuilder()
+                .setActivityRetryDue(
+                    ActivityRetryDue.newBuilder()
+                        .setScheduledEventId(activity.getScheduledEventId())));
+      }
+    }
+    return hasClosedActivity;
+  }
+
+  /**
+   * Times out, ahead of its deadline, each attempt that started under an earlier failover version
+   * and that its retry policy allows to run again. Returns how many there were.
+   */
+  public static int retryAttemptsOfEarlierVersions(Decision decision) {
+    int retryCount = 0;
+    for (PendingActivity activity : decision.getRun().getActivitiesList()) {
+      if (Activities.isRunning(activity)
+          && activity.getStartTransitionId().getFailoverVersion() < decision.getFailoverVersion()
+          && ActivityRetries.retryAttempt(
+                  decision, activity, createFailure(TIMEOUT_TYPE_START_TO_CLOSE).build())
+              == RETRY_STATE_IN_PROGRESS) {
+        retryCount++;
+      }
+    }
+    return retryCount;
+  }
+
+  /** On a tie, the timeout of the attempt precedes the schedule-to-close timeout. */
+  private static TimeoutType getEarliestTimeout(PendingActivity activity) {
+    TimeoutType earliest = TIMEOUT_TYPE_SCHEDULE_TO_START;
+    if (Activities.isRunning(activity)) {
+      earliest = getEarlier(activity, TIMEOUT_TYPE_START_TO_CLOSE, TIMEOUT_TYPE_HEARTBEAT);
+    }
+    return getEarlier(activity, earliest, TIMEOUT_TYPE_SCHEDULE_TO_CLOSE);
+  }
+
+  private static TimeoutType getEarlier(
+      PendingActivity activity, TimeoutType first, TimeoutType second) {
+    return getTimeoutMillis(activity, first) <= getTimeoutMillis(activity, second) ? first : second;
+  }
+
+  private static long getTimeoutMillis(PendingActivity activity, TimeoutType type) {
+    var attributes = activity.getAttributes();
+    return switch (type) {
+      case TIMEOUT_TYPE_SCHEDULE_TO_CLOSE -> getExpirationMillis(activity);
+      case TIMEOUT_TYPE_SCHEDULE_TO_START ->
+          activity.hasPause()
+              ? Deadlines.NONE
+              : Deadlines.addTimeout(
+                  activity.getAttemptTimeMillis(), attributes.getScheduleToStartTimeout());
+      case TIMEOUT_TYPE_START_TO_CLOSE ->
+          Deadlines.addTimeout(
+              activity.getStartedTimeMillis(), attributes.getStartToCloseTimeout());
+      case TIMEOUT_TYPE_HEARTBEAT ->
+          Deadlines.addTimeout(
+              Math.max(activity.getStartedTimeMillis(), activity.getHeartbeatTimeMillis()),
+              attributes.getHeartbeatTimeout());
+      case TIMEOUT_TYPE_UNSPECIFIED, UNRECOGNIZED -> Deadlines.NONE;
+    };
+  }
+
+  /** Returns whether the activity ended, rather than being retried. */
+  private static boolean timeOutAttempt(
+      Decision decision, PendingActivity activity, TimeoutType type) {
+    Failure.Builder failure = createFailure(type);
+    RetryState retryState = ActivityRetries.retryAttempt(decision, activity, failure.build());
+    if (retryState == RETRY_STATE_IN_PROGRESS) {
+      return false;
+    }
+    if (retryState == RETRY_STATE_TIMEOUT && type != TIMEOUT_TYPE_SCHEDULE_TO_START) {
+      // No retry fits before the schedule-to-close timeout.
+      failure = createFailure(TIMEOUT_TYPE_SCHEDULE_TO_CLOSE);
+    }
+    if (activity.hasLastFailure()) {
+      failure.setCause(activity.getLastFailure());
+    }
+    if (activity.hasHeartbeatDetails()) {
+      failure
+          .getTimeoutFailureInfoBuilder()
+          .setLastHeartbeatDetails(activity.getHeartbeatDetails());
+    }
+    Activities.closeActivity(
+        decision,
+        activity,
+        decision
+            .createEvent(EVENT_TYPE_ACTIVITY_TASK_TIMED_OUT)
+            .setActivityTaskTimedOutEventAttributes(
+                ActivityTaskTimedOutEventAttributes.newBuilder()
+                    .setFailure(failure)
+                    .setRetryState(retryState)));
+    return true;
+  }
+
+  private static Failure.Builder createFailure(TimeoutType type) {
+    return Failure.newBuilder()
+        .setMessage("activity %s timeout".formatted(RetryPolicies.getTimeoutName(type)))
+        .setSource("Server")
+        .setTimeoutFailureInfo(TimeoutFailureInfo.newBuilder().setTimeoutType(type));
+  }
+}

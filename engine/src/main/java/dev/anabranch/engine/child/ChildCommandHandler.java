@@ -1,0 +1,168 @@
+package dev.anabranch.engine.child;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED;
+import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE;
+import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_UNSPECIFIED;
+import static io.temporal.api.enums.v1.WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_POLICY_ALLOW_DUPLICATE;
+import static io.temporal.api.enums.v1.WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_POLICY_UNSPECIFIED;
+import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_PENDING_CHILD_WORKFLOWS_LIMIT_EXCEEDED;
+
+import com.google.protobuf.Duration;
+import dev.anabranch.engine.message.ExternalCommandHandler;
+import dev.anabranch.engine.message.MessageIds;
+import dev.anabranch.engine.message.Outbox;
+import dev.anabranch.engine.run.StartRequests;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Fields;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.Priorities;
+import dev.anabranch.engine.state.RetryPolicies;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.Times;
+import dev.anabranch.engine.task.CommandContext;
+import dev.anabranch.engine.task.CommandException;
+import dev.anabranch.protocol.state.PendingChild;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.ChildStart;
+import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.protocol.transition.WorkflowMessage;
+import io.temporal.api.command.v1.StartChildWorkflowExecutionCommandAttributes;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.history.v1.StartChildWorkflowExecutionInitiatedEventAttributes;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import java.util.List;
+
+/** Handles the command that starts a child workflow. */
+public final class ChildCommandHandler {
+  private ChildCommandHandler() {}
+
+  public static void startChild(CommandContext context) {
+    Decision decision = context.decision();
+    var command = context.command().getStartChildWorkflowExecutionCommandAttributes();
+    ExternalCommandHandler.checkTarget(decision, command.getNamespace(), command.getWorkflowId());
+    Times.checkNotNegative("WorkflowRunTimeout", command.getWorkflowRunTimeout());
+    Times.checkNotNegative("WorkflowTaskTimeout", command.getWorkflowTaskTimeout());
+    RunState run = decision.getRun();
+    CommandException.checkPendingCount(
+        decision,
+        run.getChildrenCount(),
+        "child workflow executions",
+        WORKFLOW_TASK_FAILED_CAUSE_PENDING_CHILD_WORKFLOWS_LIMIT_EXCEEDED);
+    HistoryEvent.Builder event =
+        context
+            .createEvent(EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED)
+            .setStartChildWorkflowExecutionInitiatedEventAttributes(
+                createAttributes(decision, command)
+                    .setWorkflowTaskCompletedEventId(context.completedEventId()));
+    StartRequests.checkRequest(toStartRequest(run, event.build()).build(), decision.getLimits());
+    String messageId = MessageIds.getNextId(run, MessageIds.getFingerprint(event.build()));
+    TransitionRecord.Builder record = TransitionRecord.newBuilder();
+    // The initiation is an input, so that a winning branch learns of the loser's children.
+    if (ParentClosePolicies.findOrphan(decision.getState(), messageId) == null) {
+      record.setInput(
+          InputReceipt.newBuilder()
+              .setInputId(InputIds.forChild(messageId))
+              .setChildMessageId(messageId)
+              .setParentLineage(run.getOrigin().getLineage()));
+    }
+    decision.appendEvent(event, record);
+    enqueueStart(decision, messageId, event.build());
+  }
+
+  /**
+   * Starts or adopts each child that was pending at the end of {@code events}, after a reset. The
+   * reply brings the result of a child that has closed since.
+   */
+  public static void resendPendingStarts(Decision decision, List<HistoryEvent> events) {
+    for (PendingChild child : decision.getRun().getChildrenList()) {
+      enqueueStart(
+          decision, child.getMessageId(), events.get((int) child.getInitiatedEventId() - 1));
+    }
+  }
+
+  private static void enqueueStart(Decision decision, String messageId, HistoryEvent initiated) {
+    RunState run = decision.getRun();
+    StartWorkflowExecutionRequest.Builder request =
+        toStartRequest(run, initiated).setRequestId(messageId);
+    Outbox.enqueueMessage(
+        decision,
+        WorkflowMessage.newBuilder()
+            .setId(messageId)
+            .setTarget(Runs.toExecution(request.getWorkflowId(), ""))
+            .setInitiatedEventId(initiated.getEventId())
+            .setChildStart(
+                ChildStart.newBuilder()
+                    .setRequest(request)
+                    .setRootExecution(
+                        run.getStart().hasRootWorkflowExecution()
+                            ? run.getStart().getRootWorkflowExecution()
+                            : decision.getExecution())));
+  }
+
+  private static StartChildWorkflowExecutionInitiatedEventAttributes.Builder createAttributes(
+      Decision decision, StartChildWorkflowExecutionCommandAttributes command) {
+    String queueName = command.getTaskQueue().getName();
+    Duration runTimeout =
+        Times.getShorterTimeout(
+            command.getWorkflowRunTimeout(), command.getWorkflowExecutionTimeout());
+    var attributes =
+        StartChildWorkflowExecutionInitiatedEventAttributes.newBuilder()
+            .setNamespace(decision.getContext().namespaceName())
+            .setNamespaceId(decision.getContext().namespaceId())
+            .setWorkflowId(command.getWorkflowId())
+            .setWorkflowType(command.getWorkflowType())
+            .setTaskQueue(
+                queueName.isEmpty()
+                    ? decision.getRun().getStart().getTaskQueue()
+                    : Runs.toNormalQueue(queueName))
+            .setWorkflowExecutionTimeout(command.getWorkflowExecutionTimeout())
+            .setWorkflowRunTimeout(runTimeout)
+            .setWorkflowTaskTimeout(
+                StartRequests.normalizeTaskTimeout(command.getWorkflowTaskTimeout(), runTimeout))
+            .setParentClosePolicyValue(command.getParentClosePolicyValue())
+            .setWorkflowIdReusePolicyValue(command.getWorkflowIdReusePolicyValue())
+            .setControl(command.getControl())
+            .setCronSchedule(command.getCronSchedule());
+    if (command.getParentClosePolicy() == PARENT_CLOSE_POLICY_UNSPECIFIED) {
+      attributes.setParentClosePolicy(PARENT_CLOSE_POLICY_TERMINATE);
+    }
+    if (command.getWorkflowIdReusePolicy() == WORKFLOW_ID_REUSE_POLICY_UNSPECIFIED) {
+      attributes.setWorkflowIdReusePolicy(WORKFLOW_ID_REUSE_POLICY_ALLOW_DUPLICATE);
+    }
+    if (command.hasRetryPolicy()) {
+      attributes.setRetryPolicy(RetryPolicies.normalizePolicy(command.getRetryPolicy()));
+    }
+    Fields.copyIfSet(command.getInput(), attributes::setInput);
+    Fields.copyIfSet(command.getHeader(), attributes::setHeader);
+    Fields.copyIfSet(command.getMemo(), attributes::setMemo);
+    Fields.copyIfSet(command.getSearchAttributes(), attributes::setSearchAttributes);
+    Fields.copyIfSet(command.getPriority(), attributes::setPriority);
+    return attributes;
+  }
+
+  private static StartWorkflowExecutionRequest.Builder toStartRequest(
+      RunState parent, HistoryEvent initiated) {
+    var child = initiated.getStartChildWorkflowExecutionInitiatedEventAttributes();
+    var request =
+        StartWorkflowExecutionRequest.newBuilder()
+            .setWorkflowId(child.getWorkflowId())
+            .setWorkflowType(child.getWorkflowType())
+            .setTaskQueue(child.getTaskQueue())
+            .setWorkflowExecutionTimeout(child.getWorkflowExecutionTimeout())
+            .setWorkflowRunTimeout(child.getWorkflowRunTimeout())
+            .setWorkflowTaskTimeout(child.getWorkflowTaskTimeout())
+            .setWorkflowIdReusePolicyValue(child.getWorkflowIdReusePolicyValue())
+            .setCronSchedule(child.getCronSchedule())
+            .setInput(child.getInput())
+            .setHeader(child.getHeader())
+            .setMemo(child.getMemo())
+            .setSearchAttributes(child.getSearchAttributes())
+            .setUserMetadata(initiated.getUserMetadata())
+            .setPriority(Priorities.inherit(parent.getStart().getPriority(), child.getPriority()));
+    if (child.hasRetryPolicy()) {
+      request.setRetryPolicy(child.getRetryPolicy());
+    }
+    return request;
+  }
+}

@@ -1,0 +1,143 @@
+package dev.anabranch.engine.child;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_FAILED;
+import static io.temporal.api.enums.v1.StartChildWorkflowExecutionFailedCause.START_CHILD_WORKFLOW_EXECUTION_FAILED_CAUSE_WORKFLOW_ALREADY_EXISTS;
+
+import dev.anabranch.engine.message.MessageIds;
+import dev.anabranch.engine.message.Outbox;
+import dev.anabranch.engine.run.CloseEvents;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.task.EventBuffer;
+import dev.anabranch.engine.task.EventReferences;
+import dev.anabranch.engine.task.WorkflowTaskScheduler;
+import dev.anabranch.protocol.state.PendingChild;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.MessageReply;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.protocol.transition.WorkflowMessage;
+import io.temporal.api.common.v1.WorkflowType;
+import io.temporal.api.history.v1.ChildWorkflowExecutionStartedEventAttributes;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.history.v1.StartChildWorkflowExecutionFailedEventAttributes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries the start and the result of a child to its parent.
+ *
+ * <p>A parent identifies a child by the message that started it, never by an event ID, so a child
+ * of a losing branch cannot complete a different child of the winning one.
+ */
+public final class ChildResults {
+  private ChildResults() {}
+
+  /** Sends the result of the closed current run to its parent, if it ends a child's chain. */
+  public static void reportToParent(Decision decision) {
+    RunState run = decision.getRun();
+    String startMessageId = run.getOrigin().getParentMessageId();
+    if (startMessageId.isEmpty() || !CloseEvents.getNextRunId(run.getCloseEvent()).isEmpty()) {
+      return;
+    }
+    Outbox.enqueueMessage(
+        decision,
+        WorkflowMessage.newBuilder()
+            .setId(MessageIds.forChildResult(startMessageId))
+            .setTarget(
+                Runs.toExecution(run.getStart().getParentWorkflowExecution().getWorkflowId(), ""))
+            .setChildMessageId(startMessageId)
+            .setChildResultEvent(
+                ChildResultEvents.createResultEvent(decision.getWorkflowId(), run)));
+  }
+
+  /** Gives the parent the result if it waits for that child. Returns whether it does. */
+  public static boolean deliverResult(
+      Decision decision, HistoryEvent result, InputReceipt receipt) {
+    PendingChild child = findChild(decision, receipt.getChildMessageId());
+    if (child == null) {
+      return false;
+    }
+    addResult(decision, child, result, TransitionRecord.newBuilder().setInput(receipt));
+    WorkflowTaskScheduler.notifyWorkflow(decision);
+    return true;
+  }
+
+  /** Tells the parent whether its child has started. */
+  public static void recordStartReply(
+      Decision decision, WorkflowMessage message, MessageReply reply) {
+    PendingChild child = findChild(decision, message.getId());
+    if (child == null) {
+      return;
+    }
+    boolean isAccepted = reply.getOutcome() == MessageReply.Outcome.OUTCOME_ACCEPTED;
+    if (reply.hasChildResultEvent()) {
+      addResult(decision, child, reply.getChildResultEvent(), TransitionRecord.newBuilder());
+    } else if (child.getRunId().isEmpty()) {
+      EventBuffer.addEvent(
+          decision,
+          isAccepted
+              ? createStartedEvent(decision, child)
+              : createStartFailedEvent(decision, child));
+    } else if (isAccepted) {
+      return;
+    } else {
+      // The child's start rolled back, and another workflow has taken its ID.
+      HistoryEvent result =
+          ChildResultEvents.createTerminatedEvent(
+              decision.getContext().namespaceId(),
+              decision.getContext().namespaceName(),
+              Runs.toExecution(child.getWorkflowId(), child.getRunId()),
+              getType(child));
+      addResult(decision, child, result, TransitionRecord.newBuilder());
+    }
+    WorkflowTaskScheduler.notifyWorkflow(decision);
+  }
+
+  /** The result can overtake the reply to the start. */
+  private static void addResult(
+      Decision decision, PendingChild child, HistoryEvent result, TransitionRecord.Builder record) {
+    long startedEventId =
+        child.getRunId().isEmpty()
+            ? EventBuffer.addEvent(decision, createStartedEvent(decision, child))
+            : child.getStartedEventId();
+    HistoryEvent.Builder event = decision.stampEvent(result.toBuilder().clearEventId());
+    EventReferences.setReferences(event, child.getInitiatedEventId(), startedEventId);
+    EventBuffer.addEvent(decision, event, record);
+  }
+
+  private static @Nullable PendingChild findChild(Decision decision, String messageId) {
+    return Runs.findFirst(
+        decision.getRun().getChildrenList(), child -> child.getMessageId().equals(messageId));
+  }
+
+  private static HistoryEvent.Builder createStartedEvent(Decision decision, PendingChild child) {
+    return decision
+        .createEvent(EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED)
+        .setChildWorkflowExecutionStartedEventAttributes(
+            ChildWorkflowExecutionStartedEventAttributes.newBuilder()
+                .setNamespace(decision.getContext().namespaceName())
+                .setNamespaceId(decision.getContext().namespaceId())
+                .setInitiatedEventId(child.getInitiatedEventId())
+                .setWorkflowExecution(Runs.toExecution(child.getWorkflowId(), child.getMessageId()))
+                .setWorkflowType(getType(child)));
+  }
+
+  private static HistoryEvent.Builder createStartFailedEvent(
+      Decision decision, PendingChild child) {
+    return decision
+        .createEvent(EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_FAILED)
+        .setStartChildWorkflowExecutionFailedEventAttributes(
+            StartChildWorkflowExecutionFailedEventAttributes.newBuilder()
+                .setNamespace(decision.getContext().namespaceName())
+                .setNamespaceId(decision.getContext().namespaceId())
+                .setInitiatedEventId(child.getInitiatedEventId())
+                .setWorkflowId(child.getWorkflowId())
+                .setWorkflowType(getType(child))
+                .setCause(START_CHILD_WORKFLOW_EXECUTION_FAILED_CAUSE_WORKFLOW_ALREADY_EXISTS));
+  }
+
+  private static WorkflowType getType(PendingChild child) {
+    return WorkflowType.newBuilder().setName(child.getWorkflowType()).build();
+  }
+}

@@ -1,0 +1,59 @@
+package dev.anabranch.engine.child;
+
+import dev.anabranch.engine.run.StartHandler;
+import dev.anabranch.engine.run.StartRequests;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.task.WorkflowTaskScheduler;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.MessageReply;
+import dev.anabranch.protocol.transition.RunStarted;
+import dev.anabranch.protocol.transition.WorkflowMessage;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+
+/** Starts a workflow as a child, or adopts it if the same message has started it before. */
+public final class ChildStartHandler {
+  private ChildStartHandler() {}
+
+  public static MessageReply startChild(Decision decision, WorkflowMessage message) {
+    if (isStartedBy(decision.getRun(), message)) {
+      return adoptChild(decision.getWorkflowId(), decision.getRun());
+    }
+    StartWorkflowExecutionRequest request = message.getChildStart().getRequest();
+    if (StartHandler.findConflict(decision, request) != null) {
+      return MessageReply.newBuilder()
+          .setOutcome(MessageReply.Outcome.OUTCOME_ALREADY_EXISTS)
+          .build();
+    }
+    HistoryEvent.Builder event = StartRequests.createStartedEvent(decision, request);
+    event
+        .getWorkflowExecutionStartedEventAttributesBuilder()
+        .setParentWorkflowNamespace(decision.getContext().namespaceName())
+        .setParentWorkflowNamespaceId(decision.getContext().namespaceId())
+        .setParentWorkflowExecution(message.getSender())
+        .setParentInitiatedEventId(message.getInitiatedEventId())
+        .setRootWorkflowExecution(message.getChildStart().getRootExecution());
+    StartHandler.beginChain(
+        decision,
+        request,
+        RunStarted.newBuilder().setRunId(message.getId()).setParentMessageId(message.getId()),
+        event);
+    WorkflowTaskScheduler.notifyWorkflow(decision);
+    return MessageReply.getDefaultInstance();
+  }
+
+  /** Returns whether {@code message} started the chain of {@code run}. */
+  public static boolean isStartedBy(RunState run, WorkflowMessage message) {
+    return message.getId().equals(run.getOrigin().getParentMessageId());
+  }
+
+  /** Returns the reply for a child that exists, given the last run of its chain. */
+  public static MessageReply adoptChild(String workflowId, RunState lastRun) {
+    MessageReply.Builder reply = MessageReply.newBuilder();
+    if (!Runs.isOpen(lastRun)) {
+      reply.setChildResultEvent(ChildResultEvents.createResultEvent(workflowId, lastRun));
+    }
+    return reply.build();
+  }
+}

@@ -1,0 +1,59 @@
+package dev.anabranch.engine.message;
+
+import com.google.common.hash.Hasher;
+import dev.anabranch.engine.state.Fingerprints;
+import dev.anabranch.protocol.state.RunStateOrBuilder;
+import dev.anabranch.protocol.transition.Lineage;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.Collections;
+import java.util.UUID;
+
+/**
+ * Derives the IDs of messages from their content, so that a workflow that rolls back and issues a
+ * command again sends the same message, whatever event ID the command gets.
+ */
+public final class MessageIds {
+  private MessageIds() {}
+
+  /** Returns a hash of what an Initiated event asks for. */
+  public static long getFingerprint(HistoryEvent event) {
+    Hasher hasher = Fingerprints.createHasher().putInt(event.getEventTypeValue());
+    if (event.hasStartChildWorkflowExecutionInitiatedEventAttributes()) {
+      var child = event.getStartChildWorkflowExecutionInitiatedEventAttributes();
+      Fingerprints.putString(hasher, child.getWorkflowId());
+      Fingerprints.putString(hasher, child.getWorkflowType().getName());
+      Fingerprints.putPayloads(hasher, child.getInput());
+    } else if (event.hasSignalExternalWorkflowExecutionInitiatedEventAttributes()) {
+      var signal = event.getSignalExternalWorkflowExecutionInitiatedEventAttributes();
+      Fingerprints.putString(hasher, signal.getWorkflowExecution().getWorkflowId());
+      Fingerprints.putString(hasher, signal.getSignalName());
+      Fingerprints.putPayloads(hasher, signal.getInput());
+    } else {
+      var cancel = event.getRequestCancelExternalWorkflowExecutionInitiatedEventAttributes();
+      Fingerprints.putString(hasher, cancel.getWorkflowExecution().getWorkflowId());
+    }
+    return hasher.hash().asLong();
+  }
+
+  /** Returns the ID, in the form of a UUID, of the next message with {@code fingerprint}. */
+  public static String getNextId(RunStateOrBuilder run, long fingerprint) {
+    int repetitionCount = Collections.frequency(run.getMessageFingerprintsList(), fingerprint);
+    Lineage lineage = run.getOrigin().getLineage();
+    Hasher hasher =
+        Fingerprints.putString(Fingerprints.createHasher(), lineage.getOriginRunId())
+            .putLong(lineage.getRunIndex())
+            .putLong(fingerprint)
+            .putInt(repetitionCount);
+    return UUID.nameUUIDFromBytes(hasher.hash().asBytes()).toString();
+  }
+
+  /** The ID of the message with the result of the child that {@code startMessageId} started. */
+  public static String forChildResult(String startMessageId) {
+    return startMessageId + "/result";
+  }
+
+  /** The ID of the message that applies the parent-close policy to that child. */
+  public static String forParentClose(String startMessageId) {
+    return startMessageId + "/close";
+  }
+}

@@ -1,0 +1,98 @@
+package dev.anabranch.engine.message;
+
+import dev.anabranch.engine.child.ChildResults;
+import dev.anabranch.engine.child.ChildStartHandler;
+import dev.anabranch.engine.run.CancelHandler;
+import dev.anabranch.engine.run.TerminateHandler;
+import dev.anabranch.engine.signal.SignalHandler;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.task.EventBuffer;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.MessageReply;
+import dev.anabranch.protocol.transition.MessageReply.Outcome;
+import dev.anabranch.protocol.transition.WorkflowMessage;
+import io.temporal.api.history.v1.HistoryEvent;
+
+/** Processes a message at its target. Processing a message again has no further effect. */
+public final class MessageReceiver {
+  private MessageReceiver() {}
+
+  /**
+   * Applies {@code message} to the workflow of {@code decision}.
+   *
+   * @param isDuplicate whether the branch has the input {@link InputIds#forMessage} of the message
+   */
+  public static MessageReply receiveMessage(
+      Decision decision, WorkflowMessage message, boolean isDuplicate) {
+    InputReceipt.Builder receipt =
+        InputReceipt.newBuilder().setInputId(InputIds.forMessage(message.getId()));
+    return switch (message.getBodyCase()) {
+      case CHILD_START -> ChildStartHandler.startChild(decision, message);
+      case CHILD_RESULT_EVENT -> {
+        receipt.setChildMessageId(message.getChildMessageId());
+        ChildResults.deliverResult(decision, message.getChildResultEvent(), receipt.build());
+        yield toReply(Outcome.OUTCOME_ACCEPTED);
+      }
+      case REQUEST_EVENT ->
+          toReply(
+              isDuplicate ? Outcome.OUTCOME_ACCEPTED : receiveRequest(decision, message, receipt));
+      case BODY_NOT_SET ->
+          throw Errors.createInvalidArgument("Message %s has no body.", message.getId());
+    };
+  }
+
+  private static Outcome receiveRequest(
+      Decision decision, WorkflowMessage message, InputReceipt.Builder receipt) {
+    RunState run = decision.getRun();
+    if (!decision.hasRun() || !isTarget(decision, message)) {
+      return Outcome.OUTCOME_NOT_FOUND;
+    }
+    HistoryEvent.Builder event = decision.stampEvent(message.getRequestEvent().toBuilder());
+    if (event.hasWorkflowExecutionSignaledEventAttributes()) {
+      return receiveSignal(decision, event, receipt.build());
+    }
+    receipt.setFirstRunId(Runs.getFirstRunId(run));
+    if (event.hasWorkflowExecutionTerminatedEventAttributes()) {
+      if (Runs.isOpen(run)) {
+        TerminateHandler.deliverTermination(decision, event, receipt.build());
+      }
+    } else if (CancelHandler.isCancelable(run)) {
+      CancelHandler.deliverCancel(decision, event, receipt.build());
+    }
+    return Outcome.OUTCOME_ACCEPTED;
+  }
+
+  private static Outcome receiveSignal(
+      Decision decision, HistoryEvent.Builder event, InputReceipt receipt) {
+    if (!decision.hasOpenRun()) {
+      return Outcome.OUTCOME_NOT_FOUND;
+    }
+    if (SignalHandler.isAtSignalLimit(decision.getRun(), decision.getLimits())) {
+      return Outcome.OUTCOME_SIGNAL_LIMIT_EXCEEDED;
+    }
+    SignalHandler.checkNotClosing(decision.getRun());
+    EventBuffer.deliverInput(decision, event, receipt);
+    return Outcome.OUTCOME_ACCEPTED;
+  }
+
+  private static boolean isTarget(Decision decision, WorkflowMessage message) {
+    RunState run = decision.getRun();
+    if (!message.getChildMessageId().isEmpty()) {
+      return message.getChildMessageId().equals(run.getOrigin().getParentMessageId());
+    }
+    String senderId = message.getSender().getWorkflowId();
+    String runId = message.getTarget().getRunId();
+    return !senderId.equals(decision.getWorkflowId())
+        && (runId.isEmpty() || runId.equals(run.getRunId()))
+        && (!message.getChildOnly()
+            || senderId.equals(run.getStart().getParentWorkflowExecution().getWorkflowId()));
+  }
+
+  private static MessageReply toReply(Outcome outcome) {
+    return MessageReply.newBuilder().setOutcome(outcome).build();
+  }
+}

@@ -1,0 +1,67 @@
+package dev.anabranch.engine.message;
+
+import dev.anabranch.engine.child.ChildResults;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.state.WorkflowStateOrBuilder;
+import dev.anabranch.protocol.transition.MessageConfirmed;
+import dev.anabranch.protocol.transition.MessageDelivered;
+import dev.anabranch.protocol.transition.MessageReply;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.protocol.transition.WorkflowMessage;
+
+/**
+ * The messages that a workflow has sent to others.
+ *
+ * <p>An entry is enqueued with the event that causes it, delivered once per failover version, and
+ * removed when two sites store its effect. A site that takes over therefore holds either the effect
+ * or the entry, unless it also lacks the cause.
+ */
+public final class Outbox {
+  private Outbox() {}
+
+  /** Enqueues {@code message} with the current run as its sender. */
+  public static void enqueueMessage(Decision decision, WorkflowMessage.Builder message) {
+    decision.appendRecord(
+        TransitionRecord.newBuilder()
+            .setMessageEnqueued(message.setSender(decision.getExecution())));
+  }
+
+  /** Records that the target has processed {@code message}, and tells the workflow the outcome. */
+  public static void recordReply(Decision decision, WorkflowMessage message, MessageReply reply) {
+    if (!containsMessage(decision.getState(), message)) {
+      return;
+    }
+    decision.appendRecord(
+        TransitionRecord.newBuilder()
+            .setMessageDelivered(MessageDelivered.newBuilder().setMessageId(message.getId())));
+    if (!decision.hasOpenRun() || !message.getSender().equals(decision.getExecution())) {
+      return;
+    }
+    if (message.hasChildStart()) {
+      ChildResults.recordStartReply(decision, message, reply);
+    } else if (message.getInitiatedEventId() != 0) {
+      ExternalReplies.recordReply(decision, message, reply);
+    }
+  }
+
+  /** Removes {@code message}, whose effect can no longer be lost. */
+  public static void confirmMessage(Decision decision, WorkflowMessage message) {
+    if (containsMessage(decision.getState(), message)) {
+      decision.appendRecord(
+          TransitionRecord.newBuilder()
+              .setMessageConfirmed(MessageConfirmed.newBuilder().setMessageId(message.getId())));
+    }
+  }
+
+  static int findIndex(WorkflowStateOrBuilder state, String messageId) {
+    return Runs.findIndex(
+        state.getOutboxList(), entry -> entry.getMessage().getId().equals(messageId));
+  }
+
+  private static boolean containsMessage(WorkflowState state, WorkflowMessage message) {
+    int index = findIndex(state, message.getId());
+    return index >= 0 && state.getOutbox(index).getMessage().equals(message);
+  }
+}

@@ -1,0 +1,136 @@
+package dev.anabranch.engine.reconciliation;
+
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
+
+import dev.anabranch.engine.child.ChildResults;
+import dev.anabranch.engine.child.ParentClosePolicies;
+import dev.anabranch.engine.run.CancelHandler;
+import dev.anabranch.engine.run.ResetHandler;
+import dev.anabranch.engine.run.StartHandler;
+import dev.anabranch.engine.run.TerminateHandler;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.task.EventBuffer;
+import dev.anabranch.engine.task.WorkflowTaskFailures;
+import dev.anabranch.engine.update.UpdateHandler;
+import dev.anabranch.engine.update.Updates;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.update.v1.Request;
+import java.util.List;
+
+/**
+ * Accounts on the winning branch for an input that only losing branches have (R7).
+ *
+ * <p>Every call appends exactly one record with the input's ID, and no limit applies. A signal goes
+ * to the open run of the workflow ID. Any other input goes only to the chain of runs that first
+ * accepted it.
+ */
+public final class ReinjectionHandler {
+  private static final String REOPEN_REASON = "A signal accepted before a failover has arrived.";
+
+  private ReinjectionHandler() {}
+
+  /** Returns whether {@link #reinject} may reopen the run, for which it needs the run's history. */
+  public static boolean requiresHistory(WorkflowState state, WorkflowInput input) {
+    RunState run = state.getRun();
+    return input.getEvent().hasWorkflowExecutionSignaledEventAttributes()
+        && run.getReopenable()
+        && ResetHandler.isResettable(run);
+  }
+
+  /**
+   * Delivers {@code input} if a run can receive it, and records it as late or refused otherwise.
+   *
+   * @param history all events of the current run if {@link #requiresHistory}, otherwise ignored
+   */
+  public static InputDisposition reinject(
+      Decision decision, WorkflowInput input, List<HistoryEvent> history) {
+    // An input on a losing branch shows that the failover was not graceful.
+    WorkflowTaskFailures.replaceTaskOfEarlierVersion(decision);
+    boolean isSignal = input.getEvent().hasWorkflowExecutionSignaledEventAttributes();
+    if (isSignal ? deliverSignal(decision, input, history) : deliverOtherInput(decision, input)) {
+      return INPUT_DISPOSITION_DELIVERED;
+    }
+    InputDisposition disposition = isSignal ? INPUT_DISPOSITION_LATE : INPUT_DISPOSITION_REFUSED;
+    decision.appendRecord(
+        TransitionRecord.newBuilder()
+            .setUndeliveredEvent(input.getEvent())
+            .setInput(input.getReceipt().toBuilder().setDisposition(disposition)));
+    return disposition;
+  }
+
+  /**
+   * Delivers a late signal on an operator's command. If no run is open, the last run is reset to
+   * its last workflow task, whatever that repeats.
+   *
+   * @param history all events of the current run, if it is closed
+   */
+  public static void deliverLateSignal(
+      Decision decision, WorkflowInput input, List<HistoryEvent> history) {
+    if (!Runs.isOpen(decision.requireRun(""))) {
+      ResetHandler.reopenRun(decision, history, REOPEN_REASON);
+    }
+    EventBuffer.deliverInput(decision, copyEvent(decision, input), copyReceipt(input));
+  }
+
+  private static boolean deliverSignal(
+      Decision decision, WorkflowInput input, List<HistoryEvent> history) {
+    if (!decision.hasOpenRun()) {
+      InputReceipt receipt = input.getReceipt();
+      if (receipt.hasStart() && StartHandler.findConflict(decision, receipt.getStart()) == null) {
+        StartHandler.beginChain(decision, receipt.getStart());
+      } else if (requiresHistory(decision.getState(), input)) {
+        ResetHandler.reopenRun(decision, history, REOPEN_REASON);
+      } else {
+        return false;
+      }
+    }
+    EventBuffer.deliverInput(decision, copyEvent(decision, input), copyReceipt(input));
+    return true;
+  }
+
+  private static boolean deliverOtherInput(Decision decision, WorkflowInput input) {
+    HistoryEvent event = input.getEvent();
+    InputReceipt receipt = copyReceipt(input);
+    if (event.hasStartChildWorkflowExecutionInitiatedEventAttributes()) {
+      ParentClosePolicies.recordOrphan(decision, input);
+      return false;
+    }
+    if (!receipt.getChildMessageId().isEmpty()) {
+      return ChildResults.deliverResult(decision, event, receipt);
+    }
+    RunState run = decision.getRun();
+    if (!Runs.isOpen(run) || !Runs.getFirstRunId(run).equals(receipt.getFirstRunId())) {
+      return false;
+    }
+    Request updateRequest = Updates.findRequest(event);
+    if (updateRequest != null) {
+      return UpdateHandler.reinjectUpdate(decision, updateRequest, receipt);
+    }
+    if (event.hasWorkflowExecutionTerminatedEventAttributes()) {
+      TerminateHandler.deliverTermination(decision, copyEvent(decision, input), receipt);
+      return true;
+    }
+    if (!CancelHandler.isCancelable(run)) {
+      return false;
+    }
+    CancelHandler.deliverCancel(decision, copyEvent(decision, input), receipt);
+    return true;
+  }
+
+  private static HistoryEvent.Builder copyEvent(Decision decision, WorkflowInput input) {
+    return decision.stampEvent(input.getEvent().toBuilder().clearEventId());
+  }
+
+  private static InputReceipt copyReceipt(WorkflowInput input) {
+    return input.getReceipt().toBuilder().clearDisposition().build();
+  }
+}

@@ -1,0 +1,97 @@
+package dev.anabranch.engine.run;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.cronutils.model.CronType;
+import com.cronutils.model.definition.CronDefinition;
+import com.cronutils.model.definition.CronDefinitionBuilder;
+import com.cronutils.model.time.ExecutionTime;
+import com.cronutils.parser.CronParser;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Times;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Evaluates cron schedules: five fields or a nickname such as {@code @daily}, with an optional
+ * {@code CRON_TZ=} prefix, or {@code @every} and a duration.
+ */
+public final class CronSchedules {
+  private static final Pattern TIME_ZONE_PREFIX = Pattern.compile("(?:CRON_)?TZ=(\\S+)\\s+(.*)");
+  private static final Pattern DURATION_PART =
+      Pattern.compile("\\G([0-9]+(?:\\.[0-9]+)?)(ms|s|m|h)");
+  private static final String INTERVAL_PREFIX = "@every ";
+  private static final CronDefinition DEFINITION =
+      CronDefinitionBuilder.instanceDefinitionFor(CronType.UNIX);
+
+  private CronSchedules() {}
+
+  /** Throws {@code INVALID_ARGUMENT} if {@code schedule} is malformed or never matches. */
+  public static void checkSchedule(String schedule) {
+    try {
+      getBackoffMillis(schedule, 0, 0);
+    } catch (IllegalArgumentException | DateTimeException e) {
+      throw Errors.createInvalidArgument("Invalid CronSchedule '%s': %s", schedule, e.getMessage());
+    }
+  }
+
+  /** Returns the delay until the first match after both the previous match and the present. */
+  public static long getBackoffMillis(String schedule, long previousMillis, long nowMillis) {
+    String expression = schedule.strip();
+    ZoneId zone = ZoneOffset.UTC;
+    Matcher prefix = TIME_ZONE_PREFIX.matcher(expression);
+    if (prefix.matches()) {
+      zone = ZoneId.of(prefix.group(1));
+      expression = prefix.group(2);
+    }
+    long afterMillis = Math.max(previousMillis, nowMillis);
+    if (expression.startsWith(INTERVAL_PREFIX)) {
+      long intervalMillis = parseIntervalMillis(expression.substring(INTERVAL_PREFIX.length()));
+      return afterMillis
+          + intervalMillis
+          - (afterMillis - previousMillis) % intervalMillis
+          - nowMillis;
+    }
+    ZonedDateTime next =
+        ExecutionTime.forCron(new CronParser(DEFINITION).parse(expandNickname(expression)))
+            .nextExecution(Instant.ofEpochSecond(afterMillis / 1_000).atZone(zone))
+            .orElseThrow(() -> new IllegalArgumentException("no time matches"));
+    return next.toInstant().toEpochMilli() - nowMillis;
+  }
+
+  private static String expandNickname(String expression) {
+    return switch (expression) {
+      case "@yearly", "@annually" -> "0 0 1 1 *";
+      case "@monthly" -> "0 0 1 * *";
+      case "@weekly" -> "0 0 * * 0";
+      case "@daily", "@midnight" -> "0 0 * * *";
+      case "@hourly" -> "0 * * * *";
+      default -> expression.replace('?', '*');
+    };
+  }
+
+  /** Parses a duration such as {@code 1h30m}, and rounds it down to at least one whole second. */
+  private static long parseIntervalMillis(String text) {
+    Matcher part = DURATION_PART.matcher(text);
+    double seconds = 0;
+    int endIndex = 0;
+    while (part.find()) {
+      double unitSeconds =
+          switch (part.group(2)) {
+            case "h" -> 3_600;
+            case "m" -> 60;
+            case "s" -> 1;
+            default -> 0.001;
+          };
+      seconds += Double.parseDouble(part.group(1)) * unitSeconds;
+      endIndex = part.end();
+    }
+    checkArgument(endIndex > 0 && endIndex == text.length(), "'%s' is not a duration", text);
+    return Math.clamp((long) seconds, 1, Times.MAX_DURATION_MILLIS / 1_000) * 1_000;
+  }
+}

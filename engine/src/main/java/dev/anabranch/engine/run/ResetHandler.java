@@ -1,0 +1,210 @@
+package dev.anabranch.engine.run;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static io.temporal.api.enums.v1.ResetReapplyExcludeType.RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL;
+import static io.temporal.api.enums.v1.ResetReapplyExcludeType.RESET_REAPPLY_EXCLUDE_TYPE_UPDATE;
+import static io.temporal.api.enums.v1.ResetReapplyType.RESET_REAPPLY_TYPE_NONE;
+import static io.temporal.api.enums.v1.ResetReapplyType.RESET_REAPPLY_TYPE_SIGNAL;
+import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_FORCE_CLOSE_COMMAND;
+import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_RESET_WORKFLOW;
+
+import dev.anabranch.engine.child.ChildCommandHandler;
+import dev.anabranch.engine.child.ChildResults;
+import dev.anabranch.engine.child.ParentClosePolicies;
+import dev.anabranch.engine.message.ExternalCommandHandler;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.task.WorkflowTaskFailures;
+import dev.anabranch.engine.task.WorkflowTaskHandler;
+import dev.anabranch.engine.task.WorkflowTaskScheduler;
+import dev.anabranch.engine.update.UpdateHandler;
+import dev.anabranch.protocol.state.PendingChild;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.Lineage;
+import dev.anabranch.protocol.transition.RunStarted;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import io.temporal.api.enums.v1.ResetReapplyExcludeType;
+import io.temporal.api.enums.v1.ResetReapplyType;
+import io.temporal.api.failure.v1.Failure;
+import io.temporal.api.failure.v1.ResetWorkflowFailureInfo;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Starts a new run from a prefix of an earlier run's history.
+ *
+ * <p>A reset is not a fork: it extends the branch. The prefix is copied into the transition and
+ * folded by the usual appliers, so the new run does not depend on the base run being retained.
+ */
+public final class ResetHandler {
+  /** The copied prefix travels in one transition. */
+  private static final long MAX_INHERITED_BYTES = 16 << 20;
+
+  private ResetHandler() {}
+
+  /** Returns the ID of the new run. */
+  public static String reset(
+      Decision decision, ResetWorkflowExecutionRequest request, ResetBase base) {
+    if (request.getRequestId().isEmpty()) {
+      throw Errors.createInvalidArgument("RequestId is not set on request.");
+    }
+    if (StartHandler.isStartedBy(decision.getRun(), request.getRequestId())) {
+      return decision.getRun().getOrigin().getLineage().getOriginRunId();
+    }
+    if (request.getPostResetOperationsCount() > 0) {
+      throw Errors.createInvalidArgument("PostResetOperations is not supported.");
+    }
+    long finishEventId = request.getWorkflowTaskFinishEventId();
+    if (finishEventId <= 1 || finishEventId > base.events().size()) {
+      throw Errors.createInvalidArgument(
+          "Workflow task finish ID must be > 1 && <= workflow last event ID: it is %d, and the"
+              + " last event ID is %d.",
+          finishEventId, base.events().size());
+    }
+    int inheritedCount = (int) finishEventId - 1;
+    List<HistoryEvent> skippedEvents =
+        new ArrayList<>(base.events().subList(inheritedCount, base.events().size()));
+    skippedEvents.addAll(base.laterEvents());
+    if (base.reachesCurrentRun()) {
+      skippedEvents.addAll(decision.getRun().getBufferedEventsList());
+    }
+    beginRun(
+        decision,
+        base.run(),
+        base.events().subList(0, inheritedCount),
+        request.getRequestId(),
+        request.getReason());
+    reapplyEvents(decision, request, skippedEvents);
+    WorkflowTaskScheduler.scheduleTask(decision);
+    return decision.getRun().getRunId();
+  }
+
+  /** Returns whether the history of {@code run} is small enough for a reset to any event. */
+  public static boolean isResettable(RunState run) {
+    return run.getHistorySizeBytes() <= MAX_INHERITED_BYTES;
+  }
+
+  /**
+   * Resets the closed current run to its last workflow task. The caller schedules the next task.
+   *
+   * @param events the whole history of the run
+   */
+  public static void reopenRun(Decision decision, List<HistoryEvent> events, String reason) {
+    RunState run = decision.getRun();
+    checkArgument(
+        events.size() == run.getNextEventId() - 1,
+        "Run %s has %s events, but %s were passed",
+        run.getRunId(),
+        run.getNextEventId() - 1,
+        events.size());
+    int inheritedCount = events.size();
+    while (inheritedCount > 0 && !isUnfinishedTask(events.get(inheritedCount - 1))) {
+      inheritedCount--;
+    }
+    beginRun(
+        decision, run, events.subList(0, inheritedCount), run.getOrigin().getRequestId(), reason);
+    reapplyEvents(
+        decision,
+        ResetWorkflowExecutionRequest.getDefaultInstance(),
+        events.subList(inheritedCount, events.size()));
+  }
+
+  private static boolean isUnfinishedTask(HistoryEvent event) {
+    return event.hasWorkflowTaskStartedEventAttributes()
+        || event.hasWorkflowTaskScheduledEventAttributes();
+  }
+
+  private static void beginRun(
+      Decision decision,
+      RunState baseRun,
+      List<HistoryEvent> inheritedEvents,
+      String requestId,
+      String reason) {
+    long inheritedBytes = inheritedEvents.stream().mapToLong(HistoryEvent::getSerializedSize).sum();
+    if (inheritedBytes > MAX_INHERITED_BYTES) {
+      throw Errors.createInvalidArgument(
+          "The history before the reset point has %d bytes, limit %d.",
+          inheritedBytes, MAX_INHERITED_BYTES);
+    }
+    List<PendingChild> abandonedChildren = terminateCurrentRun(decision, baseRun, reason);
+    String runId = decision.generateUuid();
+    decision.appendRecord(
+        TransitionRecord.newBuilder()
+            .setRunStarted(
+                RunStarted.newBuilder()
+                    .setRunId(runId)
+                    .setRequestId(requestId)
+                    .setLineage(Lineage.newBuilder().setOriginRunId(runId))
+                    .setParentMessageId(baseRun.getOrigin().getParentMessageId())
+                    .setBaseRunId(baseRun.getRunId())
+                    .setBaseEventId(inheritedEvents.size())));
+    for (HistoryEvent event : inheritedEvents) {
+      decision.appendRecord(TransitionRecord.newBuilder().setInheritedEvent(event));
+    }
+    failInheritedTask(decision, inheritedEvents, reason);
+    ParentClosePolicies.closeChildrenExceptPending(decision, abandonedChildren);
+    ChildCommandHandler.resendPendingStarts(decision, inheritedEvents);
+    ExternalCommandHandler.resendPendingRequests(decision, inheritedEvents);
+  }
+
+  /** Returns the children that the run leaves. Its parent waits on for the new run. */
+  private static List<PendingChild> terminateCurrentRun(
+      Decision decision, RunState baseRun, String reason) {
+    if (!decision.hasOpenRun()) {
+      return List.of();
+    }
+    WorkflowTaskFailures.failTask(decision, WORKFLOW_TASK_FAILED_CAUSE_FORCE_CLOSE_COMMAND);
+    RunState run = decision.getRun();
+    decision.appendEvent(TerminateHandler.createEvent(decision, reason));
+    if (!run.getOrigin().getParentMessageId().equals(baseRun.getOrigin().getParentMessageId())) {
+      ChildResults.reportToParent(decision);
+    }
+    return run.getChildrenList();
+  }
+
+  private static void failInheritedTask(
+      Decision decision, List<HistoryEvent> inheritedEvents, String reason) {
+    RunState run = decision.getRun();
+    if (!run.hasWorkflowTask()) {
+      throw Errors.createInvalidArgument(
+          "Can only reset workflow to event ID in range [WorkflowTaskScheduled +1,"
+              + " WorkflowTaskStarted + 1]: %d",
+          inheritedEvents.size() + 1);
+    }
+    WorkflowTaskHandler.start(decision, Runs.SERVER_IDENTITY, "", /* fromStickyQueue= */ false);
+    var attributes =
+        WorkflowTaskFailures.createServerAttributes(WORKFLOW_TASK_FAILED_CAUSE_RESET_WORKFLOW)
+            .setFailure(
+                Failure.newBuilder()
+                    .setMessage(reason)
+                    .setResetWorkflowFailureInfo(ResetWorkflowFailureInfo.getDefaultInstance()))
+            .setBaseRunId(run.getOrigin().getBaseRunId())
+            .setNewRunId(run.getRunId())
+            .setForkEventVersion(inheritedEvents.getLast().getVersion());
+    decision.appendEvent(WorkflowTaskFailures.createFailedEvent(decision, attributes));
+  }
+
+  /** The reapplied inputs need no new receipts: their IDs are already on this branch. */
+  private static void reapplyEvents(
+      Decision decision, ResetWorkflowExecutionRequest request, List<HistoryEvent> events) {
+    List<ResetReapplyExcludeType> excludedTypes = request.getResetReapplyExcludeTypesList();
+    ResetReapplyType type = request.getResetReapplyType();
+    boolean includesSignals =
+        type != RESET_REAPPLY_TYPE_NONE
+            && !excludedTypes.contains(RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL);
+    boolean includesUpdates =
+        type != RESET_REAPPLY_TYPE_NONE
+            && type != RESET_REAPPLY_TYPE_SIGNAL
+            && !excludedTypes.contains(RESET_REAPPLY_EXCLUDE_TYPE_UPDATE);
+    for (HistoryEvent event : events) {
+      if (includesSignals && event.hasWorkflowExecutionSignaledEventAttributes()) {
+        decision.appendEvent(decision.stampEvent(event.toBuilder()));
+      } else if (includesUpdates) {
+        UpdateHandler.reapplyEvent(decision, event);
+      }
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package dev.anabranch.engine.run;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_STARTED;
+
+import dev.anabranch.engine.child.ChildResults;
+import dev.anabranch.engine.child.ParentClosePolicies;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Fields;
+import dev.anabranch.engine.task.WorkflowTaskScheduler;
+import dev.anabranch.engine.update.UpdateHandler;
+import dev.anabranch.protocol.state.PendingChild;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.RunStarted;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.history.v1.WorkflowExecutionStartedEventAttributes;
+import java.util.List;
+
+/** Closes runs, and tells the workflows that depend on them. */
+public final class RunCloser {
+  private RunCloser() {}
+
+  /** Appends {@code closeEvent}, applies the parent-close policies and reports to the parent. */
+  public static void closeRun(
+      Decision decision, HistoryEvent.Builder closeEvent, TransitionRecord.Builder record) {
+    List<PendingChild> children = decision.getRun().getChildrenList();
+    decision.appendEvent(closeEvent, record);
+    ParentClosePolicies.closeChildren(decision, children);
+    ChildResults.reportToParent(decision);
+  }
+
+  public static void closeRun(Decision decision, HistoryEvent.Builder closeEvent) {
+    closeRun(decision, closeEvent, TransitionRecord.newBuilder());
+  }
+
+  /** Closes the run and starts the next run of its chain, whose ID {@code closeEvent} names. */
+  static void replaceRun(
+      Decision decision,
+      HistoryEvent.Builder closeEvent,
+      WorkflowExecutionStartedEventAttributes.Builder nextStart) {
+    RunState previous = decision.getRun();
+    closeRun(decision, closeEvent);
+    String runId = CloseEvents.getNextRunId(decision.getRun().getCloseEvent());
+    RunStarted.Builder origin =
+        previous.getOrigin().toBuilder().setRunId(runId).clearBaseRunId().clearBaseEventId();
+    origin.getLineageBuilder().setRunIndex(previous.getOrigin().getLineage().getRunIndex() + 1);
+    decision.appendRecord(TransitionRecord.newBuilder().setRunStarted(origin));
+    HistoryEvent.Builder startedEvent =
+        decision
+            .createEvent(EVENT_TYPE_WORKFLOW_EXECUTION_STARTED)
+            .setWorkflowExecutionStartedEventAttributes(
+                nextStart
+                    .clearIdentity()
+                    .setContinuedExecutionRunId(previous.getRunId())
+                    .setOriginalExecutionRunId(runId));
+    Fields.copyIfSet(previous.getUserMetadata(), startedEvent::setUserMetadata);
+    decision.appendEvent(startedEvent);
+    WorkflowTaskScheduler.notifyWorkflow(decision);
+    UpdateHandler.carryOverUpdates(decision, previous);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.anabranch.engine.run;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_STARTED;
+import static io.temporal.api.enums.v1.PendingWorkflowTaskState.PENDING_WORKFLOW_TASK_STATE_SCHEDULED;
+import static io.temporal.api.enums.v1.PendingWorkflowTaskState.PENDING_WORKFLOW_TASK_STATE_STARTED;
+
+import com.google.protobuf.Timestamp;
+import dev.anabranch.engine.activity.ActivityDescriptions;
+import dev.anabranch.engine.state.Deadlines;
+import dev.anabranch.engine.state.Fields;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.Times;
+import dev.anabranch.protocol.state.PendingActivity;
+import dev.anabranch.protocol.state.PendingChild;
+import dev.anabranch.protocol.state.PendingWorkflowTask;
+import dev.anabranch.protocol.state.RunState;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.workflow.v1.PendingWorkflowTaskInfo;
+import io.temporal.api.workflow.v1.RequestIdInfo;
+import io.temporal.api.workflow.v1.WorkflowExecutionConfig;
+import io.temporal.api.workflow.v1.WorkflowExecutionExtendedInfo;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
+
+/** Builds the descriptions of a run that describe and list calls return. */
+public final class RunDescriptions {
+  private RunDescriptions() {}
+
+  public static DescribeWorkflowExecutionResponse describe(String workflowId, RunState run) {
+    var start = run.getStart();
+    var config =
+        WorkflowExecutionConfig.newBuilder()
+            .setTaskQueue(start.getTaskQueue())
+            .setWorkflowExecutionTimeout(start.getWorkflowExecutionTimeout())
+            .setWorkflowRunTimeout(start.getWorkflowRunTimeout())
+            .setDefaultWorkflowTaskTimeout(start.getWorkflowTaskTimeout());
+    Fields.copyIfSet(run.getUserMetadata(), config::setUserMetadata);
+    var response =
+        DescribeWorkflowExecutionResponse.newBuilder()
+            .setExecutionConfig(config)
+            .setWorkflowExecutionInfo(buildExecutionInfo(workflowId, run))
+            .setWorkflowExtendedInfo(buildExtendedInfo(run));
+    for (PendingActivity activity : run.getActivitiesList()) {
+      response.addPendingActivities(ActivityDescriptions.describeActivity(activity));
+    }
+    for (PendingChild child : run.getChildrenList()) {
+      response
+          .addPendingChildrenBuilder()
+          .setWorkflowId(child.getWorkflowId())
+          .setRunId(child.getRunId())
+          .setWorkflowTypeName(child.getWorkflowType())
+          .setInitiatedId(child.getInitiatedEventId())
+          .setParentClosePolicy(child.getParentClosePolicy());
+    }
+    if (run.hasWorkflowTask()) {
+      response.setPendingWorkflowTask(describeTask(run.getWorkflowTask()));
+    }
+    return response.build();
+  }
+
+  public static WorkflowExecutionInfo buildExecutionInfo(String workflowId, RunState run) {
+    var start = run.getStart();
+    WorkflowExecution execution = Runs.toExecution(workflowId, run.getRunId());
+    var info =
+        WorkflowExecutionInfo.newBuilder()
+            .setExecution(execution)
+            .setType(start.getWorkflowType())
+            .setStartTime(Times.toTimestamp(run.getStartTimeMillis()))
+            .setExecutionTime(Times.toTimestamp(Runs.getExecutionTimeMillis(run)))
+            .setStatus(run.getStatus())
+            .setHistoryLength(run.getNextEventId() - 1)
+            .setHistorySizeBytes(run.getHistorySizeBytes())
+            .setStateTransitionCount(run.getTransitionCount())
+            .setTaskQueue(start.getTaskQueue().getName())
+            .setMemo(run.getMemo())
+            .setParentNamespaceId(start.getParentWorkflowNamespaceId())
+            .setRootExecution(
+                start.hasRootWorkflowExecution() ? start.getRootWorkflowExecution() : execution)
+            .setFirstRunId(start.getFirstExecutionRunId());
+    Fields.copyIfSet(run.getSearchAttributes(), info::setSearchAttributes);
+    Fields.copyIfSet(start.getParentWorkflowExecution(), info::setParentExecution);
+    Fields.copyIfSet(start.getPriority(), info::setPriority);
+    if (run.hasCloseEvent()) {
+      Timestamp closeTime = run.getCloseEvent().getEventTime();
+      long durationMillis = Times.toMillis(closeTime) - Runs.getExecutionTimeMillis(run);
+      info.setCloseTime(closeTime)
+          .setExecutionDuration(Times.toDuration(Math.max(0, durationMillis)));
+    }
+    return info.build();
+  }
+
+  private static WorkflowExecutionExtendedInfo.Builder buildExtendedInfo(RunState run) {
+    var info =
+        WorkflowExecutionExtendedInfo.newBuilder()
+            .setCancelRequested(run.getCancelRequested())
+            .setOriginalStartTime(Times.toTimestamp(run.getStartTimeMillis()));
+    Fields.copyIfSet(
+        run.getStart().getWorkflowExecutionExpirationTime(), info::setExecutionExpirationTime);
+    if (RunTimeouts.getDeadlineMillis(run) != Deadlines.NONE) {
+      info.setRunExpirationTime(Times.toTimestamp(RunTimeouts.getDeadlineMillis(run)));
+    }
+    if (run.getResetTimeMillis() != 0) {
+      info.setLastResetTime(Times.toTimestamp(run.getResetTimeMillis()))
+          .setOriginalStartTime(Times.toTimestamp(run.getOriginalStartTimeMillis()));
+    }
+    return info.putRequestIdInfos(
+        run.getOrigin().getRequestId(),
+        RequestIdInfo.newBuilder()
+            .setEventType(EVENT_TYPE_WORKFLOW_EXECUTION_STARTED)
+            .setEventId(1)
+            .build());
+  }
+
+  private static PendingWorkflowTaskInfo.Builder describeTask(PendingWorkflowTask task) {
+    Timestamp scheduledTime = Times.toTimestamp(task.getScheduledTimeMillis());
+    var info =
+        PendingWorkflowTaskInfo.newBuilder()
+            .setState(PENDING_WORKFLOW_TASK_STATE_SCHEDULED)
+            .setScheduledTime(scheduledTime)
+            .setOriginalScheduledTime(scheduledTime)
+            .setAttempt(task.getAttempt());
+    if (task.getStartedEventId() != 0) {
+      info.setState(PENDING_WORKFLOW_TASK_STATE_STARTED)
+          .setStartedTime(Times.toTimestamp(task.getStartedTimeMillis()));
+    }
+    return info;
+  }
+}

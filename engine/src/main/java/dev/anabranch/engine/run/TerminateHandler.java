@@ -1,0 +1,65 @@
+package dev.anabranch.engine.run;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED;
+import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_FORCE_CLOSE_COMMAND;
+
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Fields;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.task.WorkflowTaskFailures;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.history.v1.WorkflowExecutionTerminatedEventAttributes;
+import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
+
+/** Closes a run without running workflow code. */
+public final class TerminateHandler {
+  private TerminateHandler() {}
+
+  public static void terminate(Decision decision, TerminateWorkflowExecutionRequest request) {
+    decision.getLimits().checkIdLength("Identity", request.getIdentity());
+    decision.getLimits().checkPayloadSize("Details", request.getDetails());
+    RunState run =
+        decision.requireRunOfChain(
+            request.getWorkflowExecution().getRunId(), request.getFirstExecutionRunId());
+    if (!Runs.isOpen(run)) {
+      throw Errors.createRunClosed();
+    }
+    HistoryEvent.Builder event =
+        createEvent(decision, request.getReason()).addAllLinks(request.getLinksList());
+    var attributes =
+        event
+            .getWorkflowExecutionTerminatedEventAttributesBuilder()
+            .setIdentity(request.getIdentity());
+    Fields.copyIfSet(request.getDetails(), attributes::setDetails);
+    deliverTermination(
+        decision, event, InputIds.createChainReceipt(InputIds.forTermination(run.getRunId()), run));
+  }
+
+  /** Terminates the run with a Terminated event that is an input (R7). */
+  public static void deliverTermination(
+      Decision decision, HistoryEvent.Builder event, InputReceipt receipt) {
+    WorkflowTaskFailures.failTask(decision, WORKFLOW_TASK_FAILED_CAUSE_FORCE_CLOSE_COMMAND);
+    RunCloser.closeRun(decision, event, TransitionRecord.newBuilder().setInput(receipt));
+  }
+
+  /** Terminates the run as a consequence of this branch, which no other branch takes over. */
+  public static void terminateByServer(Decision decision, String reason) {
+    WorkflowTaskFailures.failTask(decision, WORKFLOW_TASK_FAILED_CAUSE_FORCE_CLOSE_COMMAND);
+    RunCloser.closeRun(decision, createEvent(decision, reason));
+  }
+
+  /** Returns a Terminated event with the server's identity. */
+  public static HistoryEvent.Builder createEvent(Decision decision, String reason) {
+    return decision
+        .createEvent(EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED)
+        .setWorkflowExecutionTerminatedEventAttributes(
+            WorkflowExecutionTerminatedEventAttributes.newBuilder()
+                .setReason(reason)
+                .setIdentity(Runs.SERVER_IDENTITY));
+  }
+}

@@ -1,0 +1,137 @@
+package dev.anabranch.engine.signal;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
+import static io.temporal.api.enums.v1.ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_BUSY_WORKFLOW;
+import static io.temporal.api.enums.v1.WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_FAIL;
+
+import dev.anabranch.engine.run.StartHandler;
+import dev.anabranch.engine.run.StartRequests;
+import dev.anabranch.engine.run.StartResult;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Fields;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.WorkflowLimits;
+import dev.anabranch.engine.task.EventBuffer;
+import dev.anabranch.engine.task.WorkflowTaskScheduler;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.InputReceipt;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.history.v1.WorkflowExecutionSignaledEventAttributes;
+import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+
+/**
+ * Handles signals from clients. The caller looks up {@link InputIds#forSignal} of the request ID on
+ * the branch, and passes the result as {@code isDuplicate}.
+ */
+public final class SignalHandler {
+  private SignalHandler() {}
+
+  /** A duplicate succeeds without effect, even if the run has closed since. */
+  public static void signal(
+      Decision decision, SignalWorkflowExecutionRequest request, boolean isDuplicate) {
+    checkRequest(request, decision.getLimits());
+    if (isDuplicate) {
+      return;
+    }
+    checkSignalable(decision, decision.requireOpenRun(request.getWorkflowExecution().getRunId()));
+    EventBuffer.deliverInput(
+        decision, createEvent(decision, request), createReceipt(decision, request).build());
+  }
+
+  public static StartResult signalWithStart(
+      Decision decision, SignalWithStartWorkflowExecutionRequest request, boolean isDuplicate) {
+    SignalWorkflowExecutionRequest signal = SignalWithStartRequests.toSignalRequest(request);
+    StartWorkflowExecutionRequest start = SignalWithStartRequests.toStartRequest(request);
+    checkRequest(signal, decision.getLimits());
+    StartRequests.checkRequest(start, decision.getLimits());
+    if (start.getWorkflowIdConflictPolicy() == WORKFLOW_ID_CONFLICT_POLICY_FAIL) {
+      throw Errors.createInvalidArgument(
+          "Invalid WorkflowIDConflictPolicy: WORKFLOW_ID_CONFLICT_POLICY_FAIL is not supported for"
+              + " this operation.");
+    }
+    if (isDuplicate) {
+      RunState run = decision.getRun();
+      return StartResult.fromRun(run, StartHandler.isStartedBy(run, request.getRequestId()));
+    }
+    boolean startsRun = !decision.hasOpenRun() || StartHandler.terminatesOpenRun(start);
+    if (startsRun) {
+      StartHandler.beginChain(decision, start);
+    } else {
+      checkSignalable(decision, decision.getRun());
+    }
+    EventBuffer.deliverInput(
+        decision,
+        createEvent(decision, signal),
+        createReceipt(decision, signal).setStart(start).build());
+    if (!startsRun) {
+      WorkflowTaskScheduler.skipFirstTaskBackoff(decision);
+    }
+    return StartResult.fromRun(decision.getRun(), startsRun);
+  }
+
+  /** Returns whether {@code run} has received as many signals as the limit allows. */
+  public static boolean isAtSignalLimit(RunState run, WorkflowLimits limits) {
+    long bufferedCount =
+        run.getBufferedEventsList().stream()
+            .filter(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
+            .count();
+    return run.getSignalCount() + bufferedCount >= limits.maxSignalCount();
+  }
+
+  /** Throws a retryable error while the run retries a close, so that signals cannot starve it. */
+  public static void checkNotClosing(RunState run) {
+    if (run.getCloseAttempted() && Runs.hasStartedTask(run)) {
+      throw Errors.createResourceExhausted(
+          RESOURCE_EXHAUSTED_CAUSE_BUSY_WORKFLOW,
+          "workflow operation can not be applied because workflow is closing");
+    }
+  }
+
+  private static void checkSignalable(Decision decision, RunState run) {
+    WorkflowLimits limits = decision.getLimits();
+    if (isAtSignalLimit(run, limits)) {
+      throw Errors.createInvalidArgument(
+          "exceeded workflow execution limit for signal events: limit %d per run",
+          limits.maxSignalCount());
+    }
+    if (run.getHistorySizeBytes() > limits.maxHistoryBytes()) {
+      throw Errors.createInvalidArgument(
+          "Workflow history size exceeds limit: %d bytes, limit %d.",
+          run.getHistorySizeBytes(), limits.maxHistoryBytes());
+    }
+    checkNotClosing(run);
+  }
+
+  private static void checkRequest(SignalWorkflowExecutionRequest request, WorkflowLimits limits) {
+    limits.checkRequiredId("SignalName", request.getSignalName());
+    limits.checkIdLength("RequestId", request.getRequestId());
+    limits.checkIdLength("Identity", request.getIdentity());
+    limits.checkPayloadSize("Input", request.getInput());
+  }
+
+  private static InputReceipt.Builder createReceipt(
+      Decision decision, SignalWorkflowExecutionRequest request) {
+    String requestId =
+        request.getRequestId().isEmpty() ? decision.generateUuid() : request.getRequestId();
+    return InputReceipt.newBuilder().setInputId(InputIds.forSignal(requestId));
+  }
+
+  private static HistoryEvent.Builder createEvent(
+      Decision decision, SignalWorkflowExecutionRequest request) {
+    var attributes =
+        WorkflowExecutionSignaledEventAttributes.newBuilder()
+            .setSignalName(request.getSignalName())
+            .setIdentity(request.getIdentity())
+            .setRequestId(request.getRequestId());
+    Fields.copyIfSet(request.getInput(), attributes::setInput);
+    Fields.copyIfSet(request.getHeader(), attributes::setHeader);
+    return decision
+        .createEvent(EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED)
+        .addAllLinks(request.getLinksList())
+        .setWorkflowExecutionSignaledEventAttributes(attributes);
+  }
+}

@@ -1,0 +1,53 @@
+package dev.anabranch.engine.signal;
+
+import dev.anabranch.engine.state.Fields;
+import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+
+/** Splits a signal-with-start request into its two halves. */
+final class SignalWithStartRequests {
+  private SignalWithStartRequests() {}
+
+  static SignalWorkflowExecutionRequest toSignalRequest(
+      SignalWithStartWorkflowExecutionRequest request) {
+    return SignalWorkflowExecutionRequest.newBuilder()
+        .setSignalName(request.getSignalName())
+        .setInput(request.getSignalInput())
+        .setIdentity(request.getIdentity())
+        .setRequestId(request.getRequestId())
+        .setHeader(request.getHeader())
+        .addAllLinks(request.getLinksList())
+        .build();
+  }
+
+  static StartWorkflowExecutionRequest toStartRequest(
+      SignalWithStartWorkflowExecutionRequest request) {
+    var start =
+        StartWorkflowExecutionRequest.newBuilder()
+            .setWorkflowId(request.getWorkflowId())
+            .setWorkflowType(request.getWorkflowType())
+            .setTaskQueue(request.getTaskQueue())
+            .setIdentity(request.getIdentity())
+            .setRequestId(request.getRequestId())
+            .setWorkflowIdReusePolicyValue(request.getWorkflowIdReusePolicyValue())
+            .setWorkflowIdConflictPolicyValue(request.getWorkflowIdConflictPolicyValue())
+            .setCronSchedule(request.getCronSchedule())
+            .addAllLinks(request.getLinksList());
+    Fields.copyIfSet(request.getInput(), start::setInput);
+    Fields.copyIfSet(request.getWorkflowExecutionTimeout(), start::setWorkflowExecutionTimeout);
+    Fields.copyIfSet(request.getWorkflowRunTimeout(), start::setWorkflowRunTimeout);
+    Fields.copyIfSet(request.getWorkflowTaskTimeout(), start::setWorkflowTaskTimeout);
+    Fields.copyIfSet(request.getWorkflowStartDelay(), start::setWorkflowStartDelay);
+    Fields.copyIfSet(request.getMemo(), start::setMemo);
+    Fields.copyIfSet(request.getSearchAttributes(), start::setSearchAttributes);
+    Fields.copyIfSet(request.getHeader(), start::setHeader);
+    Fields.copyIfSet(request.getUserMetadata(), start::setUserMetadata);
+    Fields.copyIfSet(request.getPriority(), start::setPriority);
+    Fields.copyIfSet(request.getVersioningOverride(), start::setVersioningOverride);
+    if (request.hasRetryPolicy()) {
+      start.setRetryPolicy(request.getRetryPolicy());
+    }
+    return start.build();
+  }
+}

@@ -1,0 +1,31 @@
+package dev.anabranch.engine.state;
+
+import dev.anabranch.engine.activity.ActivityTimeouts;
+import dev.anabranch.engine.run.RunTimeouts;
+import dev.anabranch.engine.task.WorkflowTaskScheduler;
+import dev.anabranch.engine.task.WorkflowTaskTimeouts;
+import dev.anabranch.engine.timer.TimerHandler;
+
+/** Records the timeouts, timers and backoffs that have elapsed. */
+public final class DeadlineHandler {
+  private DeadlineHandler() {}
+
+  /** Records nothing if no deadline is due, so a stale timer entry is harmless (R4). */
+  public static void fireDueDeadlines(Decision decision) {
+    if (Deadlines.getNextDeadlineMillis(decision.getState()) > decision.getTimeMillis()) {
+      return;
+    }
+    if (RunTimeouts.getDeadlineMillis(decision.getRun()) <= decision.getTimeMillis()) {
+      RunTimeouts.timeOutRun(decision);
+      return;
+    }
+    WorkflowTaskTimeouts.fireDueDeadline(decision);
+    boolean hasFiredTimer = TimerHandler.fireDueTimers(decision);
+    boolean hasClosedActivity = ActivityTimeouts.fireDueDeadlines(decision);
+    if (hasFiredTimer || hasClosedActivity) {
+      WorkflowTaskScheduler.notifyWorkflow(decision);
+    }
+    // A change of failover version cancels a sticky timeout, but only once it is recorded.
+    decision.claimVersion();
+  }
+}

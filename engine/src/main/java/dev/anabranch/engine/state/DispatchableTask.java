@@ -1,0 +1,20 @@
+package dev.anabranch.engine.state;
+
+import io.temporal.api.common.v1.Priority;
+import io.temporal.api.enums.v1.TaskQueueType;
+
+/**
+ * A task that waits for a poller.
+ *
+ * @param taskQueue the normal queue
+ * @param stickyQueue the queue to try first, or an empty string
+ * @param scheduledTimeMillis when the task became dispatchable
+ */
+public record DispatchableTask(
+    TaskQueueType type,
+    long scheduledEventId,
+    int attempt,
+    String taskQueue,
+    String stickyQueue,
+    Priority priority,
+    long scheduledTimeMillis) {}

@@ -1,0 +1,29 @@
+package dev.anabranch.engine.state;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.temporal.api.common.v1.Payload;
+import io.temporal.api.common.v1.Payloads;
+
+/** Hashes that are equal on every branch on which a workflow issues the same command. */
+public final class Fingerprints {
+  private Fingerprints() {}
+
+  /** The hash function is part of the stored format. */
+  public static Hasher createHasher() {
+    return Hashing.murmur3_128().newHasher();
+  }
+
+  public static Hasher putString(Hasher hasher, String value) {
+    return hasher.putInt(value.length()).putUnencodedChars(value);
+  }
+
+  /** Adds the data of each payload. Metadata is left out, as SDKs send it in varying order. */
+  public static Hasher putPayloads(Hasher hasher, Payloads payloads) {
+    hasher.putInt(payloads.getPayloadsCount());
+    for (Payload payload : payloads.getPayloadsList()) {
+      hasher.putInt(payload.getData().size()).putBytes(payload.getData().asReadOnlyByteBuffer());
+    }
+    return hasher;
+  }
+}

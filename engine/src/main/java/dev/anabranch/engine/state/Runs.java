@@ -1,0 +1,61 @@
+package dev.anabranch.engine.state;
+
+import static io.temporal.api.enums.v1.TaskQueueKind.TASK_QUEUE_KIND_NORMAL;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
+
+import dev.anabranch.protocol.state.RunStateOrBuilder;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.taskqueue.v1.TaskQueue;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Predicates and lookups on the state of a run. */
+public final class Runs {
+  /** The identity in events that no client or worker causes. */
+  public static final String SERVER_IDENTITY = "history-service";
+
+  private Runs() {}
+
+  public static boolean isOpen(RunStateOrBuilder run) {
+    return run.getStatus() == WORKFLOW_EXECUTION_STATUS_RUNNING;
+  }
+
+  public static boolean hasStartedTask(RunStateOrBuilder run) {
+    return run.getWorkflowTask().getStartedEventId() != 0;
+  }
+
+  /** Returns the ID of the first run of the chain that {@code run} belongs to. */
+  public static String getFirstRunId(RunStateOrBuilder run) {
+    return run.getStart().getFirstExecutionRunId();
+  }
+
+  /** Returns when the first workflow task was or will be due. */
+  public static long getExecutionTimeMillis(RunStateOrBuilder run) {
+    return run.getStartTimeMillis() + Times.toMillis(run.getStart().getFirstWorkflowTaskBackoff());
+  }
+
+  public static WorkflowExecution toExecution(String workflowId, String runId) {
+    return WorkflowExecution.newBuilder().setWorkflowId(workflowId).setRunId(runId).build();
+  }
+
+  public static TaskQueue toNormalQueue(String name) {
+    return TaskQueue.newBuilder().setName(name).setKind(TASK_QUEUE_KIND_NORMAL).build();
+  }
+
+  /** Returns the first element that matches, or null. */
+  public static <T> @Nullable T findFirst(List<T> elements, Predicate<T> predicate) {
+    int index = findIndex(elements, predicate);
+    return index < 0 ? null : elements.get(index);
+  }
+
+  /** Returns the index of the first element that matches, or -1. */
+  public static <T> int findIndex(List<T> elements, Predicate<T> predicate) {
+    for (int index = 0; index < elements.size(); index++) {
+      if (predicate.test(elements.get(index))) {
+        return index;
+      }
+    }
+    return -1;
+  }
+}

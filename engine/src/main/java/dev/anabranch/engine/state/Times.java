@@ -1,0 +1,53 @@
+package dev.anabranch.engine.state;
+
+import com.google.protobuf.Duration;
+import com.google.protobuf.Timestamp;
+
+/** Converts between protobuf's time types and milliseconds, the resolution of workflow time. */
+public final class Times {
+  /** Longer durations are truncated to 100 years, so that sums cannot overflow. */
+  public static final long MAX_DURATION_MILLIS = 100L * 365 * 24 * 60 * 60 * 1_000;
+
+  private static final int NANOS_PER_MILLI = 1_000_000;
+
+  private Times() {}
+
+  /** Rounds up, so that no timeout is early and no positive duration becomes zero. */
+  public static long toMillis(Duration duration) {
+    long seconds = Math.min(duration.getSeconds(), MAX_DURATION_MILLIS / 1_000);
+    return seconds * 1_000 + Math.ceilDiv(duration.getNanos(), NANOS_PER_MILLI);
+  }
+
+  public static long toMillis(Timestamp timestamp) {
+    return timestamp.getSeconds() * 1_000 + timestamp.getNanos() / NANOS_PER_MILLI;
+  }
+
+  public static Duration toDuration(long millis) {
+    return Duration.newBuilder()
+        .setSeconds(millis / 1_000)
+        .setNanos((int) (millis % 1_000) * NANOS_PER_MILLI)
+        .build();
+  }
+
+  public static Timestamp toTimestamp(long millis) {
+    return Timestamp.newBuilder()
+        .setSeconds(Math.floorDiv(millis, 1_000))
+        .setNanos(Math.floorMod(millis, 1_000) * NANOS_PER_MILLI)
+        .build();
+  }
+
+  /** Throws {@code INVALID_ARGUMENT} if {@code duration} is negative. */
+  public static void checkNotNegative(String fieldName, Duration duration) {
+    if (duration.getSeconds() < 0 || duration.getNanos() < 0) {
+      throw Errors.createInvalidArgument(
+          "%s cannot be negative: %d ms.", fieldName, toMillis(duration));
+    }
+  }
+
+  /** Returns the shorter of two timeouts, where zero means no timeout. */
+  public static Duration getShorterTimeout(Duration first, Duration second) {
+    long firstMillis = toMillis(first);
+    long secondMillis = toMillis(second);
+    return firstMillis == 0 || (secondMillis != 0 && secondMillis < firstMillis) ? second : first;
+  }
+}

@@ -1,0 +1,164 @@
+package dev.anabranch.engine.state;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.anabranch.engine.activity.ActivityApplier;
+import dev.anabranch.engine.message.MessageApplier;
+import dev.anabranch.engine.run.RunApplier;
+import dev.anabranch.engine.task.WorkflowTaskApplier;
+import dev.anabranch.engine.update.UpdateApplier;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.function.Consumer;
+
+/**
+ * Folds transitions into a state. The active site, standbys, recovery, rebuilds and resets all use
+ * this one fold (R3).
+ *
+ * <p>The fold is a function of the records alone: it reads no clock, limit or setting, and decides
+ * nothing. An instance keeps one builder across any number of transitions.
+ */
+public final class TransitionApplier {
+  private final WorkflowState.Builder state;
+  private final Consumer<RunState> supersededRunConsumer;
+
+  /**
+   * @param supersededRunConsumer receives the final state of each run that a later run replaces
+   */
+  public TransitionApplier(WorkflowState initialState, Consumer<RunState> supersededRunConsumer) {
+    this.state = initialState.toBuilder();
+    this.supersededRunConsumer = supersededRunConsumer;
+  }
+
+  public static WorkflowState apply(WorkflowState state, Transition transition) {
+    return apply(state, transition, _ -> {});
+  }
+
+  public static WorkflowState apply(
+      WorkflowState state, Transition transition, Consumer<RunState> supersededRunConsumer) {
+    TransitionApplier applier = new TransitionApplier(state, supersededRunConsumer);
+    applier.applyTransition(transition);
+    return applier.getState();
+  }
+
+  /**
+   * Folds a child of the last transition folded.
+   *
+   * @throws IllegalStateException if the transition does not fit the state
+   */
+  public void applyTransition(Transition transition) {
+    checkState(
+        transition.getParentId().equals(state.getTipId()),
+        "Transition of workflow %s has parent [%s], but the state is at [%s]",
+        transition.getWorkflowId(),
+        transition.getParentId(),
+        state.getTipId());
+    beginTransition(
+        transition.getWorkflowId(), transition.getId(), transition.getTimestampMillis());
+    transition.getRecordsList().forEach(this::applyRecord);
+  }
+
+  public WorkflowState getState() {
+    return state.build();
+  }
+
+  RunState getRun() {
+    return state.getRun();
+  }
+
+  long getNextEventId() {
+    return state.getRunOrBuilder().getNextEventId();
+  }
+
+  void beginTransition(String workflowId, TransitionId id, long timestampMillis) {
+    if (Runs.isOpen(state.getRunOrBuilder())) {
+      RunState.Builder run = state.getRunBuilder();
+      run.setTransitionCount(run.getTransitionCount() + 1);
+      if (id.getFailoverVersion() != state.getTipId().getFailoverVersion()) {
+        // The sticky worker may have cached another branch.
+        WorkflowTaskApplier.clearStickyQueue(run);
+      }
+    }
+    state.setWorkflowId(workflowId).setTipId(id).setTimestampMillis(timestampMillis);
+  }
+
+  void applyRecord(TransitionRecord record) {
+    TransitionId id = state.getTipId();
+    long timeMillis = state.getTimestampMillis();
+    switch (record.getKindCase()) {
+      case EVENT -> appendEvent(record.getEvent());
+      case INHERITED_EVENT -> appendEvent(record.getInheritedEvent());
+      case BUFFERED_EVENT -> {
+        EventApplier.applyEvent(state, record.getBufferedEvent());
+        getRunBuilder().addBufferedEvents(record.getBufferedEvent());
+      }
+      case BUFFER_FLUSHED -> getRunBuilder().clearBufferedEvents();
+      case TRANSIENT_EVENT ->
+          WorkflowTaskApplier.applyTransientEvent(getRunBuilder(), record.getTransientEvent(), id);
+      case TRANSIENT_TASK_DISCARDED ->
+          WorkflowTaskApplier.applyDiscarded(getRunBuilder(), record.getTransientTaskDiscarded());
+      case STICKY_QUEUE_CHANGED ->
+          WorkflowTaskApplier.applyStickyQueue(getRunBuilder(), record.getStickyQueueChanged());
+      case RUN_STARTED -> {
+        if (state.hasRun()) {
+          supersededRunConsumer.accept(state.getRun());
+        }
+        RunApplier.applyRunStarted(state, record.getRunStarted());
+      }
+      case RUN_DELETED -> RunApplier.applyRunDeleted(state, record.getRunDeleted());
+      case ACTIVITY_ATTEMPT_STARTED ->
+          ActivityApplier.applyAttemptStarted(
+              getRunBuilder(), record.getActivityAttemptStarted(), id, timeMillis);
+      case ACTIVITY_ATTEMPT_RELEASED ->
+          ActivityApplier.applyAttemptReleased(
+              getRunBuilder(), record.getActivityAttemptReleased());
+      case ACTIVITY_ATTEMPT_FAILED ->
+          ActivityApplier.applyAttemptFailed(
+              getRunBuilder(), record.getActivityAttemptFailed(), timeMillis);
+      case ACTIVITY_RETRY_DUE ->
+          ActivityApplier.applyRetryDue(getRunBuilder(), record.getActivityRetryDue());
+      case ACTIVITY_HEARTBEAT_RECORDED ->
+          ActivityApplier.applyHeartbeat(
+              getRunBuilder(), record.getActivityHeartbeatRecorded(), timeMillis);
+      case ACTIVITY_MODIFIED ->
+          ActivityApplier.applyModified(getRunBuilder(), record.getActivityModified(), timeMillis);
+      case UPDATE_ADMITTED ->
+          UpdateApplier.applyAdmitted(getRunBuilder(), record.getUpdateAdmitted());
+      case UPDATE_REJECTED ->
+          UpdateApplier.applyRejected(getRunBuilder(), record.getUpdateRejected());
+      case MESSAGE_ENQUEUED -> MessageApplier.applyEnqueued(state, record.getMessageEnqueued());
+      case MESSAGE_DELIVERED -> MessageApplier.applyDelivered(state, record.getMessageDelivered());
+      case MESSAGE_CONFIRMED -> MessageApplier.applyConfirmed(state, record.getMessageConfirmed());
+      case CHILD_ORPHANED -> state.addOrphanedChildren(record.getChildOrphaned());
+      case UNDELIVERED_EVENT, VERSION_CLAIMED -> {}
+      case KIND_NOT_SET ->
+          throw new IllegalStateException(
+              "Workflow %s has a record of a kind that this release does not know"
+                  .formatted(state.getWorkflowId()));
+    }
+  }
+
+  private void appendEvent(HistoryEvent event) {
+    RunState.Builder run = getRunBuilder();
+    checkState(
+        event.getEventId() == run.getNextEventId() && !run.hasCloseEvent(),
+        "Run %s with status %s and next event ID %s cannot take event %s",
+        run.getRunId(),
+        run.getStatus(),
+        run.getNextEventId(),
+        event.getEventId());
+    run.setNextEventId(event.getEventId() + 1)
+        .setHistorySizeBytes(run.getHistorySizeBytes() + event.getSerializedSize())
+        .setLastEventTransitionId(state.getTipId());
+    EventApplier.applyEvent(state, event);
+  }
+
+  private RunState.Builder getRunBuilder() {
+    checkState(state.hasRun(), "Workflow %s has no run", state.getWorkflowId());
+    return state.getRunBuilder();
+  }
+}

@@ -1,0 +1,128 @@
+package dev.anabranch.engine.state;
+
+import dev.anabranch.engine.update.Updates;
+import dev.anabranch.protocol.transition.CompletedStep;
+import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/** Views of a transition that need no state. */
+public final class Transitions {
+  private Transitions() {}
+
+  /** Returns the history events that {@code transition} adds to each run, oldest run first. */
+  public static Map<String, List<HistoryEvent>> getEventsByRun(Transition transition) {
+    Map<String, List<HistoryEvent>> eventsByRun = new LinkedHashMap<>();
+    visitRecords(
+        transition,
+        (runId, record) -> {
+          if (isHistoryRecord(record)) {
+            eventsByRun.computeIfAbsent(runId, _ -> new ArrayList<>()).add(getEvent(record));
+          }
+        });
+    return eventsByRun;
+  }
+
+  /** Returns the history events that {@code transition} adds to the run {@code runId}. */
+  public static List<HistoryEvent> getEvents(Transition transition, String runId) {
+    List<HistoryEvent> events = new ArrayList<>();
+    visitRecords(
+        transition,
+        (recordRunId, record) -> {
+          if (isHistoryRecord(record) && recordRunId.equals(runId)) {
+            events.add(getEvent(record));
+          }
+        });
+    return events;
+  }
+
+  /** Returns the inputs that {@code transition} accounts for, in order (R7). */
+  public static List<WorkflowInput> getInputs(Transition transition) {
+    List<WorkflowInput> inputs = new ArrayList<>();
+    for (TransitionRecord record : transition.getRecordsList()) {
+      if (record.hasInput()) {
+        InputReceipt.Builder receipt = record.getInput().toBuilder();
+        if (!receipt.hasOriginId()) {
+          receipt.setOriginId(transition.getId());
+        }
+        inputs.add(
+            WorkflowInput.newBuilder().setReceipt(receipt).setEvent(getEvent(record)).build());
+      }
+    }
+    return inputs;
+  }
+
+  public static List<String> getInputIds(Transition transition) {
+    List<String> inputIds = new ArrayList<>();
+    for (TransitionRecord record : transition.getRecordsList()) {
+      if (record.hasInput()) {
+        inputIds.add(record.getInput().getInputId());
+      }
+    }
+    return inputIds;
+  }
+
+  /** Returns the steps whose results {@code transition} saves, buffered or not. */
+  public static List<CompletedStep> getCompletedSteps(Transition transition) {
+    List<CompletedStep> steps = new ArrayList<>();
+    visitRecords(
+        transition,
+        (runId, record) -> {
+          if (record.hasStep()) {
+            steps.add(
+                CompletedStep.newBuilder()
+                    .setRunId(runId)
+                    .setReceipt(record.getStep())
+                    .setCompletion(getEvent(record).getActivityTaskCompletedEventAttributes())
+                    .build());
+          }
+        });
+    return steps;
+  }
+
+  public static List<String> getDeletedRunIds(Transition transition) {
+    List<String> runIds = new ArrayList<>();
+    for (TransitionRecord record : transition.getRecordsList()) {
+      if (record.hasRunDeleted()) {
+        runIds.add(record.getRunDeleted().getRunId());
+      }
+    }
+    return runIds;
+  }
+
+  /** Passes each record to {@code visitor}, with the ID of the run that it belongs to. */
+  public static void visitRecords(
+      Transition transition, BiConsumer<String, TransitionRecord> visitor) {
+    String runId = transition.getRunId();
+    for (TransitionRecord record : transition.getRecordsList()) {
+      if (record.hasRunStarted()) {
+        runId = record.getRunStarted().getRunId();
+      }
+      visitor.accept(runId, record);
+    }
+  }
+
+  private static boolean isHistoryRecord(TransitionRecord record) {
+    return record.hasEvent() || record.hasInheritedEvent();
+  }
+
+  private static HistoryEvent getEvent(TransitionRecord record) {
+    return switch (record.getKindCase()) {
+      case EVENT -> record.getEvent();
+      case BUFFERED_EVENT -> record.getBufferedEvent();
+      case INHERITED_EVENT -> record.getInheritedEvent();
+      case UNDELIVERED_EVENT -> record.getUndeliveredEvent();
+      case UPDATE_ADMITTED -> Updates.toAdmittedEvent(record.getUpdateAdmitted().getRequest());
+      default ->
+          throw new IllegalStateException(
+              "A record of kind %s has no event".formatted(record.getKindCase()));
+    };
+  }
+}

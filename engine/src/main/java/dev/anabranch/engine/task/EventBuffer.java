@@ -1,0 +1,75 @@
+package dev.anabranch.engine.task;
+
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.protocol.transition.BufferFlushed;
+import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Keeps events from outside out of the history while a workflow task is started, so that the task's
+ * outcome directly follows its Started event.
+ */
+public final class EventBuffer {
+  private EventBuffer() {}
+
+  /** Appends or buffers {@code event}. Returns its ID, or 0 if it was buffered. */
+  public static long addEvent(Decision decision, HistoryEvent.Builder event) {
+    return addEvent(decision, event, TransitionRecord.newBuilder());
+  }
+
+  /** As {@link #addEvent(Decision, HistoryEvent.Builder)}, with the receipts in {@code record}. */
+  public static long addEvent(
+      Decision decision, HistoryEvent.Builder event, TransitionRecord.Builder record) {
+    if (!Runs.hasStartedTask(decision.getRun())) {
+      return decision.appendEvent(event, record);
+    }
+    decision.appendRecord(record.setBufferedEvent(event));
+    return 0;
+  }
+
+  /** Appends or buffers the event of an input, and schedules a workflow task for it. */
+  public static void deliverInput(
+      Decision decision, HistoryEvent.Builder event, InputReceipt receipt) {
+    addEvent(decision, event, TransitionRecord.newBuilder().setInput(receipt));
+    WorkflowTaskScheduler.notifyWorkflow(decision);
+  }
+
+  /**
+   * Moves the buffered events into the history, outcomes of activities and children last. Returns
+   * whether there were any.
+   */
+  static boolean flushEvents(Decision decision) {
+    List<HistoryEvent> events = decision.getRun().getBufferedEventsList();
+    if (events.isEmpty()) {
+      return false;
+    }
+    decision.appendRecord(
+        TransitionRecord.newBuilder().setBufferFlushed(BufferFlushed.getDefaultInstance()));
+    Map<Long, Long> startedEventIds = new HashMap<>();
+    List<HistoryEvent> outcomes = new ArrayList<>();
+    for (HistoryEvent event : events) {
+      if (EventReferences.isOutcome(event)) {
+        outcomes.add(event);
+      } else {
+        long eventId = decision.appendEvent(event.toBuilder());
+        startedEventIds.put(EventReferences.getInitiatingEventId(event), eventId);
+      }
+    }
+    for (HistoryEvent outcome : outcomes) {
+      HistoryEvent.Builder event = outcome.toBuilder();
+      long initiatingEventId = EventReferences.getInitiatingEventId(outcome);
+      Long startedEventId = startedEventIds.get(initiatingEventId);
+      if (startedEventId != null) {
+        EventReferences.setReferences(event, initiatingEventId, startedEventId);
+      }
+      decision.appendEvent(event);
+    }
+    return true;
+  }
+}

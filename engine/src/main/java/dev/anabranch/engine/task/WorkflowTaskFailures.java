@@ -1,0 +1,77 @@
+package dev.anabranch.engine.task;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_FAILED;
+import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_FAILOVER_CLOSE_COMMAND;
+
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.protocol.state.PendingWorkflowTask;
+import dev.anabranch.protocol.state.RunState;
+import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.history.v1.WorkflowTaskFailedEventAttributes;
+
+/** Ends a started workflow task without a completion. */
+public final class WorkflowTaskFailures {
+
+  private WorkflowTaskFailures() {}
+
+  /** Fails the started task, if any, and flushes the buffer. Schedules no other task. */
+  public static void failTask(Decision decision, WorkflowTaskFailedCause cause) {
+    if (Runs.hasStartedTask(decision.getRun())) {
+      endTask(decision, createFailedEvent(decision, createServerAttributes(cause)));
+    }
+  }
+
+  /**
+   * Replaces a task that started under an earlier failover version. Call this only when that
+   * version is known to have lost transitions: after a graceful failover the worker's completion
+   * still arrives and is valid.
+   */
+  public static void replaceTaskOfEarlierVersion(Decision decision) {
+    RunState run = decision.getRun();
+    long startVersion = run.getWorkflowTask().getStartTransitionId().getFailoverVersion();
+    if (Runs.hasStartedTask(run) && startVersion < decision.getFailoverVersion()) {
+      failTask(decision, WORKFLOW_TASK_FAILED_CAUSE_FAILOVER_CLOSE_COMMAND);
+      WorkflowTaskScheduler.scheduleTask(decision);
+    }
+  }
+
+  /** Returns the attributes of a failure that the server causes. */
+  public static WorkflowTaskFailedEventAttributes.Builder createServerAttributes(
+      WorkflowTaskFailedCause cause) {
+    return WorkflowTaskFailedEventAttributes.newBuilder()
+        .setCause(cause)
+        .setIdentity(Runs.SERVER_IDENTITY);
+  }
+
+  /** Returns the Failed event of the pending task. */
+  public static HistoryEvent.Builder createFailedEvent(
+      Decision decision, WorkflowTaskFailedEventAttributes.Builder attributes) {
+    PendingWorkflowTask task = decision.getRun().getWorkflowTask();
+    return decision
+        .createEvent(EVENT_TYPE_WORKFLOW_TASK_FAILED)
+        .setWorkflowTaskFailedEventAttributes(
+            attributes
+                .setScheduledEventId(task.getScheduledEventId())
+                .setStartedEventId(task.getStartedEventId()));
+  }
+
+  /** Ends the task with {@code outcome}, a Failed or TimedOut event, and schedules a retry. */
+  static void retryTask(Decision decision, HistoryEvent.Builder outcome) {
+    boolean hasNewEvents = endTask(decision, outcome);
+    WorkflowTaskScheduler.scheduleRetry(decision, hasNewEvents);
+  }
+
+  /** Only the first failure in a row enters the history. Returns whether events were flushed. */
+  private static boolean endTask(Decision decision, HistoryEvent.Builder outcome) {
+    PendingWorkflowTask task = decision.getRun().getWorkflowTask();
+    if (WorkflowTaskScheduler.isTransient(task) && task.getAttempt() > 1) {
+      WorkflowTaskScheduler.discardTransientTask(decision, /* failed= */ true);
+    } else {
+      WorkflowTaskScheduler.storeTransientEvents(decision);
+      decision.appendEvent(outcome);
+    }
+    return EventBuffer.flushEvents(decision);
+  }
+}

@@ -1,0 +1,104 @@
+package dev.anabranch.engine.timer;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_TIMER_CANCELED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_TIMER_FIRED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_TIMER_STARTED;
+import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_START_TIMER_DUPLICATE_ID;
+
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Times;
+import dev.anabranch.engine.task.CommandContext;
+import dev.anabranch.engine.task.CommandException;
+import dev.anabranch.engine.task.EventBuffer;
+import dev.anabranch.protocol.state.PendingTimer;
+import dev.anabranch.protocol.state.RunState;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.history.v1.TimerCanceledEventAttributes;
+import io.temporal.api.history.v1.TimerFiredEventAttributes;
+import io.temporal.api.history.v1.TimerStartedEventAttributes;
+import java.util.Comparator;
+import java.util.List;
+
+/** Starts, cancels and fires timers. */
+public final class TimerHandler {
+  private TimerHandler() {}
+
+  public static void startTimer(CommandContext context) {
+    Decision decision = context.decision();
+    var command = context.command().getStartTimerCommandAttributes();
+    decision.getLimits().checkRequiredId("TimerId", command.getTimerId());
+    if (Times.toMillis(command.getStartToFireTimeout()) <= 0) {
+      throw Errors.createInvalidArgument(
+          "A valid StartToFireTimeout is not set on StartTimerCommand. TimerId=%s",
+          command.getTimerId());
+    }
+    if (findStartedEventId(decision.getRun(), command.getTimerId()) != 0) {
+      throw new CommandException(
+          WORKFLOW_TASK_FAILED_CAUSE_START_TIMER_DUPLICATE_ID,
+          "TimerId %s is in use".formatted(command.getTimerId()));
+    }
+    decision.appendEvent(
+        context
+            .createEvent(EVENT_TYPE_TIMER_STARTED)
+            .setTimerStartedEventAttributes(
+                TimerStartedEventAttributes.newBuilder()
+                    .setTimerId(command.getTimerId())
+                    .setStartToFireTimeout(command.getStartToFireTimeout())
+                    .setWorkflowTaskCompletedEventId(context.completedEventId())));
+  }
+
+  public static void cancelTimer(CommandContext context) {
+    Decision decision = context.decision();
+    String timerId = context.command().getCancelTimerCommandAttributes().getTimerId();
+    decision.getLimits().checkRequiredId("TimerId", timerId);
+    long startedEventId = findStartedEventId(decision.getRun(), timerId);
+    if (startedEventId == 0) {
+      throw Errors.createInvalidArgument("TimerId %s is not pending.", timerId);
+    }
+    decision.appendEvent(
+        context
+            .createEvent(EVENT_TYPE_TIMER_CANCELED)
+            .setTimerCanceledEventAttributes(
+                TimerCanceledEventAttributes.newBuilder()
+                    .setTimerId(timerId)
+                    .setStartedEventId(startedEventId)
+                    .setWorkflowTaskCompletedEventId(context.completedEventId())
+                    .setIdentity(context.identity())));
+  }
+
+  /** Fires the timers that are due, earliest first. Returns whether there were any. */
+  public static boolean fireDueTimers(Decision decision) {
+    List<PendingTimer> dueTimers =
+        decision.getRun().getTimersList().stream()
+            .filter(timer -> timer.getFireTimeMillis() <= decision.getTimeMillis())
+            .sorted(Comparator.comparingLong(PendingTimer::getFireTimeMillis))
+            .toList();
+    for (PendingTimer timer : dueTimers) {
+      EventBuffer.addEvent(
+          decision,
+          decision
+              .createEvent(EVENT_TYPE_TIMER_FIRED)
+              .setTimerFiredEventAttributes(
+                  TimerFiredEventAttributes.newBuilder()
+                      .setTimerId(timer.getTimerId())
+                      .setStartedEventId(timer.getStartedEventId())));
+    }
+    return !dueTimers.isEmpty();
+  }
+
+  /** A timer whose Fired event is only buffered is still pending for the workflow. */
+  private static long findStartedEventId(RunState run, String timerId) {
+    for (PendingTimer timer : run.getTimersList()) {
+      if (timer.getTimerId().equals(timerId)) {
+        return timer.getStartedEventId();
+      }
+    }
+    for (HistoryEvent event : run.getBufferedEventsList()) {
+      if (event.getTimerFiredEventAttributes().getTimerId().equals(timerId)) {
+        return event.getTimerFiredEventAttributes().getStartedEventId();
+      }
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,128 @@
+package dev.anabranch.engine.update;
+
+import static io.temporal.api.enums.v1.ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_CONCURRENT_LIMIT;
+
+import com.google.rpc.Code;
+import dev.anabranch.engine.signal.SignalHandler;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.WorkflowLimits;
+import dev.anabranch.engine.task.WorkflowTaskScheduler;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.state.PendingUpdate;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.protocol.transition.UpdateAdmitted;
+import io.temporal.api.errordetails.v1.WorkflowNotReadyFailure;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.update.v1.Request;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
+
+/**
+ * Admits updates. An admitted update is part of the state but not of the history, which it enters
+ * only if the worker accepts it.
+ */
+public final class UpdateHandler {
+  private static final int MAX_TASK_ATTEMPT_FOR_UPDATE = 2;
+
+  private UpdateHandler() {}
+
+  /** Throws {@code INVALID_ARGUMENT} if {@code request} is invalid whatever the state. */
+  public static void checkRequest(UpdateWorkflowExecutionRequest request, WorkflowLimits limits) {
+    Request update = request.getRequest();
+    limits.checkRequiredId("UpdateId", update.getMeta().getUpdateId());
+    limits.checkRequiredId("Update name", update.getInput().getName());
+    limits.checkPayloadSize("Update input", update.getInput());
+    if (update.getCompletionCallbacksCount() > 0) {
+      throw Errors.createInvalidArgument("CompletionCallbacks is not supported.");
+    }
+  }
+
+  /** Admits the update to the current run, unless that run already has it. */
+  public static void admitUpdate(Decision decision, UpdateWorkflowExecutionRequest request) {
+    checkRequest(request, decision.getLimits());
+    String runId = request.getWorkflowExecution().getRunId();
+    decision.requireRun(runId);
+    RunState run = decision.requireRunOfChain(runId, request.getFirstExecutionRunId());
+    if (Updates.hasUpdate(run, request.getRequest().getMeta().getUpdateId())) {
+      return;
+    }
+    if (!Runs.isOpen(run)) {
+      throw Errors.createRunClosed();
+    }
+    checkCapacity(run);
+    SignalHandler.checkNotClosing(run);
+    appendAdmission(
+        decision,
+        TransitionRecord.newBuilder()
+            .setUpdateAdmitted(UpdateAdmitted.newBuilder().setRequest(request.getRequest())));
+  }
+
+  /** Admits an update that a losing branch accepted. Returns false if the run has accepted it. */
+  public static boolean reinjectUpdate(Decision decision, Request request, InputReceipt receipt) {
+    String updateId = request.getMeta().getUpdateId();
+    PendingUpdate pending = Updates.findPendingUpdate(decision.getRun(), updateId);
+    if (Updates.hasUpdate(decision.getRun(), updateId)
+        && (pending == null || Updates.isAccepted(pending))) {
+      return false;
+    }
+    appendAdmission(
+        decision,
+        TransitionRecord.newBuilder()
+            .setInput(receipt)
+            .setUpdateAdmitted(
+                UpdateAdmitted.newBuilder().setRequest(request).setReinjected(true)));
+    return true;
+  }
+
+  /** Moves the updates that {@code previous} did not accept to the run that continues it. */
+  public static void carryOverUpdates(Decision decision, RunState previous) {
+    for (PendingUpdate update : previous.getUpdatesList()) {
+      if (!Updates.isAccepted(update)) {
+        appendAdmission(
+            decision,
+            TransitionRecord.newBuilder()
+                .setUpdateAdmitted(
+                    UpdateAdmitted.newBuilder()
+                        .setRequest(update.getRequest())
+                        .setReinjected(update.getReinjected())));
+      }
+    }
+  }
+
+  /** Writes an Admitted event if {@code event}, which a reset skipped, holds an update request. */
+  public static void reapplyEvent(Decision decision, HistoryEvent event) {
+    Request request = Updates.findRequest(event);
+    if (request != null && !Updates.hasUpdate(decision.getRun(), request.getMeta().getUpdateId())) {
+      decision.appendEvent(decision.stampEvent(Updates.toAdmittedEvent(request).toBuilder()));
+    }
+  }
+
+  private static void appendAdmission(Decision decision, TransitionRecord.Builder record) {
+    decision.appendRecord(record);
+    WorkflowTaskScheduler.scheduleSpeculativeTask(decision);
+  }
+
+  private static void checkCapacity(RunState run) {
+    if (run.getWorkflowTask().getAttempt() > MAX_TASK_ATTEMPT_FOR_UPDATE) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "Unable to perform workflow execution update due to Workflow Task in failed state.",
+          WorkflowNotReadyFailure.getDefaultInstance());
+    }
+    if (run.getUpdatesCount() >= Updates.MAX_IN_FLIGHT_COUNT) {
+      throw Errors.createResourceExhausted(
+          RESOURCE_EXHAUSTED_CAUSE_CONCURRENT_LIMIT,
+          "limit on number of concurrent in-flight updates has been reached (%d)"
+              .formatted(Updates.MAX_IN_FLIGHT_COUNT));
+    }
+    if (run.getUpdatesCount() + run.getCompletedUpdatesCount() >= Updates.MAX_TOTAL_COUNT) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "The limit on the total number of distinct updates in this workflow has been reached (%d)."
+              .formatted(Updates.MAX_TOTAL_COUNT));
+    }
+  }
+}
