@@ -34,7 +34,7 @@ public final class ReplicationControl {
   /**
    * Durably stops the partition's writes at the fence's version, and completes when the target site
    * stores everything that the partition has. Idempotent. The fence lifts by itself once the node's
-   * namespace record is past the fence's revision and has no graceful failover in progress.
+   * namespace record shows that the attempt has ended without a change of version.
    */
   public CompletableFuture<PartitionStatus> fenceAndDrain(
       String site, int partitionIndex, FenceRequest request, Duration timeout) {

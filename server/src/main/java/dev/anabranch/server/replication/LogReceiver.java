@@ -1,0 +1,151 @@
+package dev.anabranch.server.replication;
+
+import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.runtime.ScheduledTask;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.replication.LogEntry;
+import dev.anabranch.protocol.replication.LogSegment;
+import dev.anabranch.protocol.replication.ShipResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Stores the segments of one origin log that peer sites send, strictly in sequence. Each transition
+ * is staged in the same loop task as its log entry, so the watermark counts exactly the stored
+ * transitions, and a site can serve the parent of every transition that it has (R5).
+ *
+ * <p>A segment that has overtaken its predecessor waits briefly. One whose parent transition is
+ * missing is answered at once, because its sender has the parent.
+ */
+final class LogReceiver {
+  private static final Duration REORDER_TIMEOUT = Duration.ofSeconds(2);
+  private static final int MAX_WAITING_SEGMENTS = 80;
+
+  private final ReplicationSession session;
+  private final OriginLog log;
+  private final TransitionSink sink;
+  private final List<ReceivedSegment> waitingSegments = new ArrayList<>();
+  private boolean isDeferred;
+
+  LogReceiver(ReplicationSession session, OriginLog log, TransitionSink sink) {
+    this.session = session;
+    this.log = log;
+    this.sink = sink;
+  }
+
+  CompletableFuture<ShipResponse> receive(LogSegment segment) {
+    if (segment.getEnd().getSequence() <= log.getStaged().getSequence()) {
+      return respond(ShipResponse.newBuilder().setDuplicate(true));
+    }
+    if (waitingSegments.size() >= MAX_WAITING_SEGMENTS) {
+      return respond(ShipResponse.newBuilder());
+    }
+    ReceivedSegment received =
+        new ReceivedSegment(segment, parseEntries(segment), new CompletableFuture<>());
+    sink.prefetch(
+        log.getNamespaceId(),
+        received.entries().stream()
+            .filter(LogEntry::hasTransition)
+            .map(LogEntry::getTransition)
+            .toList());
+    waitingSegments.add(received);
+    waitingSegments.sort(Comparator.comparingLong(ReceivedSegment::getFirstSequence));
+    // In a task of its own, an exception from the sink halts the node instead of failing the call.
+    session.leader().getLoop().execute(this::storeSegments);
+    ScheduledTask timeout = session.schedule(REORDER_TIMEOUT, () -> finish(received, false));
+    return received
+        .outcome()
+        .thenCompose(
+            response -> {
+              timeout.cancel();
+              return respond(response);
+            });
+  }
+
+  void close() {
+    for (ReceivedSegment received : waitingSegments) {
+      received.outcome().completeExceptionally(ReplicationSession.createClosedError());
+    }
+  }
+
+  private void storeSegments() {
+    while (!isDeferred && !waitingSegments.isEmpty()) {
+      ReceivedSegment received = waitingSegments.getFirst();
+      long nextIndex = log.getStaged().getSequence() + 1 - received.getFirstSequence();
+      if (nextIndex < 0) {
+        return;
+      }
+      if (nextIndex >= received.entries().size()) {
+        finish(received, false);
+      } else {
+        storeEntry(received, (int) nextIndex);
+      }
+    }
+  }
+
+  private void storeEntry(ReceivedSegment received, int index) {
+    LogEntry entry = received.entries().get(index);
+    TransitionSink.StoreResult result =
+        entry.hasTransition()
+            ? sink.store(log.getNamespaceId(), entry.getTransition())
+            : new TransitionSink.StoreResult.Stored();
+    switch (result) {
+      case TransitionSink.StoreResult.Stored _ ->
+          log.append(entry, received.segment().getEntries(index));
+      case TransitionSink.StoreResult.ParentMissing _ -> finish(received, true);
+      case TransitionSink.StoreResult.Deferred(CompletableFuture<?> ready) -> {
+        isDeferred = true;
+        session.continueWith(
+            ready,
+            value -> {
+              isDeferred = false;
+              storeSegments();
+            },
+            error -> {
+              isDeferred = false;
+              List.copyOf(waitingSegments).forEach(waiting -> finish(waiting, false));
+            });
+      }
+    }
+  }
+
+  private void finish(ReceivedSegment received, boolean isParentMissing) {
+    waitingSegments.removeIf(waiting -> waiting.outcome().equals(received.outcome()));
+    received.outcome().complete(ShipResponse.newBuilder().setParentMissing(isParentMissing));
+  }
+
+  private CompletableFuture<ShipResponse> respond(ShipResponse.Builder response) {
+    response.setWatermark(log.getStaged());
+    return session.leader().awaitCommit().thenApply(committed -> response.build());
+  }
+
+  private List<LogEntry> parseEntries(LogSegment segment) {
+    List<LogEntry> entries = new ArrayList<>(segment.getEntriesCount());
+    long sequence = OriginLog.getFirstSequence(segment);
+    for (ByteString encodedEntry : segment.getEntriesList()) {
+      LogEntry entry = MessageCodec.parse(LogEntry.parser(), encodedEntry);
+      TransitionId id = entry.getTransition().getId();
+      boolean isValid =
+          sequence == 1
+              ? entry.hasActivation()
+              : id.getFailoverVersion() == log.getVersion() && id.getOriginSequence() == sequence;
+      if (!isValid) {
+        throw MessageCodec.createMalformedError(
+            "entry %d of version %d has another ID or kind".formatted(sequence, log.getVersion()));
+      }
+      entries.add(entry);
+      sequence++;
+    }
+    return entries;
+  }
+
+  private record ReceivedSegment(
+      LogSegment segment, List<LogEntry> entries, CompletableFuture<ShipResponse.Builder> outcome) {
+    long getFirstSequence() {
+      return OriginLog.getFirstSequence(segment);
+    }
+  }
+}

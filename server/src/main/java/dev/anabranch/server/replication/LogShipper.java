@@ -1,0 +1,212 @@
+package dev.anabranch.server.replication;
+
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.replication.LogSegment;
+import dev.anabranch.protocol.replication.ShipRequest;
+import dev.anabranch.protocol.replication.ShipResponse;
+import dev.anabranch.protocol.replication.Watermark;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Sends one origin log to one peer site, as pipelined segments. The receiver answers each with its
+ * committed position. After any failure the shipper resumes from the last such position.
+ *
+ * <p>The origin ships every commit. Another site relays the log only while the peer is found to
+ * lack entries that the relay has had for a whole watermark exchange, or needs them at once (R6).
+ */
+final class LogShipper {
+  /** Trades lag for fewer calls and commits at the standby. */
+  private static final Duration BATCH_INTERVAL = Duration.ofMillis(50);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final int SEGMENT_BYTES = 128 << 10;
+  private static final int MAX_IN_FLIGHT_CALLS = 32;
+  private static final int MAX_IN_FLIGHT_BYTES = 1 << 20;
+
+  private final ReplicationSession session;
+  private final OriginLog log;
+  private final PeerSite peer;
+  private final boolean isOrigin;
+  private final CommitTimes commitTimes;
+  private Watermark acknowledged;
+  private long sequenceAtLastExchange;
+  private boolean isRelaying;
+  private Pipeline pipeline;
+
+  LogShipper(ReplicationSession session, OriginLog log, PeerSite peer) {
+    this.session = session;
+    this.log = log;
+    this.peer = peer;
+    this.isOrigin = session.isLocalVersion(log.getVersion());
+    this.acknowledged = Watermark.newBuilder().setFailoverVersion(log.getVersion()).build();
+    this.commitTimes = new CommitTimes(log.getCommitted().getSequence());
+    this.pipeline = new Pipeline();
+  }
+
+  /** Returns the peer's last known committed position. */
+  Watermark getAcknowledged() {
+    return acknowledged;
+  }
+
+  boolean isCaughtUp() {
+    return acknowledged.getSequence() >= log.getCommitted().getSequence();
+  }
+
+  /** Returns the age of the oldest committed entry that the peer lacks, or an upper bound. */
+  long getLagMillis() {
+    if (isCaughtUp()) {
+      return 0;
+    }
+    OptionalLong commitNanos = commitTimes.findCommitNanos(acknowledged.getSequence() + 1);
+    if (commitNanos.isPresent()) {
+      return TimeUnit.NANOSECONDS.toMillis(session.getMonotonicNanos() - commitNanos.getAsLong());
+    }
+    long sinceMillis =
+        Math.max(
+            acknowledged.getCompleteThroughMillis(),
+            log.getDescriptor().getActivation().getActivationTimeMillis());
+    return Math.max(0, session.getWallClockMillis() - sinceMillis);
+  }
+
+  void handleCommit() {
+    if (!isCaughtUp()) {
+      commitTimes.recordCommit(log.getCommitted().getSequence(), session.getMonotonicNanos());
+    }
+    ship();
+  }
+
+  /**
+   * Takes the position that the peer returned in a watermark exchange. A position below {@code
+   * sequenceBeforeCall}, which it had acknowledged earlier, means that it was wiped or restored.
+   */
+  void handleExchange(Watermark position, long sequenceBeforeCall) {
+    if (position.getSequence() < sequenceBeforeCall) {
+      acknowledged = position;
+      pipeline = new Pipeline();
+    }
+    acknowledge(position);
+    isRelaying = !isCaughtUp() && (isRelaying || position.getSequence() < sequenceAtLastExchange);
+    sequenceAtLastExchange = log.getCommitted().getSequence();
+    ship();
+  }
+
+  void acknowledge(Watermark position) {
+    if (position.getSequence() <= acknowledged.getSequence()) {
+      return;
+    }
+    OptionalLong commitNanos = commitTimes.findCommitNanos(acknowledged.getSequence() + 1);
+    if (isOrigin && commitNanos.isPresent()) {
+      peer.recordLag(session.getMonotonicNanos() - commitNanos.getAsLong());
+    }
+    acknowledged = position;
+    commitTimes.discardThrough(position.getSequence());
+  }
+
+  /** Sends what the peer lacks without waiting for the origin to do so. */
+  void relay() {
+    isRelaying = !isCaughtUp();
+    ship();
+  }
+
+  void ship() {
+    pipeline.sendNextSegment();
+  }
+
+  /** The calls in flight since the last failure. A replaced pipeline sends nothing more. */
+  private final class Pipeline {
+    private long sentSequence;
+    private int inFlightCalls;
+    private long inFlightBytes;
+    private boolean isPaused;
+
+    void sendNextSegment() {
+      long firstSequence = Math.max(sentSequence, acknowledged.getSequence()) + 1;
+      if (pipeline != this
+          || isPaused
+          || !(isOrigin || isRelaying)
+          || !peer.acceptsEntries(log.getNamespaceId())
+          || firstSequence > log.getCommitted().getSequence()
+          || inFlightCalls >= MAX_IN_FLIGHT_CALLS
+          || inFlightBytes >= MAX_IN_FLIGHT_BYTES) {
+        return;
+      }
+      if (firstSequence <= log.getDescriptor().getTrimmedThrough().getSequence()) {
+        peer.startSeeding(log.getNamespaceId());
+        return;
+      }
+      isPaused = true;
+      session.continueWith(
+          log.read(firstSequence, SEGMENT_BYTES),
+          segment -> send(firstSequence, segment),
+          error -> restart());
+    }
+
+    void pause(Duration duration) {
+      isPaused = true;
+      session.schedule(
+          duration,
+          () -> {
+            isPaused = false;
+            sendNextSegment();
+          });
+    }
+
+    private void send(long firstSequence, LogSegment segment) {
+      if (segment.getEntriesCount() == 0 || OriginLog.getFirstSequence(segment) > firstSequence) {
+        restart();
+        return;
+      }
+      int segmentBytes = segment.getSerializedSize();
+      long lastSequence = segment.getEnd().getSequence();
+      sentSequence = lastSequence;
+      inFlightCalls++;
+      inFlightBytes += segmentBytes;
+      ShipRequest request =
+          ShipRequest.newBuilder()
+              .setNamespaceId(log.getNamespaceId())
+              .setCompressedSegment(MessageCodec.compress(segment))
+              .build();
+      session.continueWith(
+          session.callPeer(peer.getSite(), ReplicationMethods.SHIP, request, CALL_TIMEOUT),
+          response -> handleResponse(response, lastSequence, segmentBytes),
+          this::handleFailure);
+      pause(segmentBytes >= SEGMENT_BYTES ? Duration.ZERO : BATCH_INTERVAL);
+    }
+
+    private void handleResponse(ShipResponse response, long lastSequence, int segmentBytes) {
+      inFlightCalls--;
+      inFlightBytes -= segmentBytes;
+      if (pipeline != this) {
+        return;
+      }
+      acknowledge(response.getWatermark());
+      peer.notifyProgress(log);
+      isRelaying &= !response.getDuplicate();
+      if (response.getParentMissing()) {
+        peer.relayNamespace(log.getNamespaceId());
+      }
+      if (response.getWatermark().getSequence() < lastSequence) {
+        restart();
+      } else {
+        sendNextSegment();
+      }
+    }
+
+    private void handleFailure(ApiException error) {
+      if (pipeline == this) {
+        peer.handleCallFailure(error);
+        restart();
+      }
+    }
+
+    private void restart() {
+      if (pipeline == this) {
+        pipeline = new Pipeline();
+        pipeline.pause(RETRY_DELAY);
+      }
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package dev.anabranch.server.replication;
+
+import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.replication.LogDescriptor;
+import dev.anabranch.protocol.replication.LogEntry;
+import dev.anabranch.protocol.replication.LogSegment;
+import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * What one failover version wrote in one partition and namespace: a gapless sequence of entries,
+ * the same at every site. A site stores a prefix of it, and trims what all sites have.
+ *
+ * <p>The entries of one proposal are one row, so the log adds one key per commit and its watermark
+ * needs no row of its own. An entry commits with the transition that it carries, or after it. Only
+ * committed entries are readable, so a sequence that another site has seen is never issued again.
+ */
+final class OriginLog {
+  private static final int MAX_TAIL_BYTES = 512 << 10;
+
+  private final ReplicationSession session;
+  private final String namespaceId;
+  private final Consumer<OriginLog> commitListener;
+  private final List<ByteString> unsealedEntries = new ArrayList<>();
+  private final Deque<LogSegment> tail = new ArrayDeque<>();
+  private long tailBytes;
+  private LogDescriptor descriptor;
+  private Watermark staged;
+  private Watermark committed;
+
+  OriginLog(
+      ReplicationSession session,
+      String namespaceId,
+      LogDescriptor descriptor,
+      Watermark end,
+      Consumer<OriginLog> commitListener) {
+    this.session = session;
+    this.namespaceId = namespaceId;
+    this.descriptor = descriptor;
+    this.staged = end;
+    this.committed = end;
+    this.commitListener = commitListener;
+  }
+
+  static long getFirstSequence(LogSegment segment) {
+    return segment.getEnd().getSequence() - segment.getEntriesCount() + 1;
+  }
+
+  String getNamespaceId() {
+    return namespaceId;
+  }
+
+  long getVersion() {
+    return staged.getFailoverVersion();
+  }
+
+  LogDescriptor getDescriptor() {
+    return descriptor;
+  }
+
+  /** Returns the position after the last entry, committed or not. */
+  Watermark getStaged() {
+    return staged;
+  }
+
+  Watermark getCommitted() {
+    return committed;
+  }
+
+  /** Returns the time for a new entry. It does not follow the wall clock backwards. */
+  long getNextTimestampMillis() {
+    return Math.max(session.getWallClockMillis(), staged.getCompleteThroughMillis());
+  }
+
+  /** Stages the next entry. {@code encodedEntry} is the serialized {@code entry}. */
+  void append(LogEntry entry, ByteString encodedEntry) {
+    if (unsealedEntries.isEmpty()) {
+      session.leader().beforeProposal(this::sealSegment);
+    }
+    unsealedEntries.add(encodedEntry);
+    staged =
+        staged.toBuilder()
+            .setSequence(staged.getSequence() + 1)
+            .setEventCount(staged.getEventCount() + countEvents(entry.getTransition()))
+            .setByteCount(staged.getByteCount() + encodedEntry.size())
+            .setCompleteThroughMillis(
+                Math.max(staged.getCompleteThroughMillis(), entry.getTimestampMillis()))
+            .build();
+    if (entry.hasActivation()) {
+      storeDescriptor(descriptor.toBuilder().setActivation(entry.getActivation()).build());
+    }
+  }
+
+  /** Notes the origin's report that its log ended at {@code originEnd} at the time given there. */
+  void recordHeartbeat(Watermark originEnd) {
+    long timeMillis = originEnd.getCompleteThroughMillis();
+    if (originEnd.getSequence() <= staged.getSequence()
+        && timeMillis > staged.getCompleteThroughMillis()) {
+      staged = staged.toBuilder().setCompleteThroughMillis(timeMillis).build();
+    }
+  }
+
+  /** Moves past entries whose transitions have arrived in a full copy. */
+  void skipTo(LogDescriptor copiedLog) {
+    if (copiedLog.getTrimmedThrough().getSequence() <= staged.getSequence()) {
+      return;
+    }
+    unsealedEntries.clear();
+    staged = copiedLog.getTrimmedThrough();
+    descriptor = descriptor.toBuilder().setActivation(copiedLog.getActivation()).build();
+    trim(staged);
+    Watermark end = staged;
+    session.runAfterCommit(() -> advanceCommitted(end));
+  }
+
+  /** Deletes the segments that end at or before {@code position}. */
+  void trim(Watermark position) {
+    session.leader().deleteRange(buildKey(0), buildKey(position.getSequence() + 1));
+    storeDescriptor(descriptor.toBuilder().setTrimmedThrough(position).build());
+    releaseTail(position.getSequence());
+  }
+
+  /**
+   * Reads committed entries from the segment that holds {@code firstSequence}, until they exceed
+   * {@code maxBytes}. The result starts later, or is empty, if that segment has been trimmed.
+   */
+  CompletableFuture<LogSegment> read(long firstSequence, int maxBytes) {
+    SegmentMerger merger = new SegmentMerger(maxBytes);
+    if (!tail.isEmpty() && getFirstSequence(tail.getFirst()) <= firstSequence) {
+      for (LogSegment segment : tail) {
+        if (segment.getEnd().getSequence() >= firstSequence && !merger.add(segment)) {
+          break;
+        }
+      }
+      return CompletableFuture.completedFuture(merger.merged.build());
+    }
+    byte[] startKey = buildKey(firstSequence);
+    byte[] endKey = buildKey(committed.getSequence() + 1);
+    return session
+        .leader()
+        .read(
+            reader -> {
+              reader.scan(
+                  startKey,
+                  endKey,
+                  (key, value) -> merger.add(MessageCodec.parse(LogSegment.parser(), value)));
+              return merger.merged.build();
+            });
+  }
+
+  /** Drops the cached segments that end at or before {@code sequence}. */
+  void releaseTail(long sequence) {
+    while (!tail.isEmpty()
+        && (tail.getFirst().getEnd().getSequence() <= sequence || tailBytes > MAX_TAIL_BYTES)) {
+      tailBytes -= tail.removeFirst().getSerializedSize();
+    }
+  }
+
+  private void sealSegment() {
+    if (unsealedEntries.isEmpty()) {
+      return;
+    }
+    LogSegment segment =
+        LogSegment.newBuilder().setEnd(staged).addAllEntries(unsealedEntries).build();
+    unsealedEntries.clear();
+    NamespaceRecord namespace = session.context().directory().findById(namespaceId);
+    if (namespace != null && !namespace.getReplicated()) {
+      storeDescriptor(descriptor.toBuilder().setTrimmedThrough(staged).build());
+    } else {
+      session.leader().put(buildKey(staged.getSequence()), segment.toByteArray());
+    }
+    session.runAfterCommit(() -> handleCommit(segment));
+  }
+
+  private void handleCommit(LogSegment segment) {
+    if (session.isLocalVersion(getVersion())) {
+      tail.addLast(segment);
+      tailBytes += segment.getSerializedSize();
+      releaseTail(descriptor.getTrimmedThrough().getSequence());
+    }
+    advanceCommitted(segment.getEnd());
+  }
+
+  private void advanceCommitted(Watermark end) {
+    if (end.getSequence() > committed.getSequence()) {
+      committed = end;
+      commitListener.accept(this);
+    }
+  }
+
+  private void storeDescriptor(LogDescriptor newDescriptor) {
+    descriptor = newDescriptor;
+    byte[] key = LogKeys.startDescriptorKey().addString(namespaceId).addLong(getVersion()).build();
+    session.leader().put(key, descriptor.toByteArray());
+  }
+
+  private byte[] buildKey(long lastSequence) {
+    return LogKeys.buildSegmentKey(namespaceId, getVersion(), lastSequence);
+  }
+
+  private static int countEvents(Transition transition) {
+    int eventCount = 0;
+    for (TransitionRecord record : transition.getRecordsList()) {
+      if (record.hasEvent()) {
+        eventCount++;
+      }
+    }
+    return eventCount;
+  }
+
+  /** Concatenates consecutive segments. */
+  private static final class SegmentMerger {
+    private final LogSegment.Builder merged = LogSegment.newBuilder();
+    private long remainingBytes;
+
+    SegmentMerger(int maxBytes) {
+      this.remainingBytes = maxBytes;
+    }
+
+    /** Returns whether there is room for another segment. */
+    boolean add(LogSegment segment) {
+      merged.addAllEntries(segment.getEntriesList()).setEnd(segment.getEnd());
+      remainingBytes -= segment.getSerializedSize();
+      return remainingBytes > 0;
+    }
+  }
+}

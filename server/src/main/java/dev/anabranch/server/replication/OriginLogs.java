@@ -1,0 +1,132 @@
+package dev.anabranch.server.replication;
+
+import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.protocol.replication.LogDescriptor;
+import dev.anabranch.protocol.replication.LogSegment;
+import dev.anabranch.protocol.replication.SiteWatermarks;
+import dev.anabranch.protocol.replication.Watermark;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The origin logs of a partition, by namespace and failover version. */
+final class OriginLogs {
+  private final ReplicationSession session;
+  private final Map<String, NavigableMap<Long, OriginLog>> logsByNamespace = new LinkedHashMap<>();
+  private final List<Consumer<OriginLog>> commitListeners = new ArrayList<>();
+
+  OriginLogs(ReplicationSession session, List<StoredLog> storedLogs) {
+    this.session = session;
+    storedLogs.forEach(this::addLog);
+  }
+
+  /** Reads each log's descriptor and the end of its last segment. */
+  static List<StoredLog> readStoredLogs(KeyValueReader reader) {
+    List<StoredLog> storedLogs = new ArrayList<>();
+    KeyBuilder prefix = LogKeys.startDescriptorKey();
+    reader.scan(
+        prefix.build(),
+        prefix.buildPrefixEnd(),
+        (key, value) -> {
+          String namespaceId = LogKeys.parseStateKey(key).readString();
+          LogDescriptor descriptor = MessageCodec.parse(LogDescriptor.parser(), value);
+          Watermark end = readEnd(reader, namespaceId, descriptor.getTrimmedThrough());
+          storedLogs.add(new StoredLog(namespaceId, descriptor, end));
+          return true;
+        });
+    return storedLogs;
+  }
+
+  /** Calls {@code listener} each time the committed position of a log advances. */
+  void addCommitListener(Consumer<OriginLog> listener) {
+    commitListeners.add(listener);
+  }
+
+  List<String> listNamespaceIds() {
+    return List.copyOf(logsByNamespace.keySet());
+  }
+
+  /** Returns the logs of a namespace in ascending order of version. */
+  List<OriginLog> listLogs(String namespaceId) {
+    return List.copyOf(getLogsByVersion(namespaceId).values());
+  }
+
+  @Nullable OriginLog findLog(String namespaceId, long version) {
+    return getLogsByVersion(namespaceId).get(version);
+  }
+
+  @Nullable OriginLog findLatestLog(String namespaceId) {
+    Map.Entry<Long, OriginLog> latest = getLogsByVersion(namespaceId).lastEntry();
+    return latest == null ? null : latest.getValue();
+  }
+
+  OriginLog getOrCreateLog(String namespaceId, long version) {
+    OriginLog log = findLog(namespaceId, version);
+    if (log != null) {
+      return log;
+    }
+    Watermark start = Watermark.newBuilder().setFailoverVersion(version).build();
+    LogDescriptor descriptor = LogDescriptor.newBuilder().setTrimmedThrough(start).build();
+    return addLog(new StoredLog(namespaceId, descriptor, start));
+  }
+
+  List<Watermark> listCommittedWatermarks(String namespaceId) {
+    return listLogs(namespaceId).stream().map(OriginLog::getCommitted).toList();
+  }
+
+  /** Returns the committed positions of the namespaces that {@code peerSite} stores. */
+  SiteWatermarks.Builder describeWatermarks(String peerSite) {
+    SiteWatermarks.Builder watermarks = SiteWatermarks.newBuilder().setSite(session.getLocalSite());
+    for (String namespaceId : logsByNamespace.keySet()) {
+      if (session.isStoredAt(namespaceId, peerSite)) {
+        watermarks
+            .addNamespacesBuilder()
+            .setNamespaceId(namespaceId)
+            .addAllWatermarks(listCommittedWatermarks(namespaceId));
+      }
+    }
+    return watermarks;
+  }
+
+  private NavigableMap<Long, OriginLog> getLogsByVersion(String namespaceId) {
+    return logsByNamespace.getOrDefault(namespaceId, Collections.emptyNavigableMap());
+  }
+
+  private OriginLog addLog(StoredLog stored) {
+    OriginLog log =
+        new OriginLog(
+            session, stored.namespaceId(), stored.descriptor(), stored.end(), this::notifyCommit);
+    logsByNamespace
+        .computeIfAbsent(stored.namespaceId(), namespaceId -> new TreeMap<>())
+        .put(log.getVersion(), log);
+    session.context().authority().reportVersion(stored.namespaceId(), log.getVersion());
+    return log;
+  }
+
+  private void notifyCommit(OriginLog log) {
+    commitListeners.forEach(listener -> listener.accept(log));
+  }
+
+  private static Watermark readEnd(KeyValueReader reader, String namespaceId, Watermark start) {
+    long version = start.getFailoverVersion();
+    Watermark.Builder end = start.toBuilder();
+    reader.scanReverse(
+        LogKeys.buildSegmentKey(namespaceId, version, start.getSequence() + 1),
+        LogKeys.buildSegmentKey(namespaceId, version, Long.MAX_VALUE),
+        (key, value) -> {
+          end.clear().mergeFrom(MessageCodec.parse(LogSegment.parser(), value).getEnd());
+          return false;
+        });
+    return end.build();
+  }
+
+  /** A log as it is on disk at the start of a session. */
+  record StoredLog(String namespaceId, LogDescriptor descriptor, Watermark end) {}
+}

@@ -1,0 +1,159 @@
+package dev.anabranch.server.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.membership.GroupLeader;
+import dev.anabranch.cluster.membership.LeaderEndpoint;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.replication.Activation;
+import dev.anabranch.protocol.replication.Fence;
+import dev.anabranch.protocol.replication.FenceRequest;
+import dev.anabranch.protocol.replication.LogSegment;
+import dev.anabranch.protocol.replication.PartitionStatus;
+import dev.anabranch.protocol.replication.ShipRequest;
+import dev.anabranch.protocol.replication.ShipResponse;
+import dev.anabranch.protocol.replication.SiteWatermarks;
+import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.server.namespace.Subscription;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The replication of one partition during one leader session. Confined to the session's loop. */
+public final class PartitionReplication {
+  private final ReplicationSession session;
+  private final OriginLogs logs;
+  private final FenceTable fences;
+  private final PeerSites peers;
+  private final PartitionWriteGate gate;
+  private final StatusReporter reporter;
+  private final Map<OriginLog, LogReceiver> logReceivers = new LinkedHashMap<>();
+  private final List<Subscription> subscriptions = new ArrayList<>();
+  private @Nullable TransitionSink sink;
+  private @Nullable SeedReceiver seedReceiver;
+
+  private PartitionReplication(ReplicationSession session, StoredState stored) {
+    this.session = session;
+    this.logs = new OriginLogs(session, stored.logs());
+    this.fences = new FenceTable(session, stored.fences());
+    this.peers = new PeerSites(session, logs);
+    this.gate = new PartitionWriteGate(session, logs, peers, fences);
+    this.reporter = new StatusReporter(session, logs, peers, gate);
+  }
+
+  /** Loads the partition's watermarks and fences. Nothing is written before {@link #start}. */
+  public static CompletableFuture<PartitionReplication> open(
+      LeaderSession leader, ReplicationContext context) {
+    return leader
+        .read(
+            reader ->
+                new StoredState(
+                    OriginLogs.readStoredLogs(reader), FenceTable.readStoredFences(reader)))
+        .thenApply(
+            stored -> new PartitionReplication(new ReplicationSession(leader, context), stored));
+  }
+
+  /** Serves the calls of other sites and of {@link ReplicationControl}. */
+  public static <L extends GroupLeader> void registerMethods(
+      LeaderEndpoint<L> endpoint, Function<L, PartitionReplication> accessor) {
+    endpoint.register(
+        ReplicationMethods.SHIP, (leader, request) -> accessor.apply(leader).receive(request));
+    endpoint.register(
+        ReplicationMethods.EXCHANGE_WATERMARKS,
+        (leader, request) -> accessor.apply(leader).exchangeWatermarks(request));
+    endpoint.register(
+        ReplicationMethods.SEED,
+        (leader, request) -> requireNonNull(accessor.apply(leader).seedReceiver).receive(request));
+    endpoint.register(
+        ReplicationControl.FENCE,
+        (leader, request) -> accessor.apply(leader).fenceAndDrain(request));
+    endpoint.register(
+        ReplicationControl.GET_STATUS,
+        (leader, request) -> accessor.apply(leader).getStatus(request.getNamespaceId()));
+  }
+
+  public WriteGate getWriteGate() {
+    return gate;
+  }
+
+  /** Starts shipping, receiving into {@code transitionSink}, and activating namespaces. */
+  public void start(TransitionSink transitionSink) {
+    sink = transitionSink;
+    seedReceiver = new SeedReceiver(session, logs, transitionSink);
+    peers.start(transitionSink);
+    new LogTrimmer(session, logs, peers).start();
+
+    ReplicationContext context = session.context();
+    subscriptions.add(context.authority().addListener(this::submitNamespaceChange));
+    subscriptions.add(
+        context.directory().addListener(namespace -> submitNamespaceChange(namespace.getId())));
+    for (NamespaceRecord namespace : context.directory().listNamespaces()) {
+      submitNamespaceChange(namespace.getId());
+    }
+  }
+
+  /** Returns the committed position of each of the namespace's logs. */
+  public List<Watermark> listWatermarks(String namespaceId) {
+    return logs.listCommittedWatermarks(namespaceId);
+  }
+
+  /** Returns the lag window that {@code failoverVersion} reported, if this site has it. */
+  public @Nullable Activation findActivation(String namespaceId, long failoverVersion) {
+    OriginLog log = logs.findLog(namespaceId, failoverVersion);
+    return log != null && log.getDescriptor().hasActivation()
+        ? log.getDescriptor().getActivation()
+        : null;
+  }
+
+  /** Fails every waiting request. Call it when the session has closed. */
+  public void close() {
+    subscriptions.forEach(Subscription::cancel);
+    gate.close();
+    peers.close();
+    logReceivers.values().forEach(LogReceiver::close);
+    if (seedReceiver != null) {
+      seedReceiver.close();
+    }
+  }
+
+  private void submitNamespaceChange(String namespaceId) {
+    session.leader().getLoop().execute(() -> gate.handleNamespaceChange(namespaceId));
+  }
+
+  private CompletableFuture<ShipResponse> receive(ShipRequest request) {
+    LogSegment segment =
+        MessageCodec.decompress(LogSegment.parser(), request.getCompressedSegment());
+    OriginLog log =
+        logs.getOrCreateLog(request.getNamespaceId(), segment.getEnd().getFailoverVersion());
+    return logReceivers
+        .computeIfAbsent(log, key -> new LogReceiver(session, log, requireNonNull(sink)))
+        .receive(segment);
+  }
+
+  private CompletableFuture<SiteWatermarks> exchangeWatermarks(SiteWatermarks request) {
+    return CompletableFuture.completedFuture(
+        peers.getPeer(request.getSite()).handleExchangeRequest(request));
+  }
+
+  private CompletableFuture<PartitionStatus> fenceAndDrain(FenceRequest request) {
+    String namespaceId = request.getNamespaceId();
+    fences.addFence(namespaceId, request.getFence());
+    return session
+        .leader()
+        .awaitCommit()
+        .thenCompose(committed -> peers.drainTo(request.getTargetSite(), namespaceId))
+        .thenCompose(drained -> getStatus(namespaceId));
+  }
+
+  private CompletableFuture<PartitionStatus> getStatus(String namespaceId) {
+    PartitionStatus status = reporter.describe(namespaceId);
+    return session.leader().awaitCommit().thenApply(committed -> status);
+  }
+
+  private record StoredState(List<OriginLogs.StoredLog> logs, Map<String, Fence> fences) {}
+}

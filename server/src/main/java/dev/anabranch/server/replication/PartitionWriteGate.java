@@ -1,0 +1,203 @@
+package dev.anabranch.server.replication;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.replication.LogEntry;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.failover.Authority;
+import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition writes for a namespace while three conditions hold: the site has the lease for a
+ * version, that version's log is the latest that the partition has, and no fence stands.
+ */
+final class PartitionWriteGate implements WriteGate {
+  /** Longer than the pause of a graceful failover, shorter than an SDK's deadline of 10 s. */
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(5);
+
+  private final ReplicationSession session;
+  private final OriginLogs logs;
+  private final PeerSites peers;
+  private final FenceTable fences;
+  private final Activator activator;
+  private final ConditionWaiters waiters;
+  private final List<Consumer<String>> writableListeners = new ArrayList<>();
+  private final Set<String> activatingNamespaceIds = new HashSet<>();
+
+  PartitionWriteGate(
+      ReplicationSession session, OriginLogs logs, PeerSites peers, FenceTable fences) {
+    this.session = session;
+    this.logs = logs;
+    this.peers = peers;
+    this.fences = fences;
+    this.activator = new Activator(session, logs, peers);
+    this.waiters = new ConditionWaiters(session);
+  }
+
+  @Override
+  public boolean isWritable(String namespaceId) {
+    return findWritableLog(namespaceId) != null;
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitWritable(String namespaceId) {
+    if (isWritable(namespaceId)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return waiters
+        .await(
+            () -> isWritable(namespaceId) || getAuthority(namespaceId) instanceof Authority.Standby,
+            WAIT_TIMEOUT,
+            () -> createRefusal(namespaceId))
+        .thenRun(() -> requireWritableLog(namespaceId));
+  }
+
+  @Override
+  public TransitionId getNextTransitionId(String namespaceId) {
+    OriginLog log = requireWritableLog(namespaceId);
+    return TransitionId.newBuilder()
+        .setFailoverVersion(log.getVersion())
+        .setOriginSequence(log.getStaged().getSequence() + 1)
+        .build();
+  }
+
+  @Override
+  public void append(String namespaceId, Transition transition) {
+    TransitionId id = transition.getId();
+    OriginLog log = logs.findLatestLog(namespaceId);
+    checkState(
+        log != null
+            && log.getVersion() == id.getFailoverVersion()
+            && log.getStaged().getSequence() + 1 == id.getOriginSequence(),
+        "transition ID is not the next of its log: %s",
+        id);
+    LogEntry entry =
+        LogEntry.newBuilder()
+            .setTimestampMillis(log.getNextTimestampMillis())
+            .setTransition(transition)
+            .build();
+    log.append(entry, entry.toByteString());
+  }
+
+  @Override
+  public void requireLease(String namespaceId, long failoverVersion) {
+    if (!(getAuthority(namespaceId) instanceof Authority.Active(long version))
+        || version != failoverVersion) {
+      throw new ApiException(
+          Code.UNAVAILABLE,
+          "The lease of site %s for namespace %s ended during the request, which may have been stored."
+              .formatted(session.getLocalSite(), getNamespaceName(namespaceId)));
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitSecondSite(String namespaceId, TransitionId id) {
+    return peers.awaitSecondSite(namespaceId, id);
+  }
+
+  @Override
+  public void addWritableListener(Consumer<String> listener) {
+    writableListeners.add(listener);
+  }
+
+  /**
+   * Reacts to a change of the namespace's record or authority. Listeners are called whenever it is
+   * writable then, because a lapse of the lease can have passed without a notification.
+   */
+  void handleNamespaceChange(String namespaceId) {
+    if (getAuthority(namespaceId) instanceof Authority.Active(long version)
+        && needsActivation(namespaceId, version)
+        && activatingNamespaceIds.add(namespaceId)) {
+      activator.catchUp(namespaceId, version, () -> finishActivation(namespaceId, version));
+    }
+    waiters.recheck();
+    if (isWritable(namespaceId)) {
+      for (Consumer<String> listener : writableListeners) {
+        session.leader().getLoop().execute(() -> listener.accept(namespaceId));
+      }
+    }
+  }
+
+  void close() {
+    waiters.close();
+  }
+
+  private void finishActivation(String namespaceId, long version) {
+    activatingNamespaceIds.remove(namespaceId);
+    if (getAuthority(namespaceId).equals(new Authority.Active(version))
+        && needsActivation(namespaceId, version)) {
+      activator.activate(namespaceId, version);
+    }
+    handleNamespaceChange(namespaceId);
+  }
+
+  private boolean needsActivation(String namespaceId, long version) {
+    OriginLog latest = logs.findLatestLog(namespaceId);
+    return (latest == null || latest.getVersion() < version)
+        && !fences.isFenced(namespaceId, version);
+  }
+
+  private @Nullable OriginLog findWritableLog(String namespaceId) {
+    OriginLog latest = logs.findLatestLog(namespaceId);
+    return latest != null
+            && latest.getDescriptor().hasActivation()
+            && getAuthority(namespaceId) instanceof Authority.Active(long version)
+            && version == latest.getVersion()
+            && !fences.isFenced(namespaceId, version)
+        ? latest
+        : null;
+  }
+
+  private OriginLog requireWritableLog(String namespaceId) {
+    OriginLog log = findWritableLog(namespaceId);
+    if (log == null) {
+      throw createRefusal(namespaceId);
+    }
+    return log;
+  }
+
+  private ApiException createRefusal(String namespaceId) {
+    String name = getNamespaceName(namespaceId);
+    String site = session.getLocalSite();
+    return switch (getAuthority(namespaceId)) {
+      case Authority.Standby(String activeSite) ->
+          new ApiException(
+              Code.FAILED_PRECONDITION,
+              "Namespace %s is active at site %s, not at site %s."
+                  .formatted(name, activeSite, site),
+              NamespaceNotActiveFailure.newBuilder()
+                  .setNamespace(name)
+                  .setCurrentCluster(site)
+                  .setActiveCluster(activeSite)
+                  .build());
+      case Authority.Unconfirmed _ ->
+          new ApiException(
+              Code.UNAVAILABLE,
+              "Site %s cannot confirm that it is active for namespace %s.".formatted(site, name));
+      case Authority.Active _ ->
+          new ApiException(
+              Code.UNAVAILABLE, "Namespace %s is failing over at site %s.".formatted(name, site));
+    };
+  }
+
+  private Authority getAuthority(String namespaceId) {
+    return session.context().authority().getAuthority(namespaceId);
+  }
+
+  private String getNamespaceName(String namespaceId) {
+    NamespaceRecord namespace = session.context().directory().findById(namespaceId);
+    return namespace == null ? namespaceId : namespace.getName();
+  }
+}

@@ -1,0 +1,253 @@
+package dev.anabranch.server.replication;
+
+import dev.anabranch.cluster.runtime.ScheduledTask;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.replication.NamespaceWatermarks;
+import dev.anabranch.protocol.replication.SiteWatermarks;
+import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.server.failover.Authority;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a partition knows of one other site, and the shippers that send to it.
+ *
+ * <p>The two leaders exchange all their watermarks at an interval. That finds what the peer lacks
+ * after a leader change, a cut or a wipe, and is the heartbeat of idle logs. Shipping starts after
+ * an exchange has succeeded, and stops from a failed call until the next one does.
+ */
+final class PeerSite {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerSite.class);
+  private static final Duration EXCHANGE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  private final ReplicationSession session;
+  private final OriginLogs logs;
+  private final TransitionSink sink;
+  private final String site;
+  private final Consumer<OriginLog> progressListener;
+  private final Timer lagTimer;
+  private final Map<OriginLog, LogShipper> shippers = new LinkedHashMap<>();
+  private final Set<String> seedingNamespaceIds = new HashSet<>();
+  private @Nullable ScheduledTask nextExchange;
+  private Reachability reachability = Reachability.UNKNOWN;
+
+  PeerSite(
+      ReplicationSession session,
+      OriginLogs logs,
+      TransitionSink sink,
+      String site,
+      Consumer<OriginLog> progressListener) {
+    this.session = session;
+    this.logs = logs;
+    this.sink = sink;
+    this.site = site;
+    this.progressListener = progressListener;
+    this.lagTimer =
+        Timer.builder("anabranch.replication.lag")
+            .description("Time from a commit until the peer site has acknowledged it")
+            .tag("peer", site)
+            .publishPercentiles(0.5, 0.99)
+            .register(session.context().runtime().getMeterRegistry());
+  }
+
+  String getSite() {
+    return site;
+  }
+
+  Reachability getReachability() {
+    return reachability;
+  }
+
+  boolean isSeeding(String namespaceId) {
+    return seedingNamespaceIds.contains(namespaceId);
+  }
+
+  boolean acceptsEntries(String namespaceId) {
+    return reachability == Reachability.REACHABLE
+        && !isSeeding(namespaceId)
+        && session.isStoredAt(namespaceId, site);
+  }
+
+  LogShipper getShipper(OriginLog log) {
+    return shippers.computeIfAbsent(log, key -> new LogShipper(session, log, this));
+  }
+
+  /** Returns whether the peer has every entry of the namespace that this site has staged. */
+  boolean hasAllEntries(String namespaceId) {
+    return logs.listLogs(namespaceId).stream()
+        .allMatch(
+            log ->
+                getShipper(log).getAcknowledged().getSequence() >= log.getStaged().getSequence());
+  }
+
+  void relayNamespace(String namespaceId) {
+    logs.listLogs(namespaceId).forEach(log -> getShipper(log).relay());
+  }
+
+  void recordLag(long lagNanos) {
+    lagTimer.record(lagNanos, TimeUnit.NANOSECONDS);
+  }
+
+  void notifyProgress(OriginLog log) {
+    progressListener.accept(log);
+  }
+
+  /** Starts the periodic exchange. */
+  void start() {
+    scheduleExchange(Duration.ZERO);
+  }
+
+  /** Exchanges watermarks, and asks the peer to relay at once what this site lacks. */
+  CompletableFuture<SiteWatermarks> requestMissingEntries() {
+    SiteWatermarks request = logs.describeWatermarks(site).setActivating(true).build();
+    return session.callPeer(site, ReplicationMethods.EXCHANGE_WATERMARKS, request, CALL_TIMEOUT);
+  }
+
+  /** Answers the peer's exchange. The request can be old, so it only ever raises a position. */
+  SiteWatermarks handleExchangeRequest(SiteWatermarks request) {
+    for (NamespaceWatermarks namespace : request.getNamespacesList()) {
+      for (Watermark watermark : namespace.getWatermarksList()) {
+        OriginLog log = logs.findLog(namespace.getNamespaceId(), watermark.getFailoverVersion());
+        if (log != null) {
+          log.recordHeartbeat(watermark);
+          getShipper(log).acknowledge(watermark);
+          notifyProgress(log);
+        }
+      }
+    }
+    if (request.getActivating()) {
+      reachability = Reachability.REACHABLE;
+      logs.listNamespaceIds().forEach(this::relayNamespace);
+    }
+    return logs.describeWatermarks(site).build();
+  }
+
+  void handleCallFailure(ApiException error) {
+    if (reachability == Reachability.REACHABLE) {
+      LOGGER.debug(
+          "Replication of {} to site {} stopped: {}",
+          session.leader().getGroupId(),
+          site,
+          error.getMessage());
+    }
+    reachability = Reachability.UNREACHABLE;
+    if (nextExchange != null) {
+      nextExchange.cancel();
+      scheduleExchange(RETRY_DELAY);
+    }
+  }
+
+  /** Sends a full copy of the namespace, in place of log entries that have been trimmed. */
+  void startSeeding(String namespaceId) {
+    seedingNamespaceIds.add(namespaceId);
+    session.continueWith(
+        new SeedSender(session, logs, sink, site, namespaceId).sendCopy(),
+        watermarks -> {
+          seedingNamespaceIds.remove(namespaceId);
+          for (OriginLog log : logs.listLogs(namespaceId)) {
+            getShipper(log).acknowledge(Watermarks.getOrStart(watermarks, log.getVersion()));
+            notifyProgress(log);
+          }
+          relayNamespace(namespaceId);
+        },
+        error -> {
+          seedingNamespaceIds.remove(namespaceId);
+          handleCallFailure(error);
+        });
+  }
+
+  private void scheduleExchange(Duration delay) {
+    nextExchange =
+        session.schedule(
+            delay,
+            () -> {
+              nextExchange = null;
+              beginExchange();
+            });
+  }
+
+  /**
+   * A leader that is confirmed after {@code heartbeatMillis} has committed every entry that was
+   * acknowledged before then, so it can vouch for that time in the logs that it is writing.
+   */
+  private void beginExchange() {
+    long heartbeatMillis = session.getWallClockMillis();
+    if (logs.listNamespaceIds().stream().noneMatch(this::isActive)) {
+      exchange(logs.describeWatermarks(site).build());
+      return;
+    }
+    session.continueWith(
+        session.leader().confirmLeadership(),
+        confirmed -> exchange(describeHeartbeat(heartbeatMillis)),
+        error -> scheduleExchange(RETRY_DELAY));
+  }
+
+  private SiteWatermarks describeHeartbeat(long heartbeatMillis) {
+    SiteWatermarks.Builder request = logs.describeWatermarks(site);
+    for (NamespaceWatermarks.Builder namespace : request.getNamespacesBuilderList()) {
+      for (Watermark.Builder watermark : namespace.getWatermarksBuilderList()) {
+        if (session.context().authority().getAuthority(namespace.getNamespaceId())
+                instanceof Authority.Active(long version)
+            && version == watermark.getFailoverVersion()) {
+          watermark.setCompleteThroughMillis(heartbeatMillis);
+        }
+      }
+    }
+    return request.build();
+  }
+
+  private boolean isActive(String namespaceId) {
+    return session.isStoredAt(namespaceId, site)
+        && session.context().authority().getAuthority(namespaceId) instanceof Authority.Active;
+  }
+
+  private void exchange(SiteWatermarks request) {
+    Map<OriginLog, Long> sequencesBeforeCall = new HashMap<>();
+    shippers.forEach(
+        (log, shipper) -> sequencesBeforeCall.put(log, shipper.getAcknowledged().getSequence()));
+    session.continueWith(
+        session.callPeer(site, ReplicationMethods.EXCHANGE_WATERMARKS, request, CALL_TIMEOUT),
+        response -> handleExchangeResponse(response, sequencesBeforeCall),
+        error -> {
+          handleCallFailure(error);
+          scheduleExchange(RETRY_DELAY);
+        });
+  }
+
+  private void handleExchangeResponse(
+      SiteWatermarks response, Map<OriginLog, Long> sequencesBeforeCall) {
+    reachability = Reachability.REACHABLE;
+    scheduleExchange(EXCHANGE_INTERVAL);
+    for (String namespaceId : logs.listNamespaceIds()) {
+      List<Watermark> watermarks = Watermarks.listForNamespace(response, namespaceId);
+      for (OriginLog log : logs.listLogs(namespaceId)) {
+        getShipper(log)
+            .handleExchange(
+                Watermarks.getOrStart(watermarks, log.getVersion()),
+                sequencesBeforeCall.getOrDefault(log, 0L));
+        notifyProgress(log);
+      }
+    }
+  }
+
+  /** The outcome of the last call to the peer in this session. */
+  enum Reachability {
+    UNKNOWN,
+    REACHABLE,
+    UNREACHABLE
+  }
+}

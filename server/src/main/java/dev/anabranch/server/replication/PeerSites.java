@@ -1,0 +1,120 @@
+package dev.anabranch.server.replication;
+
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.replication.Watermark;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The other sites of a partition, and the requests that wait for one of them to make progress. */
+final class PeerSites {
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(5);
+
+  private final ReplicationSession session;
+  private final OriginLogs logs;
+  private final Map<String, PeerSite> peersBySite = new LinkedHashMap<>();
+  private final ConditionWaiters waiters;
+
+  PeerSites(ReplicationSession session, OriginLogs logs) {
+    this.session = session;
+    this.logs = logs;
+    this.waiters = new ConditionWaiters(session);
+  }
+
+  void start(TransitionSink sink) {
+    for (String site : session.context().topology().getSites()) {
+      if (!site.equals(session.getLocalSite())) {
+        PeerSite peer = new PeerSite(session, logs, sink, site, this::handleProgress);
+        peersBySite.put(site, peer);
+        peer.start();
+      }
+    }
+    logs.addCommitListener(
+        log ->
+            listPeers(log.getNamespaceId()).forEach(peer -> peer.getShipper(log).handleCommit()));
+  }
+
+  PeerSite getPeer(String site) {
+    PeerSite peer = peersBySite.get(site);
+    if (peer == null) {
+      throw new ApiException(
+          Code.INVALID_ARGUMENT,
+          "Site " + site + " is not one of this node's peer sites " + peersBySite.keySet() + ".");
+    }
+    return peer;
+  }
+
+  /** Returns the peers that store the namespace. */
+  List<PeerSite> listPeers(String namespaceId) {
+    List<PeerSite> peers = new ArrayList<>(peersBySite.size());
+    for (PeerSite peer : peersBySite.values()) {
+      if (session.isStoredAt(namespaceId, peer.getSite())) {
+        peers.add(peer);
+      }
+    }
+    return peers;
+  }
+
+  /** Returns the latest position of {@code log} that this site and all its peers have committed. */
+  Watermark getCommonPosition(OriginLog log) {
+    Watermark common = log.getCommitted();
+    for (PeerSite peer : listPeers(log.getNamespaceId())) {
+      Watermark acknowledged = peer.getShipper(log).getAcknowledged();
+      if (acknowledged.getSequence() < common.getSequence()) {
+        common = acknowledged;
+      }
+    }
+    return common;
+  }
+
+  /** Completes when {@code site} has every entry of the namespace that this site has staged. */
+  CompletableFuture<Void> drainTo(String site, String namespaceId) {
+    PeerSite peer = getPeer(site);
+    peer.relayNamespace(namespaceId);
+    return waiters.await(
+        () -> peer.hasAllEntries(namespaceId),
+        WAIT_TIMEOUT,
+        () -> createTimeoutError("Site " + site + " has not received all entries"));
+  }
+
+  CompletableFuture<Void> awaitSecondSite(String namespaceId, TransitionId id) {
+    return waiters.await(
+        () -> isStoredAtSecondSite(namespaceId, id),
+        WAIT_TIMEOUT,
+        () -> createTimeoutError("No second site has received the transition"));
+  }
+
+  void close() {
+    waiters.close();
+  }
+
+  private boolean isStoredAtSecondSite(String namespaceId, TransitionId id) {
+    OriginLog log = logs.findLog(namespaceId, id.getFailoverVersion());
+    if (log == null || !session.isStoredAt(namespaceId, session.getLocalSite())) {
+      return false;
+    }
+    List<PeerSite> peers = listPeers(namespaceId);
+    return peers.isEmpty()
+        || peers.stream()
+            .anyMatch(
+                peer ->
+                    peer.getShipper(log).getAcknowledged().getSequence() >= id.getOriginSequence());
+  }
+
+  private void handleProgress(OriginLog log) {
+    log.releaseTail(getCommonPosition(log).getSequence());
+    waiters.recheck();
+  }
+
+  private ApiException createTimeoutError(String cause) {
+    return new ApiException(
+        Code.UNAVAILABLE,
+        "%s of partition %d within %d s."
+            .formatted(cause, session.leader().getGroupId().index(), WAIT_TIMEOUT.toSeconds()));
+  }
+}

@@ -1,0 +1,24 @@
+package dev.anabranch.server.replication;
+
+import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.server.failover.NamespaceAuthority;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+
+/**
+ * The node-level services that the replication of every partition uses.
+ *
+ * @param logLimitBytes the size above which an origin log is trimmed although a site still needs
+ *     it; that site then receives a full copy
+ */
+public record ReplicationContext(
+    NodeRuntime runtime,
+    Topology topology,
+    GroupRouter router,
+    NamespaceDirectory directory,
+    NamespaceAuthority authority,
+    long logLimitBytes) {
+  /** Per partition and namespace: over an hour of 60,000 events/s on 128 partitions. */
+  public static final long DEFAULT_LOG_LIMIT_BYTES = 1L << 30;
+}

@@ -1,0 +1,30 @@
+package dev.anabranch.server.replication;
+
+import dev.anabranch.cluster.transport.PeerMethod;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.replication.SeedRequest;
+import dev.anabranch.protocol.replication.SeedResponse;
+import dev.anabranch.protocol.replication.ShipRequest;
+import dev.anabranch.protocol.replication.ShipResponse;
+import dev.anabranch.protocol.replication.SiteWatermarks;
+
+/** The calls between the leaders of one partition at different sites. */
+final class ReplicationMethods {
+  static final PeerMethod<ShipRequest, ShipResponse> SHIP =
+      new PeerMethod<>(
+          "replication.ship",
+          TrafficClass.REPLICATION,
+          ShipRequest.parser(),
+          ShipResponse.parser());
+  static final PeerMethod<SiteWatermarks, SiteWatermarks> EXCHANGE_WATERMARKS =
+      new PeerMethod<>(
+          "replication.watermarks",
+          TrafficClass.REPLICATION,
+          SiteWatermarks.parser(),
+          SiteWatermarks.parser());
+  static final PeerMethod<SeedRequest, SeedResponse> SEED =
+      new PeerMethod<>(
+          "replication.seed", TrafficClass.BULK, SeedRequest.parser(), SeedResponse.parser());
+
+  private ReplicationMethods() {}
+}

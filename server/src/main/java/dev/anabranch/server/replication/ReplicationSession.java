@@ -1,0 +1,74 @@
+package dev.anabranch.server.replication;
+
+import com.google.protobuf.MessageLite;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.ScheduledTask;
+import dev.anabranch.cluster.transport.PeerMethod;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.namespace.FailoverVersions;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A partition's leader session, with the operations that all parts of its replication share. */
+record ReplicationSession(LeaderSession leader, ReplicationContext context) {
+  String getLocalSite() {
+    return context.topology().getLocalNode().site();
+  }
+
+  boolean isLocalVersion(long failoverVersion) {
+    return FailoverVersions.getSiteIndex(failoverVersion)
+        == context.topology().getSites().indexOf(getLocalSite());
+  }
+
+  /** Returns whether {@code site} is known to store the namespace. */
+  boolean isStoredAt(String namespaceId, String site) {
+    NamespaceRecord namespace = context.directory().findById(namespaceId);
+    return namespace != null && !namespace.getDeleted() && namespace.getSitesList().contains(site);
+  }
+
+  long getWallClockMillis() {
+    return context.runtime().getClock().getWallClockMillis();
+  }
+
+  long getMonotonicNanos() {
+    return context.runtime().getClock().getMonotonicNanos();
+  }
+
+  ScheduledTask schedule(Duration delay, Runnable task) {
+    return leader.getLoop().schedule(delay, task);
+  }
+
+  /** Calls this partition's leader at {@code site}. */
+  <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callPeer(
+      String site, PeerMethod<Q, R> method, Q request, Duration timeout) {
+    return context.router().callLeader(site, leader.getGroupId(), method, request, timeout);
+  }
+
+  /**
+   * Continues with the outcome of {@code future} in a loop task, so that an exception in a callback
+   * halts the node. Neither callback runs once the session has closed.
+   */
+  <T> void continueWith(
+      CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<ApiException> onFailure) {
+    future.whenComplete(
+        (value, failure) ->
+            leader
+                .getLoop()
+                .execute(
+                    failure == null
+                        ? () -> onSuccess.accept(value)
+                        : () -> onFailure.accept(ApiException.fromFailure(failure))));
+  }
+
+  /** Runs {@code task} when the staged writes have committed, unless the session closes first. */
+  void runAfterCommit(Runnable task) {
+    leader.awaitCommit().thenRun(() -> leader.getLoop().execute(task));
+  }
+
+  static ApiException createClosedError() {
+    return new ApiException(Code.UNAVAILABLE, "The partition's leader has changed.");
+  }
+}

@@ -1,0 +1,86 @@
+package dev.anabranch.server.replication;
+
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.replication.LogDescriptor;
+import dev.anabranch.protocol.replication.SeedPage;
+import dev.anabranch.protocol.replication.SeedRequest;
+import dev.anabranch.protocol.replication.SeedResponse;
+import dev.anabranch.protocol.transition.Transition;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Stores the pages of a {@link SeedSender}, and adopts its watermarks after the last one. */
+final class SeedReceiver {
+  private final ReplicationSession session;
+  private final OriginLogs logs;
+  private final TransitionSink sink;
+  private final long sessionId;
+  private final Set<CompletableFuture<Void>> pagesInProgress = new LinkedHashSet<>();
+
+  SeedReceiver(ReplicationSession session, OriginLogs logs, TransitionSink sink) {
+    this.session = session;
+    this.logs = logs;
+    this.sink = sink;
+    this.sessionId = session.context().runtime().getRandom().nextLong();
+  }
+
+  CompletableFuture<SeedResponse> receive(SeedRequest request) {
+    String namespaceId = request.getNamespaceId();
+    SeedPage page = MessageCodec.decompress(SeedPage.parser(), request.getCompressedPage());
+    if (page.hasSessionId() && page.getSessionId() != sessionId) {
+      throw ReplicationSession.createClosedError();
+    }
+    CompletableFuture<Void> stored = new CompletableFuture<>();
+    pagesInProgress.add(stored);
+    sink.prefetch(namespaceId, page.getTransitionsList());
+    session.leader().getLoop().execute(() -> storeFrom(0, namespaceId, page, stored));
+    return stored
+        .whenComplete((value, failure) -> pagesInProgress.remove(stored))
+        .thenCompose(value -> respond(namespaceId));
+  }
+
+  void close() {
+    for (CompletableFuture<Void> stored : List.copyOf(pagesInProgress)) {
+      stored.completeExceptionally(ReplicationSession.createClosedError());
+    }
+  }
+
+  private void storeFrom(
+      int startIndex, String namespaceId, SeedPage page, CompletableFuture<Void> stored) {
+    for (int index = startIndex; index < page.getTransitionsCount(); index++) {
+      Transition transition = page.getTransitions(index);
+      switch (sink.store(namespaceId, transition)) {
+        case TransitionSink.StoreResult.Stored _ -> {}
+        case TransitionSink.StoreResult.ParentMissing _ -> {
+          stored.completeExceptionally(
+              new ApiException(
+                  Code.ABORTED,
+                  "The copy lacks a parent transition of workflow " + transition.getWorkflowId()));
+          return;
+        }
+        case TransitionSink.StoreResult.Deferred(CompletableFuture<?> ready) -> {
+          int deferredIndex = index;
+          session.continueWith(
+              ready,
+              value -> storeFrom(deferredIndex, namespaceId, page, stored),
+              stored::completeExceptionally);
+          return;
+        }
+      }
+    }
+    for (LogDescriptor copiedLog : page.getLogsList()) {
+      long version = copiedLog.getTrimmedThrough().getFailoverVersion();
+      logs.getOrCreateLog(namespaceId, version).skipTo(copiedLog);
+    }
+    stored.complete(null);
+  }
+
+  private CompletableFuture<SeedResponse> respond(String namespaceId) {
+    SeedResponse.Builder response = SeedResponse.newBuilder().setSessionId(sessionId);
+    logs.listLogs(namespaceId).forEach(log -> response.addWatermarks(log.getStaged()));
+    return session.leader().confirmLeadership().thenApply(confirmed -> response.build());
+  }
+}

@@ -1,0 +1,114 @@
+package dev.anabranch.server.replication;
+
+import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.replication.LogDescriptor;
+import dev.anabranch.protocol.replication.SeedPage;
+import dev.anabranch.protocol.replication.SeedRequest;
+import dev.anabranch.protocol.replication.SeedResponse;
+import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.protocol.transition.Transition;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies one namespace of a partition to a site that needs log entries which have been trimmed.
+ *
+ * <p>The copy holds the transitions up to the watermarks at its start. By R5 that set contains the
+ * parent of each of its members. The receiver adopts those watermarks with the last page, and log
+ * shipping resumes from there. It keeps whatever else it has, including a stranded tail.
+ */
+final class SeedSender {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SeedSender.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+
+  private final ReplicationSession session;
+  private final OriginLogs logs;
+  private final TransitionSink sink;
+  private final String site;
+  private final String namespaceId;
+  private final CompletableFuture<List<Watermark>> result = new CompletableFuture<>();
+
+  SeedSender(
+      ReplicationSession session,
+      OriginLogs logs,
+      TransitionSink sink,
+      String site,
+      String namespaceId) {
+    this.session = session;
+    this.logs = logs;
+    this.sink = sink;
+    this.site = site;
+    this.namespaceId = namespaceId;
+  }
+
+  /** Completes with the receiver's positions. It copies nothing if they prove to be in the logs. */
+  CompletableFuture<List<Watermark>> sendCopy() {
+    sendPage(SeedPage.getDefaultInstance(), this::beginCopy);
+    return result;
+  }
+
+  private void beginCopy(SeedResponse receiver) {
+    List<OriginLog> namespaceLogs = logs.listLogs(namespaceId);
+    if (namespaceLogs.stream().noneMatch(log -> isBeforeLog(receiver.getWatermarksList(), log))) {
+      result.complete(receiver.getWatermarksList());
+      return;
+    }
+    LOGGER.info(
+        "Copying namespace {} of {} to site {}", namespaceId, session.leader().getGroupId(), site);
+    List<LogDescriptor> copiedLogs =
+        namespaceLogs.stream()
+            .map(
+                log ->
+                    log.getDescriptor().toBuilder().setTrimmedThrough(log.getCommitted()).build())
+            .toList();
+    copyFrom(
+        ByteString.EMPTY,
+        new Copy(receiver, logs.listCommittedWatermarks(namespaceId), copiedLogs));
+  }
+
+  private void copyFrom(ByteString cursor, Copy copy) {
+    session.continueWith(
+        sink.export(namespaceId, cursor),
+        exported -> {
+          SeedPage.Builder page =
+              SeedPage.newBuilder().setSessionId(copy.receiver().getSessionId());
+          exported.transitions().stream().filter(copy::includes).forEach(page::addTransitions);
+          if (exported.nextCursor().isEmpty()) {
+            sendPage(
+                page.addAllLogs(copy.logs()).build(),
+                response -> result.complete(response.getWatermarksList()));
+          } else {
+            sendPage(page.build(), response -> copyFrom(exported.nextCursor(), copy));
+          }
+        },
+        result::completeExceptionally);
+  }
+
+  private void sendPage(SeedPage page, Consumer<SeedResponse> onStored) {
+    SeedRequest request =
+        SeedRequest.newBuilder()
+            .setNamespaceId(namespaceId)
+            .setCompressedPage(MessageCodec.compress(page))
+            .build();
+    session.continueWith(
+        session.callPeer(site, ReplicationMethods.SEED, request, CALL_TIMEOUT),
+        onStored,
+        result::completeExceptionally);
+  }
+
+  private static boolean isBeforeLog(List<Watermark> positions, OriginLog log) {
+    return Watermarks.getOrStart(positions, log.getVersion()).getSequence()
+        < log.getDescriptor().getTrimmedThrough().getSequence();
+  }
+
+  private record Copy(SeedResponse receiver, List<Watermark> end, List<LogDescriptor> logs) {
+    boolean includes(Transition transition) {
+      return Watermarks.contains(end, transition.getId())
+          && !Watermarks.contains(receiver.getWatermarksList(), transition.getId());
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package dev.anabranch.server.replication;
+
+import dev.anabranch.protocol.replication.PartitionStatus;
+import dev.anabranch.protocol.replication.PeerLag;
+import dev.anabranch.protocol.replication.Watermark;
+
+/** Describes a partition's logs and the lag of its peers. */
+record StatusReporter(
+    ReplicationSession session, OriginLogs logs, PeerSites peers, WriteGate gate) {
+  PartitionStatus describe(String namespaceId) {
+    PartitionStatus.Builder status =
+        PartitionStatus.newBuilder()
+            .setPartitionIndex(session.leader().getGroupId().index())
+            .setWritable(gate.isWritable(namespaceId));
+    for (OriginLog log : logs.listLogs(namespaceId)) {
+      if (log.getDescriptor().hasActivation()) {
+        status
+            .addLogsBuilder()
+            .setWatermark(log.getStaged())
+            .setActivation(log.getDescriptor().getActivation());
+      }
+    }
+    peers.listPeers(namespaceId).forEach(peer -> status.addPeers(describeLag(peer, namespaceId)));
+    return status.build();
+  }
+
+  private PeerLag describeLag(PeerSite peer, String namespaceId) {
+    PeerLag.Builder lag =
+        PeerLag.newBuilder()
+            .setSite(peer.getSite())
+            .setReachable(peer.getReachability() == PeerSite.Reachability.REACHABLE)
+            .setSeeding(peer.isSeeding(namespaceId));
+    for (OriginLog log : logs.listLogs(namespaceId)) {
+      LogShipper shipper = peer.getShipper(log);
+      if (!shipper.isCaughtUp()) {
+        Watermark end = log.getCommitted();
+        Watermark acknowledged = shipper.getAcknowledged();
+        lag.setEntryCount(lag.getEntryCount() + end.getSequence() - acknowledged.getSequence())
+            .setEventCount(lag.getEventCount() + end.getEventCount() - acknowledged.getEventCount())
+            .setAgeMillis(Math.max(lag.getAgeMillis(), shipper.getLagMillis()));
+      }
+    }
+    return lag.build();
+  }
+}

@@ -1,0 +1,36 @@
+package dev.anabranch.server.replication;
+
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.replication.NamespaceWatermarks;
+import dev.anabranch.protocol.replication.SiteWatermarks;
+import dev.anabranch.protocol.replication.Watermark;
+import java.util.List;
+
+/** Look-ups in lists of watermarks. */
+public final class Watermarks {
+  private Watermarks() {}
+
+  /** Returns the watermark of {@code version}, or the start of its log if the list has none. */
+  public static Watermark getOrStart(List<Watermark> watermarks, long version) {
+    for (Watermark watermark : watermarks) {
+      if (watermark.getFailoverVersion() == version) {
+        return watermark;
+      }
+    }
+    return Watermark.newBuilder().setFailoverVersion(version).build();
+  }
+
+  /** Returns whether the transition {@code id} is at or below the watermark of its version. */
+  public static boolean contains(List<Watermark> watermarks, TransitionId id) {
+    return id.getOriginSequence() <= getOrStart(watermarks, id.getFailoverVersion()).getSequence();
+  }
+
+  static List<Watermark> listForNamespace(SiteWatermarks site, String namespaceId) {
+    for (NamespaceWatermarks namespace : site.getNamespacesList()) {
+      if (namespace.getNamespaceId().equals(namespaceId)) {
+        return namespace.getWatermarksList();
+      }
+    }
+    return List.of();
+  }
+}
