@@ -63,7 +63,7 @@ final class ReplicationProbe {
             .setFence(
                 Fence.newBuilder()
                     .setFailoverVersion(attempt.getSourceVersion())
-                    .setNamespaceRevision(attempt.getAttemptId()))
+                    .setAttemptId(attempt.getAttemptId()))
             .build();
     return retryOnAllPartitions(
         timeout,

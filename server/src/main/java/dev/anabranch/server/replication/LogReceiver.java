@@ -43,11 +43,10 @@ final class LogReceiver {
     if (waitingSegments.size() >= MAX_WAITING_SEGMENTS) {
       return respond(ShipResponse.newBuilder());
     }
-    ReceivedSegment received =
-        new ReceivedSegment(segment, parseEntries(segment), new CompletableFuture<>());
+    ReceivedSegment received = new ReceivedSegment(segment, parseEntries(segment));
     sink.prefetch(
         log.getNamespaceId(),
-        received.entries().stream()
+        received.entries.stream()
             .filter(LogEntry::hasTransition)
             .map(LogEntry::getTransition)
             .toList());
@@ -56,18 +55,16 @@ final class LogReceiver {
     // In a task of its own, an exception from the sink halts the node instead of failing the call.
     session.leader().getLoop().execute(this::storeSegments);
     ScheduledTask timeout = session.schedule(REORDER_TIMEOUT, () -> finish(received, false));
-    return received
-        .outcome()
-        .thenCompose(
-            response -> {
-              timeout.cancel();
-              return respond(response);
-            });
+    return received.outcome.thenCompose(
+        response -> {
+          timeout.cancel();
+          return respond(response);
+        });
   }
 
   void close() {
     for (ReceivedSegment received : waitingSegments) {
-      received.outcome().completeExceptionally(ReplicationSession.createClosedError());
+      received.outcome.completeExceptionally(ReplicationSession.createClosedError());
     }
   }
 
@@ -78,7 +75,7 @@ final class LogReceiver {
       if (nextIndex < 0) {
         return;
       }
-      if (nextIndex >= received.entries().size()) {
+      if (nextIndex >= received.entries.size()) {
         finish(received, false);
       } else {
         storeEntry(received, (int) nextIndex);
@@ -87,14 +84,14 @@ final class LogReceiver {
   }
 
   private void storeEntry(ReceivedSegment received, int index) {
-    LogEntry entry = received.entries().get(index);
+    LogEntry entry = received.entries.get(index);
     TransitionSink.StoreResult result =
         entry.hasTransition()
             ? sink.store(log.getNamespaceId(), entry.getTransition())
             : new TransitionSink.StoreResult.Stored();
     switch (result) {
       case TransitionSink.StoreResult.Stored _ ->
-          log.append(entry, received.segment().getEntries(index));
+          log.append(entry, received.segment.getEntries(index));
       case TransitionSink.StoreResult.ParentMissing _ -> finish(received, true);
       case TransitionSink.StoreResult.Deferred(CompletableFuture<?> ready) -> {
         isDeferred = true;
@@ -113,8 +110,8 @@ final class LogReceiver {
   }
 
   private void finish(ReceivedSegment received, boolean isParentMissing) {
-    waitingSegments.removeIf(waiting -> waiting.outcome().equals(received.outcome()));
-    received.outcome().complete(ShipResponse.newBuilder().setParentMissing(isParentMissing));
+    waitingSegments.remove(received);
+    received.outcome.complete(ShipResponse.newBuilder().setParentMissing(isParentMissing));
   }
 
   private CompletableFuture<ShipResponse> respond(ShipResponse.Builder response) {
@@ -142,8 +139,17 @@ final class LogReceiver {
     return entries;
   }
 
-  private record ReceivedSegment(
-      LogSegment segment, List<LogEntry> entries, CompletableFuture<ShipResponse.Builder> outcome) {
+  /** A segment that waits to be stored. Two senders can deliver equal ones. */
+  private static final class ReceivedSegment {
+    private final LogSegment segment;
+    private final List<LogEntry> entries;
+    private final CompletableFuture<ShipResponse.Builder> outcome = new CompletableFuture<>();
+
+    ReceivedSegment(LogSegment segment, List<LogEntry> entries) {
+      this.segment = segment;
+      this.entries = entries;
+    }
+
     long getFirstSequence() {
       return OriginLog.getFirstSequence(segment);
     }

@@ -7,9 +7,8 @@ import dev.anabranch.protocol.replication.SeedPage;
 import dev.anabranch.protocol.replication.SeedRequest;
 import dev.anabranch.protocol.replication.SeedResponse;
 import dev.anabranch.protocol.transition.Transition;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Stores the pages of a {@link SeedSender}, and adopts its watermarks after the last one. */
@@ -18,7 +17,7 @@ final class SeedReceiver {
   private final OriginLogs logs;
   private final TransitionSink sink;
   private final long sessionId;
-  private final Set<CompletableFuture<Void>> pagesInProgress = new LinkedHashSet<>();
+  private final List<CompletableFuture<Void>> pagesInProgress = new ArrayList<>();
 
   SeedReceiver(ReplicationSession session, OriginLogs logs, TransitionSink sink) {
     this.session = session;
@@ -34,12 +33,11 @@ final class SeedReceiver {
       throw ReplicationSession.createClosedError();
     }
     CompletableFuture<Void> stored = new CompletableFuture<>();
+    pagesInProgress.removeIf(CompletableFuture::isDone);
     pagesInProgress.add(stored);
     sink.prefetch(namespaceId, page.getTransitionsList());
     session.leader().getLoop().execute(() -> storeFrom(0, namespaceId, page, stored));
-    return stored
-        .whenComplete((value, failure) -> pagesInProgress.remove(stored))
-        .thenCompose(value -> respond(namespaceId));
+    return stored.thenCompose(value -> respond(namespaceId));
   }
 
   void close() {
