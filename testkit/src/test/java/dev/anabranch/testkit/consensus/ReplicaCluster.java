@@ -92,7 +92,7 @@ final class ReplicaCluster {
     return processes.get(node).getMeterRegistry().counter(name).count();
   }
 
-  /** Makes each of {@code voters} create the group whenever it starts. */
+  /** Makes each of {@code voters} create the group when it starts, until the first write. */
   void declareGroup(GroupId group, List<NodeId> voters) {
     founders.put(group, voters);
     ledgers.put(group, new Ledger(group, getScheduler()));
@@ -119,7 +119,7 @@ final class ReplicaCluster {
     host.start(createListener(node));
     founders.forEach(
         (group, voters) -> {
-          if (voters.contains(node)) {
+          if (voters.contains(node) && ledgers.get(group).getCommittedSequence() == 0) {
             host.createGroup(group, voters);
           }
         });

@@ -5,7 +5,6 @@ import dev.anabranch.protocol.consensus.EntryId;
 import dev.anabranch.protocol.consensus.RaftMessage;
 import dev.anabranch.protocol.consensus.VoteRequest;
 import dev.anabranch.protocol.consensus.VoteResponse;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -165,15 +164,19 @@ final class Elector {
       hasYielded = true;
       preElection = null;
       remainingTicks = MAX_RETRY_TICKS;
+    } else if (preElection != null && !isBetter(candidate, request)) {
+      // The rival may have ignored the first request, before it lost the leader too.
+      requestVote(candidate, preElection, VoteRequest.newBuilder().setPreVote(true));
     }
   }
 
   private boolean isBetter(NodeId rival, VoteRequest request) {
     int logOrder = EntryIds.compare(request.getLastEntry(), state.getLastEntry());
-    List<NodeId> voters = storage.getMembers().voters();
-    return logOrder != 0
-        ? logOrder > 0
-        : voters.indexOf(rival) < voters.indexOf(context.localNode());
+    return logOrder != 0 ? logOrder > 0 : getRank(rival) < getRank(context.localNode());
+  }
+
+  private int getRank(NodeId node) {
+    return storage.getMembers().voters().indexOf(node);
   }
 
   /**
@@ -189,7 +192,7 @@ final class Elector {
   }
 
   private boolean canCampaign() {
-    int rank = storage.getMembers().voters().indexOf(context.localNode());
+    int rank = getRank(context.localNode());
     return (state.getTerm() == 0 ? rank == 0 : rank >= 0)
         && context.replicatedState().isComplete()
         && EntryIds.compare(state.getLastEntry(), storage.getVoteFloor()) >= 0;
@@ -205,12 +208,16 @@ final class Elector {
   }
 
   private void requestVotes(Ballot ballot, VoteRequest.Builder request) {
-    request.setBallotId(ballot.getId()).setLastEntry(state.getLastEntry());
     for (NodeId voter : storage.getMembers().voters()) {
       if (!voter.equals(context.localNode())) {
-        state.sendMessage(voter, RaftMessage.newBuilder().setVoteRequest(request));
+        requestVote(voter, ballot, request);
       }
     }
+  }
+
+  private void requestVote(NodeId voter, Ballot ballot, VoteRequest.Builder request) {
+    request.setBallotId(ballot.getId()).setLastEntry(state.getLastEntry());
+    state.sendMessage(voter, RaftMessage.newBuilder().setVoteRequest(request));
   }
 
   private void sendVote(NodeId candidate, long ballotId, boolean isGranted) {
