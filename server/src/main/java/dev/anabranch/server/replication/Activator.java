@@ -7,19 +7,22 @@ import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.Activation;
 import dev.anabranch.protocol.replication.LogEntry;
-import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.protocol.replication.NamespaceWatermarks;
+import dev.anabranch.server.namespace.FailoverVersions;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens the origin log of a new failover version. Its first entry holds the watermarks of all
  * earlier versions: the partition's reported lag window.
  *
- * <p>After a forced or automatic failover it first takes what the reachable sites have, for a
- * bounded time. That narrows the window; safety does not depend on it.
+ * <p>Unless a graceful failover has drained the previous version, it first takes what the reachable
+ * sites have, for a bounded time. That narrows the window; safety does not depend on it. The bound
+ * does not apply while a reachable site has to send a full copy.
  */
 final class Activator {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(1);
@@ -41,34 +44,32 @@ final class Activator {
   void catchUp(String namespaceId, long version, Runnable onReady) {
     List<PeerSite> sources =
         mayLackEntries(namespaceId, version) ? peers.listPeers(namespaceId) : List.of();
-    Map<String, List<Watermark>> positionsBySite = new HashMap<>();
+    Map<PeerSite, NamespaceWatermarks> reports = new HashMap<>();
     for (PeerSite source : sources) {
       session.continueWith(
           source.requestMissingEntries(),
           response -> {
-            positionsBySite.put(
-                source.getSite(), Watermarks.listForNamespace(response, namespaceId));
+            reports.put(source, Watermarks.getNamespace(response, namespaceId));
             waiters.recheck();
           },
           error -> waiters.recheck());
     }
-    BooleanSupplier isCaughtUp =
-        () ->
-            sources.stream()
-                .allMatch(
-                    source -> {
-                      List<Watermark> positions = positionsBySite.get(source.getSite());
-                      return positions == null
-                          ? source.getReachability() == PeerSite.Reachability.UNREACHABLE
-                          : positions.stream().allMatch(end -> hasReached(namespaceId, end));
-                    });
-    session.continueWith(
+    CompletableFuture<Void> caughtUp =
         waiters.await(
-            isCaughtUp,
+            () ->
+                sources.stream().allMatch(peer -> isCaughtUp(namespaceId, peer, reports.get(peer))),
             CATCH_UP_TIMEOUT,
-            () -> new ApiException(Code.DEADLINE_EXCEEDED, "A peer site has further entries.")),
-        caughtUp -> onReady.run(),
-        timeoutError -> onReady.run());
+            () -> new ApiException(Code.DEADLINE_EXCEEDED, "A peer site has further entries."));
+    session.continueWith(
+        caughtUp,
+        value -> onReady.run(),
+        timeoutError -> {
+          if (reports.values().stream().anyMatch(NamespaceWatermarks::getCallerNeedsCopy)) {
+            catchUp(namespaceId, version, onReady);
+          } else {
+            onReady.run();
+          }
+        });
   }
 
   /** Stages the first entry of {@code version}. */
@@ -81,21 +82,28 @@ final class Activator {
     logs.getOrCreateLog(namespaceId, version).append(entry, entry.toByteString());
   }
 
-  private boolean hasReached(String namespaceId, Watermark position) {
-    OriginLog log = logs.findLog(namespaceId, position.getFailoverVersion());
-    return position.getSequence() <= (log == null ? 0 : log.getStaged().getSequence());
+  /** Returns whether nothing more is expected from {@code peer}. */
+  private boolean isCaughtUp(
+      String namespaceId, PeerSite peer, @Nullable NamespaceWatermarks report) {
+    return report == null
+        ? peer.getReachability() == PeerSite.Reachability.UNREACHABLE
+        : logs.hasCommitted(namespaceId, report.getWatermarksList());
   }
 
   /** A namespace's first version has no predecessor, and a graceful failover has drained it. */
   private boolean mayLackEntries(String namespaceId, long version) {
     NamespaceRecord namespace = session.context().directory().findById(namespaceId);
-    return namespace == null
-        || namespace.getFailoverVersion() != version
-        || namespace.getFailoversList().stream()
-            .anyMatch(
-                failover ->
-                    failover.getState() == FailoverState.FAILOVER_STATE_COMPLETED
-                        && failover.getTargetVersion() == version
-                        && failover.getKind() != FailoverKind.FAILOVER_KIND_GRACEFUL);
+    if (namespace == null || namespace.getFailoverVersion() != version) {
+      return true;
+    }
+    if (namespace.getFailoversCount() == 0) {
+      return version != FailoverVersions.getInitialVersion(FailoverVersions.getSiteIndex(version));
+    }
+    return namespace.getFailoversList().stream()
+        .noneMatch(
+            failover ->
+                failover.getKind() == FailoverKind.FAILOVER_KIND_GRACEFUL
+                    && failover.getState() == FailoverState.FAILOVER_STATE_COMPLETED
+                    && failover.getTargetVersion() == version);
   }
 }

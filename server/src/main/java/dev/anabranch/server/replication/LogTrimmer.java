@@ -3,6 +3,7 @@ package dev.anabranch.server.replication;
 import dev.anabranch.protocol.replication.Watermark;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -38,22 +39,33 @@ final class LogTrimmer {
   }
 
   private void trimLog(OriginLog log) {
+    Watermark commonPosition = peers.getCommonPosition(log);
+    if (commonPosition.getSequence() > log.getDescriptor().getTrimmedThrough().getSequence()) {
+      log.trim(commonPosition);
+    }
     Watermark trimmed = log.getDescriptor().getTrimmedThrough();
-    Watermark position = peers.getCommonPosition(log);
     Watermark positionAtLastTrim = positionsAtLastTrim.put(log, log.getCommitted());
-    long retainedBytes =
-        log.getCommitted().getByteCount()
-            - Math.max(position.getByteCount(), trimmed.getByteCount());
-    if (retainedBytes > session.context().logLimitBytes()
+    List<String> overflowedSites = log.getDescriptor().getOverflowedSitesList();
+    if (log.getCommitted().getByteCount() - trimmed.getByteCount()
+            > session.context().logLimitBytes()
         && positionAtLastTrim != null
-        && positionAtLastTrim.getSequence() > position.getSequence()
+        && positionAtLastTrim.getSequence() > trimmed.getSequence()
         && !isSeeding(log)) {
       // The last interval's entries stay, for the sites that are keeping up.
-      position = positionAtLastTrim;
+      log.trim(positionAtLastTrim);
+      log.setOverflowedSites(listSitesBehind(log));
+    } else if (!overflowedSites.isEmpty()) {
+      log.setOverflowedSites(
+          listSitesBehind(log).stream().filter(overflowedSites::contains).toList());
     }
-    if (position.getSequence() > trimmed.getSequence()) {
-      log.trim(position);
-    }
+  }
+
+  private List<String> listSitesBehind(OriginLog log) {
+    long trimmedSequence = log.getDescriptor().getTrimmedThrough().getSequence();
+    return peers.listPeers(log.getNamespaceId()).stream()
+        .filter(peer -> peer.getShipper(log).getAcknowledged().getSequence() < trimmedSequence)
+        .map(PeerSite::getSite)
+        .toList();
   }
 
   /** A site that is receiving a copy needs the entries since the start of that copy. */

@@ -121,6 +121,13 @@ final class OriginLog {
     session.runAfterCommit(() -> advanceCommitted(end));
   }
 
+  void setOverflowedSites(List<String> sites) {
+    if (!sites.equals(descriptor.getOverflowedSitesList())) {
+      storeDescriptor(
+          descriptor.toBuilder().clearOverflowedSites().addAllOverflowedSites(sites).build());
+    }
+  }
+
   /** Deletes the segments that end at or before {@code position}. */
   void trim(Watermark position) {
     session.leader().deleteRange(buildKey(0), buildKey(position.getSequence() + 1));

@@ -81,6 +81,32 @@ final class OriginLogs {
     return listLogs(namespaceId).stream().map(OriginLog::getCommitted).toList();
   }
 
+  /** Returns whether this site has committed every log up to {@code positions}. */
+  boolean hasCommitted(String namespaceId, List<Watermark> positions) {
+    List<Watermark> committed = listCommittedWatermarks(namespaceId);
+    return positions.stream()
+        .allMatch(
+            position ->
+                position.getSequence()
+                    <= Watermarks.getOrStart(committed, position.getFailoverVersion())
+                        .getSequence());
+  }
+
+  /** Returns whether a site at {@code positions} lacks an entry that this site has trimmed. */
+  boolean isTrimmedPast(String namespaceId, List<Watermark> positions) {
+    return listLogs(namespaceId).stream()
+        .anyMatch(
+            log ->
+                Watermarks.getOrStart(positions, log.getVersion()).getSequence()
+                    < log.getDescriptor().getTrimmedThrough().getSequence());
+  }
+
+  /** Returns whether a log of the namespace was trimmed although {@code site} still needed it. */
+  boolean hasOverflowed(String namespaceId, String site) {
+    return listLogs(namespaceId).stream()
+        .anyMatch(log -> log.getDescriptor().getOverflowedSitesList().contains(site));
+  }
+
   /** Returns the committed positions of the namespaces that {@code peerSite} stores. */
   SiteWatermarks.Builder describeWatermarks(String peerSite) {
     SiteWatermarks.Builder watermarks = SiteWatermarks.newBuilder().setSite(session.getLocalSite());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.Activation;
 import dev.anabranch.protocol.replication.Fence;
@@ -108,6 +109,11 @@ public final class PartitionReplication {
     return log != null && log.getDescriptor().hasActivation()
         ? log.getDescriptor().getActivation()
         : null;
+  }
+
+  /** Returns whether a fork before the committed transition {@code id} can still arrive. */
+  public Settlement getSettlement(String namespaceId, TransitionId id) {
+    return peers.getSettlement(namespaceId, id);
   }
 
   /** Fails every waiting request. Call it when the session has closed. */

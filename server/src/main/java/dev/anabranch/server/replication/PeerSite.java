@@ -2,6 +2,7 @@ package dev.anabranch.server.replication;
 
 import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.replication.NamespaceWatermarks;
 import dev.anabranch.protocol.replication.SiteWatermarks;
 import dev.anabranch.protocol.replication.Watermark;
@@ -40,6 +41,7 @@ final class PeerSite {
   private final String site;
   private final Consumer<OriginLog> progressListener;
   private final Timer lagTimer;
+  private final CoveredWatermarks coveredWatermarks;
   private final Map<OriginLog, LogShipper> shippers = new LinkedHashMap<>();
   private final Set<String> seedingNamespaceIds = new HashSet<>();
   private @Nullable ScheduledTask nextExchange;
@@ -56,6 +58,7 @@ final class PeerSite {
     this.sink = sink;
     this.site = site;
     this.progressListener = progressListener;
+    this.coveredWatermarks = new CoveredWatermarks(logs);
     this.lagTimer =
         Timer.builder("anabranch.replication.lag")
             .description("Time from a commit until the peer site has acknowledged it")
@@ -92,6 +95,17 @@ final class PeerSite {
         .allMatch(
             log ->
                 getShipper(log).getAcknowledged().getSequence() >= log.getStaged().getSequence());
+  }
+
+  Settlement getSettlement(String namespaceId, TransitionId id) {
+    if (coveredWatermarks.contains(namespaceId, id)) {
+      return Settlement.ALL_SITES;
+    }
+    return reachability == Reachability.UNREACHABLE
+            && !isSeeding(namespaceId)
+            && logs.hasOverflowed(namespaceId, site)
+        ? Settlement.EXCEPT_TRIMMED_SITES
+        : Settlement.PENDING;
   }
 
   void relayNamespace(String namespaceId) {
@@ -133,7 +147,13 @@ final class PeerSite {
       reachability = Reachability.REACHABLE;
       logs.listNamespaceIds().forEach(this::relayNamespace);
     }
-    return logs.describeWatermarks(site).build();
+    SiteWatermarks.Builder response = logs.describeWatermarks(site);
+    for (NamespaceWatermarks.Builder namespace : response.getNamespacesBuilderList()) {
+      String namespaceId = namespace.getNamespaceId();
+      List<Watermark> positions = Watermarks.getNamespace(request, namespaceId).getWatermarksList();
+      namespace.setCallerNeedsCopy(logs.isTrimmedPast(namespaceId, positions));
+    }
+    return response.build();
   }
 
   void handleCallFailure(ApiException error) {
@@ -232,8 +252,10 @@ final class PeerSite {
       SiteWatermarks response, Map<OriginLog, Long> sequencesBeforeCall) {
     reachability = Reachability.REACHABLE;
     scheduleExchange(EXCHANGE_INTERVAL);
+    coveredWatermarks.addReport(response);
     for (String namespaceId : logs.listNamespaceIds()) {
-      List<Watermark> watermarks = Watermarks.listForNamespace(response, namespaceId);
+      List<Watermark> watermarks =
+          Watermarks.getNamespace(response, namespaceId).getWatermarksList();
       for (OriginLog log : logs.listLogs(namespaceId)) {
         getShipper(log)
             .handleExchange(

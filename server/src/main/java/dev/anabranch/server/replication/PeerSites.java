@@ -6,6 +6,7 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.replication.Watermark;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +88,17 @@ final class PeerSites {
         () -> isStoredAtSecondSite(namespaceId, id),
         WAIT_TIMEOUT,
         () -> createTimeoutError("No second site has received the transition"));
+  }
+
+  /** Returns the least settlement over the peers that store the namespace. */
+  Settlement getSettlement(String namespaceId, TransitionId id) {
+    if (!session.isStoredAt(namespaceId, session.getLocalSite())) {
+      return Settlement.PENDING;
+    }
+    return listPeers(namespaceId).stream()
+        .map(peer -> peer.getSettlement(namespaceId, id))
+        .min(Comparator.naturalOrder())
+        .orElse(Settlement.ALL_SITES);
   }
 
   void close() {

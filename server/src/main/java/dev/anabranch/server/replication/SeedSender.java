@@ -52,15 +52,14 @@ final class SeedSender {
   }
 
   private void beginCopy(SeedResponse receiver) {
-    List<OriginLog> namespaceLogs = logs.listLogs(namespaceId);
-    if (namespaceLogs.stream().noneMatch(log -> isBeforeLog(receiver.getWatermarksList(), log))) {
+    if (!logs.isTrimmedPast(namespaceId, receiver.getWatermarksList())) {
       result.complete(receiver.getWatermarksList());
       return;
     }
     LOGGER.info(
         "Copying namespace {} of {} to site {}", namespaceId, session.leader().getGroupId(), site);
     List<LogDescriptor> copiedLogs =
-        namespaceLogs.stream()
+        logs.listLogs(namespaceId).stream()
             .map(
                 log ->
                     log.getDescriptor().toBuilder().setTrimmedThrough(log.getCommitted()).build())
@@ -98,11 +97,6 @@ final class SeedSender {
         session.callPeer(site, ReplicationMethods.SEED, request, CALL_TIMEOUT),
         onStored,
         result::completeExceptionally);
-  }
-
-  private static boolean isBeforeLog(List<Watermark> positions, OriginLog log) {
-    return Watermarks.getOrStart(positions, log.getVersion()).getSequence()
-        < log.getDescriptor().getTrimmedThrough().getSequence();
   }
 
   private record Copy(SeedResponse receiver, List<Watermark> end, List<LogDescriptor> logs) {

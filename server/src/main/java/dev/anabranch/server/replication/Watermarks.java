@@ -25,12 +25,12 @@ public final class Watermarks {
     return id.getOriginSequence() <= getOrStart(watermarks, id.getFailoverVersion()).getSequence();
   }
 
-  static List<Watermark> listForNamespace(SiteWatermarks site, String namespaceId) {
+  static NamespaceWatermarks getNamespace(SiteWatermarks site, String namespaceId) {
     for (NamespaceWatermarks namespace : site.getNamespacesList()) {
       if (namespace.getNamespaceId().equals(namespaceId)) {
-        return namespace.getWatermarksList();
+        return namespace;
       }
     }
-    return List.of();
+    return NamespaceWatermarks.getDefaultInstance();
   }
 }
