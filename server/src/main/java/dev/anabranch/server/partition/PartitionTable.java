@@ -10,24 +10,28 @@ public enum PartitionTable {
   TRANSITION(0x02),
   /** (namespace ID, workflow ID, transition ID): the state after that transition. */
   CHECKPOINT(0x03),
-  /** (namespace ID, workflow ID, run ID, transition ID): where a run starts or is superseded. */
+  /** (namespace ID, workflow ID, run ID, fate, transition ID): a run that is not current. */
   RUN(0x04),
-  /** (namespace ID, workflow ID, input or request ID, transition ID): one occurrence of the ID. */
-  RECORDED_ID(0x05),
-  /** (namespace ID, workflow ID): heartbeat progress. */
-  HEARTBEAT(0x06),
+  /** (namespace ID, workflow ID, input ID, transition ID): one occurrence of an input. */
+  INPUT(0x05),
   /** (namespace ID, time, workflow ID): a time at or before the workflow's next deadline. */
   TIMER(0x07),
   /** (namespace ID): a time below which the namespace has no timer row. */
   TIMER_WATERMARK(0x08),
   /** (namespace ID, workflow ID): a workflow that needs a rebuild or has pending inputs. */
   RECONCILIATION(0x10),
-  /** (namespace ID, workflow ID, input ID): an input of a losing branch. */
+  /** (namespace ID, workflow ID, origin transition ID, input ID): an input of a losing branch. */
   PENDING_INPUT(0x11),
   /** (namespace ID, rollback sequence): a rollback record. */
   ROLLBACK(0x12),
-  /** (namespace ID, workflow ID): why the workflow is quarantined. */
-  QUARANTINE(0x13),
+  /** (namespace ID, workflow ID, step key): an activity result of a losing branch. */
+  SALVAGEABLE_STEP(0x13),
+  /** (namespace ID, workflow ID, input ID): a signal that some branch recorded as late. */
+  LATE_SIGNAL(0x14),
+  /** (namespace ID, close time, workflow ID, run ID): a closed run that is not deleted. */
+  RETENTION(0x18),
+  /** (namespace ID, workflow ID): a workflow with a deleted run whose history is still stored. */
+  PURGE(0x19),
   /** Origin logs. The replication package defines the keys. */
   REPLICATION_LOG(0x20),
   /** The descriptor of each origin log. The replication package defines the keys. */

@@ -4,10 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.storage.KeyParser;
 
 /** Names one history tree: all runs of a workflow ID in a namespace. */
 public record WorkflowKey(String namespaceId, String workflowId)
     implements Comparable<WorkflowKey> {
+
+  /** Decodes the start of a key from {@link PartitionTable#startKey(WorkflowKey)}. */
+  public static WorkflowKey parseKey(byte[] rowKey) {
+    KeyParser parser = new KeyParser(rowKey);
+    parser.readByte();
+    return new WorkflowKey(parser.readString(), parser.readString());
+  }
 
   /**
    * Returns the partition whose hash range contains this key. The hash function is part of the disk

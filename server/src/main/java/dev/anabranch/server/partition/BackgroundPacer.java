@@ -1,0 +1,59 @@
+package dev.anabranch.server.partition;
+
+import dev.anabranch.cluster.runtime.EventLoop;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One session's access to the node's {@link PacingBudget}. Rebuilds, re-injection, overdue timers,
+ * replication catch-up and long history reads share that budget. Costs are in transitions.
+ */
+public final class BackgroundPacer {
+  private final EventLoop loop;
+  private final PartitionContext context;
+  private final Set<CompletableFuture<Void>> permits = new LinkedHashSet<>();
+
+  BackgroundPacer(EventLoop loop, PartitionContext context) {
+    this.loop = loop;
+    this.context = context;
+  }
+
+  /** Completes when work of size {@code cost} may start, which can be at once. */
+  public CompletableFuture<Void> acquire(int cost) {
+    return acquire(cost, Long.MAX_VALUE);
+  }
+
+  /** Like {@link #acquire(int)}, for work that a request can await for at most {@code maxDelay}. */
+  public CompletableFuture<Void> acquire(int cost, Duration maxDelay) {
+    return acquire(cost, maxDelay.toNanos());
+  }
+
+  private CompletableFuture<Void> acquire(int cost, long maxDelayNanos) {
+    long delayNanos = Math.min(charge(cost), maxDelayNanos);
+    if (delayNanos == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> permit = new CompletableFuture<>();
+    permits.add(permit);
+    loop.schedule(
+        Duration.ofNanos(delayNanos),
+        () -> {
+          permits.remove(permit);
+          permit.complete(null);
+        });
+    return permit;
+  }
+
+  /** Counts work that cannot wait. Returns the nanoseconds that paced work would have waited. */
+  public long charge(int cost) {
+    return context.getOptions().pacing() ? context.getPacingBudget().reserve(cost) : 0;
+  }
+
+  void close() {
+    List.copyOf(permits).forEach(permit -> permit.completeExceptionally(Failures.createSessionClosedError()));
+    permits.clear();
+  }
+}

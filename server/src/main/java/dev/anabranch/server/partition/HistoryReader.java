@@ -1,0 +1,328 @@
+package dev.anabranch.server.partition;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.HistoryPageToken;
+import dev.anabranch.protocol.partition.RunFate;
+import dev.anabranch.protocol.partition.RunRecord;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.Transition;
+import io.temporal.api.enums.v1.HistoryEventFilterType;
+import io.temporal.api.history.v1.History;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequest;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads the events of runs.
+ *
+ * <p>A page token is pinned to the newest transition from which its reader has received an event
+ * (R8). If a branch switch keeps that transition, all pages so far are also pages of the new
+ * branch, and reading continues. Otherwise the next page fails, so a reader never gets a mix.
+ */
+public final class HistoryReader {
+  private static final int DEFAULT_PAGE_SIZE = 256;
+  private static final int MAX_PAGE_SIZE = 1024;
+  // With one event of the maximum size, a page stays below gRPC's limit of 4 MB.
+  private static final int MAX_PAGE_BYTES = 2 << 20;
+  private static final int UNPACED_EVENT_COUNT = 1024;
+  private static final int EVENTS_PER_COST_UNIT = 8;
+  // A worker must fetch up to 200 pages within one workflow task timeout of 10 s.
+  private static final Duration MAX_PAGE_DELAY = Duration.ofMillis(10);
+
+  private final WorkflowStore store;
+
+  HistoryReader(WorkflowStore store) {
+    this.store = store;
+  }
+
+  /**
+   * Reads the first page of a workflow task's history from the current run of a committed snapshot:
+   * the stored events {@code firstEventId} to {@code lastEventId}, then {@code transientEvents}.
+   */
+  public CompletableFuture<HistoryPage> readTaskHistory(
+      WorkflowSnapshot snapshot,
+      long firstEventId,
+      long lastEventId,
+      List<HistoryEvent> transientEvents) {
+    List<HistoryEvent> recent = snapshot.recentEvents();
+    long firstRecentId = recent.isEmpty() ? Long.MAX_VALUE : recent.getFirst().getEventId();
+    if (firstEventId > lastEventId) {
+      return completedFuture(createLastPage(List.of(), transientEvents));
+    }
+    if (firstRecentId <= firstEventId && lastEventId <= recent.getLast().getEventId()) {
+      List<HistoryEvent> events =
+          recent.subList(
+              (int) (firstEventId - firstRecentId), (int) (lastEventId - firstRecentId) + 1);
+      return completedFuture(createLastPage(events, transientEvents));
+    }
+    RunState run = snapshot.state().getRun();
+    HistoryPageToken.Builder token =
+        HistoryTokens.createToken(run.getRunId(), false)
+            .setPinnedId(snapshot.state().getTipId())
+            .setNextEventId(firstEventId)
+            .setLastEventId(lastEventId)
+            .addAllTransientEvents(transientEvents);
+    if (firstEventId > run.getPreviousStartedEventId() && run.hasPreviousCompletionTransitionId()) {
+      token.setPositionId(run.getPreviousCompletionTransitionId());
+    }
+    return readForward(snapshot, run, token.build(), DEFAULT_PAGE_SIZE, false);
+  }
+
+  /** Like the other overload, without transient events. */
+  public CompletableFuture<GetWorkflowExecutionHistoryResponse> readHistory(
+      String namespaceId, GetWorkflowExecutionHistoryRequest request, Duration longPollTimeout) {
+    return readHistory(namespaceId, request, longPollTimeout, false);
+  }
+
+  /**
+   * Serves {@code GetWorkflowExecutionHistory}.
+   *
+   * @param includesTransientEvents whether a history that ends in a transient workflow task shows
+   *     that task's events, which a worker needs and which may never be stored
+   */
+  public CompletableFuture<GetWorkflowExecutionHistoryResponse> readHistory(
+      String namespaceId,
+      GetWorkflowExecutionHistoryRequest request,
+      Duration longPollTimeout,
+      boolean includesTransientEvents) {
+    WorkflowKey key = new WorkflowKey(namespaceId, request.getExecution().getWorkflowId());
+    ForwardRead read = new ForwardRead(request, includesTransientEvents);
+    CompletableFuture<WorkflowSnapshot> snapshot =
+        request.getWaitNewEvent()
+            ? store.awaitWorkflow(key, read::isReady, longPollTimeout)
+            : store.readWorkflow(key);
+    return snapshot
+        .thenCompose(read::readPage)
+        .thenApply(
+            page ->
+                GetWorkflowExecutionHistoryResponse.newBuilder()
+                    .setHistory(page.history())
+                    .setNextPageToken(page.nextPageToken())
+                    .build());
+  }
+
+  /** Serves {@code GetWorkflowExecutionHistoryReverse}. */
+  public CompletableFuture<GetWorkflowExecutionHistoryReverseResponse> readHistoryReverse(
+      String namespaceId, GetWorkflowExecutionHistoryReverseRequest request) {
+    WorkflowKey key = new WorkflowKey(namespaceId, request.getExecution().getWorkflowId());
+    HistoryPageToken token =
+        HistoryTokens.parseToken(
+            request.getNextPageToken(), request.getExecution().getRunId(), true);
+    int pageSize = getPageSize(request.getMaximumPageSize());
+    return store
+        .readWorkflow(key)
+        .thenCompose(
+            snapshot ->
+                resolveRun(snapshot, token)
+                    .thenCompose(record -> readReverse(snapshot, record, token, pageSize)))
+        .thenApply(
+            page ->
+                GetWorkflowExecutionHistoryReverseResponse.newBuilder()
+                    .setHistory(page.history())
+                    .setNextPageToken(page.nextPageToken())
+                    .build());
+  }
+
+  /** Reads all events of a run, or of the current one if {@code runId} is empty. */
+  public CompletableFuture<RunHistory> readRunEvents(WorkflowKey key, String runId) {
+    return store
+        .readWorkflow(key)
+        .thenCompose(
+            snapshot ->
+                store.resolveRun(snapshot, runId).thenCompose(run -> readRunEvents(snapshot, run)));
+  }
+
+  /** Reads a committed transition of any branch. Fails with {@code NOT_FOUND} if it is deleted. */
+  public CompletableFuture<Transition> readTransition(WorkflowKey key, TransitionId id) {
+    return store.readRows(
+        key,
+        rows -> {
+          Transition transition = rows.findTransition(id);
+          if (transition == null) {
+            throw Failures.createNotFoundError(key, "");
+          }
+          return transition;
+        });
+  }
+
+  private CompletableFuture<RunHistory> readRunEvents(WorkflowSnapshot snapshot, RunRecord record) {
+    RunState run = record.getRun();
+    TransitionId tipId = snapshot.state().getTipId();
+    if (record.getFate() == RunFate.RUN_FATE_LOST) {
+      return completedFuture(new RunHistory(run, LostRuns.getEvents(run), tipId));
+    }
+    long lastEventId = run.getNextEventId() - 1;
+    store.getPacer().charge((int) (lastEventId / EVENTS_PER_COST_UNIT));
+    HistoryScan scan =
+        new HistoryScan(
+            run, run.getFirstTransitionId(), 1, lastEventId, Integer.MAX_VALUE, Long.MAX_VALUE);
+    return store
+        .readRows(snapshot.key(), rows -> scan.readEvents(rows, snapshot.getBranch()))
+        .thenApply(_ -> new RunHistory(run, scan.getEvents(), tipId));
+  }
+
+  private CompletableFuture<RunRecord> resolveRun(
+      WorkflowSnapshot snapshot, HistoryPageToken token) {
+    if (!snapshot.getBranch().contains(token.getPinnedId())) {
+      throw Failures.createBranchChangedError(snapshot.key());
+    }
+    return store.resolveRun(snapshot, token.getRunId());
+  }
+
+  private CompletableFuture<HistoryPage> readForward(
+      WorkflowSnapshot snapshot,
+      RunState run,
+      HistoryPageToken token,
+      int pageSize,
+      boolean followsRun) {
+    boolean isTaskHistory = token.getLastEventId() > 0;
+    long lastEventId = isTaskHistory ? token.getLastEventId() : run.getNextEventId() - 1;
+    if (token.getNextEventId() > lastEventId) {
+      ByteString sameToken = followsRun ? token.toByteString() : ByteString.EMPTY;
+      return completedFuture(new HistoryPage(History.getDefaultInstance(), sameToken));
+    }
+    TransitionId startId = token.hasPositionId() ? token.getPositionId() : run.getFirstTransitionId();
+    HistoryScan scan =
+        new HistoryScan(
+            run, startId, token.getNextEventId(), lastEventId, pageSize, MAX_PAGE_BYTES);
+    return runScan(snapshot, scan, token.getNextEventId() > UNPACED_EVENT_COUNT && !followsRun)
+        .thenApply(
+            _ -> {
+              if (!scan.hasMore() && !followsRun) {
+                return createLastPage(scan.getEvents(), token.getTransientEventsList());
+              }
+              return createPage(
+                  scan, token, isTaskHistory ? token.getPinnedId() : scan.getPositionId());
+            });
+  }
+
+  private CompletableFuture<HistoryPage> readReverse(
+      WorkflowSnapshot snapshot, RunRecord record, HistoryPageToken token, int pageSize) {
+    RunState run = record.getRun();
+    if (record.getFate() == RunFate.RUN_FATE_LOST) {
+      return completedFuture(createLastPage(LostRuns.getEvents(run).reversed(), List.of()));
+    }
+    HistoryPageToken position =
+        token.hasPositionId()
+            ? token
+            : token.toBuilder()
+                .setRunId(run.getRunId())
+                .setPinnedId(run.getLastEventTransitionId())
+                .setPositionId(run.getLastEventTransitionId())
+                .setNextEventId(run.getNextEventId() - 1)
+                .build();
+    HistoryScan scan =
+        new HistoryScan(
+            run, position.getPositionId(), position.getNextEventId(), 1, pageSize, MAX_PAGE_BYTES);
+    return runScan(snapshot, scan, token.hasPositionId())
+        .thenApply(
+            _ ->
+                scan.hasMore()
+                    ? createPage(scan, position, position.getPinnedId())
+                    : createLastPage(scan.getEvents(), List.of()));
+  }
+
+  private CompletableFuture<HistoryScan> runScan(
+      WorkflowSnapshot snapshot, HistoryScan scan, boolean isPaced) {
+    CompletableFuture<Void> permit =
+        isPaced
+            ? store.getPacer().acquire(DEFAULT_PAGE_SIZE / EVENTS_PER_COST_UNIT, MAX_PAGE_DELAY)
+            : completedFuture(null);
+    return permit.thenCompose(
+        _ -> store.readRows(snapshot.key(), rows -> scan.readEvents(rows, snapshot.getBranch())));
+  }
+
+  private static HistoryPage createPage(
+      HistoryScan scan, HistoryPageToken token, TransitionId pinnedId) {
+    HistoryPageToken nextToken =
+        token.toBuilder()
+            .setPinnedId(pinnedId)
+            .setPositionId(scan.getPositionId())
+            .setNextEventId(scan.getNextEventId())
+            .build();
+    return new HistoryPage(
+        History.newBuilder().addAllEvents(scan.getEvents()).build(), nextToken.toByteString());
+  }
+
+  private static HistoryPage createLastPage(
+      List<HistoryEvent> events, List<HistoryEvent> transientEvents) {
+    return new HistoryPage(
+        History.newBuilder().addAllEvents(events).addAllEvents(transientEvents).build(),
+        ByteString.EMPTY);
+  }
+
+  private static int getPageSize(int requestedSize) {
+    return requestedSize <= 0 ? DEFAULT_PAGE_SIZE : Math.min(requestedSize, MAX_PAGE_SIZE);
+  }
+
+  /** One forward request. It stays with the run that was current when it first saw the workflow. */
+  private final class ForwardRead {
+    private final GetWorkflowExecutionHistoryRequest request;
+    private final boolean includesTransientEvents;
+    private final boolean isCloseEventOnly;
+    private HistoryPageToken token;
+
+    ForwardRead(GetWorkflowExecutionHistoryRequest request, boolean includesTransientEvents) {
+      this.request = request;
+      this.includesTransientEvents = includesTransientEvents && !request.getWaitNewEvent();
+      this.isCloseEventOnly =
+          request.getHistoryEventFilterType()
+              == HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
+      this.token =
+          HistoryTokens.parseToken(
+              request.getNextPageToken(), request.getExecution().getRunId(), false);
+    }
+
+    boolean isReady(WorkflowSnapshot snapshot) {
+      bindRun(snapshot);
+      RunState run = snapshot.state().getRun();
+      return !snapshot.state().hasRun()
+          || !run.getRunId().equals(token.getRunId())
+          || run.hasCloseEvent()
+          || (!isCloseEventOnly && token.getNextEventId() < run.getNextEventId())
+          || !snapshot.getBranch().contains(token.getPinnedId());
+    }
+
+    CompletableFuture<HistoryPage> readPage(WorkflowSnapshot snapshot) {
+      bindRun(snapshot);
+      return resolveRun(snapshot, token).thenCompose(record -> readPage(snapshot, record));
+    }
+
+    private CompletableFuture<HistoryPage> readPage(WorkflowSnapshot snapshot, RunRecord record) {
+      RunState run = record.getRun();
+      boolean followsRun =
+          request.getWaitNewEvent() && !run.hasCloseEvent() && token.getLastEventId() == 0;
+      if (isCloseEventOnly) {
+        return completedFuture(
+            run.hasCloseEvent()
+                ? createLastPage(List.of(run.getCloseEvent()), List.of())
+                : new HistoryPage(
+                    History.getDefaultInstance(),
+                    followsRun ? token.toByteString() : ByteString.EMPTY));
+      }
+      if (record.getFate() == RunFate.RUN_FATE_LOST) {
+        return completedFuture(createLastPage(LostRuns.getEvents(run), List.of()));
+      }
+      List<HistoryEvent> transientEvents = run.getWorkflowTask().getTransientEventsList();
+      if (includesTransientEvents && !token.hasPositionId() && !transientEvents.isEmpty()) {
+        return readTaskHistory(snapshot, 1, run.getNextEventId() - 1, transientEvents);
+      }
+      return readForward(
+          snapshot, run, token, getPageSize(request.getMaximumPageSize()), followsRun);
+    }
+
+    private void bindRun(WorkflowSnapshot snapshot) {
+      if (token.getRunId().isEmpty()) {
+        token = token.toBuilder().setRunId(snapshot.state().getRun().getRunId()).build();
+      }
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.anabranch.server.partition;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.HistoryPageToken;
+
+/** Creates and validates history page tokens. */
+final class HistoryTokens {
+  private static final int FORMAT_VERSION = 1;
+
+  private HistoryTokens() {}
+
+  /** Returns the position before the first page. An empty {@code runId} names the current run. */
+  static HistoryPageToken.Builder createToken(String runId, boolean reverse) {
+    return HistoryPageToken.newBuilder()
+        .setFormatVersion(FORMAT_VERSION)
+        .setRunId(runId)
+        .setReverse(reverse)
+        .setNextEventId(reverse ? 0 : 1);
+  }
+
+  /** Parses a client's token, which is empty for the first page. */
+  static HistoryPageToken parseToken(ByteString encoded, String runId, boolean reverse) {
+    if (encoded.isEmpty()) {
+      return createToken(runId, reverse).build();
+    }
+    HistoryPageToken token;
+    try {
+      token = HistoryPageToken.parseFrom(encoded);
+    } catch (InvalidProtocolBufferException e) {
+      throw createInvalidTokenError();
+    }
+    if (token.getFormatVersion() != FORMAT_VERSION
+        || token.getReverse() != reverse
+        || token.getNextEventId() < 1
+        || !isValidId(token.getPinnedId())
+        || !isValidId(token.getPositionId())
+        || (!runId.isEmpty() && !runId.equals(token.getRunId()))) {
+      throw createInvalidTokenError();
+    }
+    return token;
+  }
+
+  private static boolean isValidId(TransitionId id) {
+    return id.getFailoverVersion() >= 0 && id.getOriginSequence() >= 0;
+  }
+
+  private static ApiException createInvalidTokenError() {
+    return new ApiException(Code.INVALID_ARGUMENT, "Invalid NextPageToken.");
+  }
+}

@@ -1,0 +1,78 @@
+package dev.anabranch.server.partition;
+
+import com.google.protobuf.util.Timestamps;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.partition.RunFate;
+import dev.anabranch.protocol.partition.RunRecord;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.RunStarted;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.enums.v1.WorkflowExecutionStatus;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.history.v1.WorkflowExecutionTerminatedEventAttributes;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Presents a run whose start is on a losing branch as terminated. Its history is its first event
+ * and a termination, which depend only on the starting transition and so are equal at all sites.
+ */
+public final class LostRuns {
+  private static final String TERMINATION_IDENTITY = "anabranch-rollback";
+
+  private LostRuns() {}
+
+  /** Returns a record for each run that the losing {@code transition} starts. */
+  public static List<RunRecord> createRecords(Transition transition) {
+    List<RunRecord> records = new ArrayList<>(0);
+    for (TransitionRecord record : transition.getRecordsList()) {
+      if (record.hasRunStarted()) {
+        RunState run = createRun(transition, record.getRunStarted());
+        records.add(RunRecords.createRecord(RunFate.RUN_FATE_LOST, transition.getId(), run));
+      }
+    }
+    return records;
+  }
+
+  static List<HistoryEvent> getEvents(RunState lostRun) {
+    HistoryEvent firstEvent =
+        lostRun.getCloseEvent().toBuilder()
+            .setEventId(1)
+            .setEventType(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_STARTED)
+            .setWorkflowExecutionStartedEventAttributes(lostRun.getStart())
+            .build();
+    return List.of(firstEvent, lostRun.getCloseEvent());
+  }
+
+  private static RunState createRun(Transition transition, RunStarted origin) {
+    List<HistoryEvent> events = Transitions.getEvents(transition, origin.getRunId());
+    HistoryEvent firstEvent =
+        events.isEmpty() ? HistoryEvent.getDefaultInstance() : events.getFirst();
+    String reason =
+        "Rolled back after a failover: transition %s, which started this run, is on a losing branch."
+            .formatted(TransitionIds.formatId(transition.getId()));
+    HistoryEvent closeEvent =
+        HistoryEvent.newBuilder()
+            .setEventId(2)
+            .setEventTime(Timestamps.fromMillis(transition.getTimestampMillis()))
+            .setEventType(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED)
+            .setVersion(transition.getId().getFailoverVersion())
+            .setWorkflowExecutionTerminatedEventAttributes(
+                WorkflowExecutionTerminatedEventAttributes.newBuilder()
+                    .setReason(reason)
+                    .setIdentity(TERMINATION_IDENTITY))
+            .build();
+    return RunState.newBuilder()
+        .setRunId(origin.getRunId())
+        .setStatus(WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED)
+        .setStart(firstEvent.getWorkflowExecutionStartedEventAttributes())
+        .setOrigin(origin)
+        .setStartTimeMillis(transition.getTimestampMillis())
+        .setNextEventId(closeEvent.getEventId() + 1)
+        .setCloseEvent(closeEvent)
+        .build();
+  }
+}

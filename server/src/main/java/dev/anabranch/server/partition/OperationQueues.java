@@ -1,0 +1,249 @@
+package dev.anabranch.server.partition;
+
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.partition.InputOccurrence;
+import io.temporal.api.enums.v1.ResourceExhaustedCause;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the operations on each workflow in order, each once the workflow is loaded, its inputs have
+ * been looked up and no rebuild is due.
+ *
+ * <p>One read looks up the inputs of many queued operations, and one loop task runs only a few of
+ * them, so that a busy workflow neither waits for a read per signal nor delays other workflows.
+ */
+public final class OperationQueues {
+  private static final int MAX_OPERATIONS_PER_WORKFLOW = 16_384;
+  private static final int MAX_OPERATIONS_PER_PARTITION = 65_536;
+  private static final int MAX_OPERATIONS_PER_TASK = 16;
+  private static final int MAX_INPUTS_PER_READ = 256;
+
+  private final LeaderSession session;
+  private final PartitionContext context;
+  private final WorkflowCache cache;
+  private final WorkflowWriter writer;
+  private final Map<WorkflowKey, WorkflowQueue> queues = new LinkedHashMap<>();
+  private Consumer<WorkflowEntry> rebuildRequestHandler = _ -> {};
+  private int operationCount;
+  private boolean running;
+
+  /** The work of an operation. It must not throw, and its entry stays valid for the loop task. */
+  public interface Action<R> extends BiFunction<WorkflowEntry, InputLookup, CompletableFuture<R>> {}
+
+  private static final class Operation<R> {
+    final List<String> inputIds;
+    final Action<R> action;
+    final CompletableFuture<R> result = new CompletableFuture<>();
+    @Nullable Map<String, List<InputOccurrence>> occurrences;
+
+    Operation(List<String> inputIds, Action<R> action) {
+      this.inputIds = inputIds;
+      this.action = action;
+      this.occurrences = inputIds.isEmpty() ? Map.of() : null;
+    }
+
+    void run(WorkflowEntry entry, Map<String, List<InputOccurrence>> storedOccurrences) {
+      Futures.forwardResult(action.apply(entry, new InputLookup(entry, storedOccurrences)), result);
+    }
+  }
+
+  private static final class WorkflowQueue {
+    final WorkflowKey key;
+    final Queue<Operation<?>> operations = new ArrayDeque<>(2);
+    @Nullable WorkflowEntry entry;
+    boolean awaitsRebuild;
+
+    WorkflowQueue(WorkflowKey key) {
+      this.key = key;
+    }
+  }
+
+  OperationQueues(
+      LeaderSession session, PartitionContext context, WorkflowCache cache, WorkflowWriter writer) {
+    this.session = session;
+    this.context = context;
+    this.cache = cache;
+    this.writer = writer;
+  }
+
+  /** {@code handler} must rebuild or quarantine the entry, and then call {@link #resumeQueue}. */
+  public void setRebuildRequestHandler(Consumer<WorkflowEntry> handler) {
+    rebuildRequestHandler = handler;
+  }
+
+  public <R> CompletableFuture<R> submitOperation(
+      WorkflowKey key, List<String> inputIds, Action<R> action) {
+    WorkflowQueue queue = queues.get(key);
+    ApiException refusal = findRefusal(queue);
+    if (refusal != null) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+    Operation<R> operation = new Operation<>(inputIds, action);
+    operationCount++;
+    if (queue != null) {
+      queue.operations.add(operation);
+    } else {
+      openQueue(key, operation);
+    }
+    return operation.result;
+  }
+
+  /** Continues the operations that waited for the rebuild of {@code key}. */
+  public void resumeQueue(WorkflowKey key) {
+    WorkflowQueue queue = queues.get(key);
+    if (queue != null && queue.awaitsRebuild) {
+      queue.awaitsRebuild = false;
+      session.getLoop().execute(() -> drainQueue(queue));
+    }
+  }
+
+  void close() {
+    List.copyOf(queues.values())
+        .forEach(queue -> failQueue(queue, Failures.createSessionClosedError()));
+  }
+
+  private @Nullable ApiException findRefusal(@Nullable WorkflowQueue queue) {
+    if (!session.isOpen()) {
+      return Failures.createSessionClosedError();
+    }
+    if (queue != null && queue.operations.size() >= MAX_OPERATIONS_PER_WORKFLOW) {
+      return Failures.createOverloadError(
+          ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_BUSY_WORKFLOW,
+          "The workflow has " + queue.operations.size() + " queued requests.");
+    }
+    if (operationCount >= MAX_OPERATIONS_PER_PARTITION) {
+      return Failures.createOverloadError(
+          ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_SYSTEM_OVERLOADED,
+          "The partition has " + operationCount + " queued requests.");
+    }
+    return null;
+  }
+
+  private void openQueue(WorkflowKey key, Operation<?> firstOperation) {
+    WorkflowQueue queue = new WorkflowQueue(key);
+    queue.operations.add(firstOperation);
+    queues.put(key, queue);
+    WorkflowEntry cachedEntry = cache.findEntry(key);
+    if (cachedEntry != null) {
+      attachEntry(queue, cachedEntry);
+      return;
+    }
+    cache
+        .useEntry(
+            key,
+            entry -> {
+              attachEntry(queue, entry);
+              return CompletableFuture.completedFuture(null);
+            })
+        .exceptionally(
+            failure -> {
+              failQueue(queue, ApiException.fromFailure(failure));
+              return null;
+            });
+  }
+
+  private void attachEntry(WorkflowQueue queue, WorkflowEntry entry) {
+    entry.pin();
+    queue.entry = entry;
+    if (running || writer.isNotifying()) {
+      // A decision must not start inside another: both would take the same transition ID.
+      session.getLoop().execute(() -> drainQueue(queue));
+    } else {
+      drainQueue(queue);
+    }
+  }
+
+  private void drainQueue(WorkflowQueue queue) {
+    WorkflowEntry entry = queue.entry;
+    if (entry == null) {
+      return;
+    }
+    for (int runCount = 0; !queue.operations.isEmpty(); runCount++) {
+      Operation<?> operation = queue.operations.element();
+      if (entry.isRebuilding() && !entry.isQuarantined()) {
+        queue.awaitsRebuild = true;
+        rebuildRequestHandler.accept(entry);
+        return;
+      }
+      if (operation.occurrences == null) {
+        lookUpInputs(queue, entry);
+        return;
+      }
+      if (runCount == MAX_OPERATIONS_PER_TASK) {
+        session.getLoop().execute(() -> drainQueue(queue));
+        return;
+      }
+      queue.operations.remove();
+      operationCount--;
+      runOperation(operation, entry, operation.occurrences);
+    }
+    closeQueue(queue);
+  }
+
+  private void runOperation(
+      Operation<?> operation, WorkflowEntry entry, Map<String, List<InputOccurrence>> occurrences) {
+    running = true;
+    try {
+      operation.run(entry, occurrences);
+    } catch (RuntimeException | Error e) {
+      context.getRuntime().halt("an operation on workflow " + entry.getKey() + " failed", e);
+    } finally {
+      running = false;
+    }
+  }
+
+  private void lookUpInputs(WorkflowQueue queue, WorkflowEntry entry) {
+    // Operations run in order, so none that is queued holds the result of an earlier read.
+    entry.getStagedInputs().removeCommittedRows();
+    Map<String, List<InputOccurrence>> occurrences = new HashMap<>();
+    for (Operation<?> operation : queue.operations) {
+      if (occurrences.size() >= MAX_INPUTS_PER_READ) {
+        break;
+      }
+      operation.inputIds.forEach(inputId -> occurrences.put(inputId, List.of()));
+      operation.occurrences = occurrences;
+    }
+    if (entry.getTree().isEmpty()) {
+      drainQueue(queue);
+      return;
+    }
+    CompletableFuture<Boolean> read =
+        session.read(
+            reader -> {
+              WorkflowRows rows = new WorkflowRows(reader, queue.key);
+              occurrences.replaceAll((inputId, _) -> rows.readInputOccurrences(inputId));
+              return true;
+            });
+    Futures.handleOrHalt(
+        context.getRuntime(),
+        read,
+        _ -> drainQueue(queue),
+        failure -> failQueue(queue, Failures.reportFailure(queue.key, failure)));
+  }
+
+  private void failQueue(WorkflowQueue queue, ApiException failure) {
+    List<Operation<?>> operations = List.copyOf(queue.operations);
+    queue.operations.clear();
+    operationCount -= operations.size();
+    closeQueue(queue);
+    operations.forEach(operation -> operation.result.completeExceptionally(failure));
+  }
+
+  private void closeQueue(WorkflowQueue queue) {
+    queues.remove(queue.key, queue);
+    if (queue.entry != null) {
+      queue.entry.unpin();
+      queue.entry = null;
+    }
+  }
+}

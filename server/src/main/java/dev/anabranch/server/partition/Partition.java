@@ -1,0 +1,68 @@
+package dev.anabranch.server.partition;
+
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.replication.WriteGate;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * The workflows of one partition during one leader session, as services use them.
+ *
+ * <p>Call every method on the session's loop. Futures complete there, and fail with an {@link
+ * dev.anabranch.protocol.ApiException}. Operations on one workflow run in call order. Every result,
+ * also an error, is linearizable. An operation waits while its workflow is being rebuilt.
+ */
+public interface Partition {
+  LeaderSession getSession();
+
+  WriteGate getWriteGate();
+
+  HistoryReader getHistoryReader();
+
+  BackgroundPacer getPacer();
+
+  /**
+   * Waits until the namespace is writable, runs {@code handler} and then each {@link DecisionHook}
+   * on the workflow's state, and stores their records as one transition. Completes after the commit
+   * and a second check of the lease (R1). If {@code handler} throws, nothing is stored. It runs at
+   * most once, and can run before this method returns.
+   *
+   * @param inputIds the IDs that {@code handler} passes to {@link WorkflowUpdate#hasInput}
+   */
+  <R> CompletableFuture<R> updateWorkflow(
+      WorkflowKey key, List<String> inputIds, Function<WorkflowUpdate, R> handler);
+
+  default <R> CompletableFuture<R> updateWorkflow(
+      WorkflowKey key, Function<WorkflowUpdate, R> handler) {
+    return updateWorkflow(key, List.of(), handler);
+  }
+
+  /** Reads the winning branch, at any site. An unknown workflow ID has the default state. */
+  CompletableFuture<WorkflowSnapshot> readWorkflow(WorkflowKey key);
+
+  /**
+   * Reads any run, or the current one if {@code runId} is empty. A run that was lost with its
+   * branch reads as terminated. Fails with {@code NOT_FOUND} for an unknown or deleted run.
+   */
+  CompletableFuture<RunState> readRun(WorkflowKey key, String runId);
+
+  /** Deletes a closed run, current or not. Use it instead of the engine's deletion handler. */
+  CompletableFuture<Void> deleteRun(WorkflowKey key, String runId);
+
+  /**
+   * Completes with the first committed snapshot that satisfies {@code condition}, the present one
+   * included, or with the latest snapshot after {@code timeout}.
+   */
+  CompletableFuture<WorkflowSnapshot> awaitWorkflow(
+      WorkflowKey key, Predicate<WorkflowSnapshot> condition, Duration timeout);
+
+  /** Call it from the service's factory. Hooks run in the order in which they were added. */
+  void addDecisionHook(DecisionHook hook);
+
+  /** Call it from the service's factory. */
+  void addStateListener(StateListener listener);
+}

@@ -1,0 +1,57 @@
+package dev.anabranch.server.partition;
+
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** What the partitions of one node share. Thread-safe. */
+public final class PartitionContext {
+  private final NodeRuntime runtime;
+  private final NamespaceDirectory directory;
+  private final PartitionOptions options;
+  private final PartitionMetrics metrics;
+  private final PacingBudget pacingBudget;
+  private final AtomicInteger sessionCount = new AtomicInteger();
+
+  public PartitionContext(
+      NodeRuntime runtime, NamespaceDirectory directory, PartitionOptions options) {
+    this.runtime = runtime;
+    this.directory = directory;
+    this.options = options;
+    this.metrics = new PartitionMetrics(runtime.getMeterRegistry());
+    this.pacingBudget = new PacingBudget(runtime.getClock(), runtime.getDataLoops().size());
+    runtime.getMeterRegistry().gauge("anabranch.pacing.rate", pacingBudget, PacingBudget::getRate);
+  }
+
+  public NodeRuntime getRuntime() {
+    return runtime;
+  }
+
+  public NamespaceDirectory getDirectory() {
+    return directory;
+  }
+
+  public PartitionOptions getOptions() {
+    return options;
+  }
+
+  public PartitionMetrics getMetrics() {
+    return metrics;
+  }
+
+  public long getWallClockMillis() {
+    return runtime.getClock().getWallClockMillis();
+  }
+
+  PacingBudget getPacingBudget() {
+    return pacingBudget;
+  }
+
+  void addSessions(int count) {
+    sessionCount.addAndGet(count);
+  }
+
+  long getCacheBytesPerSession() {
+    return options.cacheBytes() / Math.max(1, sessionCount.get());
+  }
+}

@@ -1,0 +1,40 @@
+package dev.anabranch.server.partition;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/** The counters of a node's partitions. They count staged work, which a lost session can repeat. */
+public record PartitionMetrics(
+    Counter decidedTransitions,
+    Counter replicatedTransitions,
+    Counter workflowLoads,
+    Counter branchSwitches,
+    Counter strandedTransitions,
+    Counter missingParents,
+    Counter rebuilds,
+    Counter rebuiltTransitions,
+    Counter quarantines,
+    Counter reinjectedInputs,
+    Counter lateSignals,
+    Counter refusedInputs,
+    Counter salvagedSteps,
+    Counter purges) {
+
+  PartitionMetrics(MeterRegistry registry) {
+    this(
+        registry.counter("anabranch.partition.transitions.decided"),
+        registry.counter("anabranch.partition.transitions.replicated"),
+        registry.counter("anabranch.partition.loads"),
+        registry.counter("anabranch.reconciliation.switches"),
+        registry.counter("anabranch.reconciliation.transitions.stranded"),
+        registry.counter("anabranch.reconciliation.parents.missing"),
+        registry.counter("anabranch.reconciliation.rebuilds"),
+        registry.counter("anabranch.reconciliation.transitions.rebuilt"),
+        registry.counter("anabranch.reconciliation.quarantines"),
+        registry.counter("anabranch.reconciliation.inputs.reinjected"),
+        registry.counter("anabranch.reconciliation.signals.late"),
+        registry.counter("anabranch.reconciliation.inputs.refused"),
+        registry.counter("anabranch.reconciliation.steps.salvaged"),
+        registry.counter("anabranch.retention.purges"));
+  }
+}

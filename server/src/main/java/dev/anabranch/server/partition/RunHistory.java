@@ -1,0 +1,9 @@
+package dev.anabranch.server.partition;
+
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.state.RunState;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.List;
+
+/** All events of one run, as of the transition {@code tipId}. */
+public record RunHistory(RunState run, List<HistoryEvent> events, TransitionId tipId) {}

@@ -1,0 +1,73 @@
+package dev.anabranch.server.partition;
+
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.RunFate;
+import dev.anabranch.protocol.partition.RunRecord;
+import dev.anabranch.protocol.state.RunState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the rows of runs that are not current, and selects those that count on a branch. */
+public final class RunRecords {
+  private RunRecords() {}
+
+  public static RunRecord createRecord(RunFate fate, TransitionId transitionId, RunState run) {
+    return RunRecord.newBuilder().setFate(fate).setTransitionId(transitionId).setRun(run).build();
+  }
+
+  /** Returns the rows for the runs that transition {@code id} supersedes and deletes. */
+  public static List<RunRecord> createRecords(
+      TransitionId id, List<RunState> supersededRuns, List<String> deletedRunIds) {
+    List<RunRecord> records = new ArrayList<>();
+    for (RunState run : supersededRuns) {
+      records.add(createRecord(RunFate.RUN_FATE_SUPERSEDED, id, run));
+    }
+    for (String runId : deletedRunIds) {
+      RunState run = RunState.newBuilder().setRunId(runId).build();
+      records.add(createRecord(RunFate.RUN_FATE_DELETED, id, run));
+    }
+    return records;
+  }
+
+  /** Returns the superseded or lost run that the rows of one run ID describe on {@code branch}. */
+  public static @Nullable RunRecord selectRecord(List<RunRecord> records, Branch branch) {
+    RunRecord selected = null;
+    for (RunRecord record : records) {
+      boolean isOnBranch = branch.contains(record.getTransitionId());
+      if (record.getFate() == RunFate.RUN_FATE_DELETED && isOnBranch) {
+        return null;
+      }
+      if (record.getFate() == RunFate.RUN_FATE_SUPERSEDED && isOnBranch) {
+        selected = record;
+      }
+      if (record.getFate() == RunFate.RUN_FATE_LOST && !isOnBranch) {
+        selected = record;
+      }
+    }
+    return selected;
+  }
+
+  /** Returns the runs that {@code branch} has superseded and not deleted, by run ID. */
+  public static Map<String, RunState> selectSupersededRuns(List<RunRecord> records, Branch branch) {
+    Map<String, RunState> runs = new TreeMap<>();
+    for (RunRecord record : filterRecords(records, RunFate.RUN_FATE_SUPERSEDED, branch)) {
+      runs.put(record.getRun().getRunId(), record.getRun());
+    }
+    for (RunRecord record : filterRecords(records, RunFate.RUN_FATE_DELETED, branch)) {
+      runs.remove(record.getRun().getRunId());
+    }
+    return runs;
+  }
+
+  /** Returns the records of {@code fate} whose transitions are on {@code branch}. */
+  public static List<RunRecord> filterRecords(
+      List<RunRecord> records, RunFate fate, Branch branch) {
+    return records.stream()
+        .filter(record -> record.getFate() == fate && branch.contains(record.getTransitionId()))
+        .toList();
+  }
+}

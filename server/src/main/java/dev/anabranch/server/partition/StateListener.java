@@ -1,0 +1,14 @@
+package dev.anabranch.server.partition;
+
+import dev.anabranch.cluster.storage.KeyValueWriter;
+
+/** Maintains an index of workflow states, at active and standby sites alike. */
+@FunctionalInterface
+public interface StateListener {
+  /**
+   * Called when {@code change} is staged, before it commits. The writes to {@code writer} commit
+   * with it. An operation on the {@link Partition} that this method starts runs in a later loop
+   * task. It must not throw.
+   */
+  void handleStateChange(StateChange change, KeyValueWriter writer);
+}

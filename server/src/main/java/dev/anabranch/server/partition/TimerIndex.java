@@ -1,0 +1,102 @@
+package dev.anabranch.server.partition;
+
+import com.google.common.primitives.Longs;
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.cluster.storage.KeyParser;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.engine.state.Deadlines;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Keeps one timer row per workflow, at or before its next deadline, at every site.
+ *
+ * <p>The row is a hint. A transition moves it only if the deadline becomes earlier, so that most
+ * steps write no timer row; {@link TimerService} moves it forward when it falls due.
+ */
+final class TimerIndex {
+  private static final long NO_ROW = 0;
+
+  private final LeaderSession session;
+  private final PartitionContext context;
+  private final Map<String, TimerQueue> queues = new LinkedHashMap<>();
+  private Consumer<TimerQueue> changeHandler = _ -> {};
+
+  TimerIndex(LeaderSession session, PartitionContext context, Map<String, Long> watermarks) {
+    this.session = session;
+    this.context = context;
+    watermarks.forEach(
+        (namespaceId, watermarkMillis) ->
+            queues.put(
+                namespaceId, new TimerQueue(session, context, namespaceId, watermarkMillis)));
+  }
+
+  /** Returns the watermark of each namespace that has ever had a timer row. */
+  static Map<String, Long> readWatermarks(KeyValueReader reader) {
+    Map<String, Long> watermarks = new LinkedHashMap<>();
+    KeyBuilder prefix = PartitionTable.TIMER_WATERMARK.startKey();
+    reader.scan(
+        prefix.build(),
+        prefix.buildPrefixEnd(),
+        (key, value) -> {
+          KeyParser parser = new KeyParser(key);
+          parser.readByte();
+          watermarks.put(parser.readString(), Longs.fromByteArray(value));
+          return true;
+        });
+    return watermarks;
+  }
+
+  /** Calls {@code handler} now for each queue, and later whenever a queue's first row changes. */
+  void setChangeHandler(Consumer<TimerQueue> handler) {
+    changeHandler = handler;
+    queues.values().forEach(handler);
+  }
+
+  TimerQueue getQueue(String namespaceId) {
+    return queues.computeIfAbsent(
+        namespaceId, _ -> new TimerQueue(session, context, namespaceId, Long.MAX_VALUE));
+  }
+
+  /** Moves the row if the entry's new state requires it. Returns whether the head changed. */
+  boolean updateRow(WorkflowEntry entry) {
+    long deadlineMillis = Deadlines.getNextDeadlineMillis(entry.getState());
+    long rowMillis = entry.getHead().getTimerMillis();
+    if (rowMillis == NO_ROW || deadlineMillis < rowMillis) {
+      return moveRow(entry, deadlineMillis);
+    }
+    long nowMillis = context.getWallClockMillis();
+    // A standby site has parked a row that is overdue, and does not visit it again.
+    boolean isNoLongerDue = rowMillis <= nowMillis && deadlineMillis > nowMillis;
+    boolean isFinished =
+        deadlineMillis == Deadlines.NONE && entry.getState().getRun().hasCloseEvent();
+    return (isNoLongerDue || isFinished) && moveRow(entry, deadlineMillis);
+  }
+
+  /** Moves the row to the entry's deadline. The caller writes the head. */
+  void resetRow(WorkflowEntry entry) {
+    moveRow(entry, Deadlines.getNextDeadlineMillis(entry.getState()));
+  }
+
+  /** Moves the row to {@code timeMillis}, or deletes it. Returns whether the head changed. */
+  boolean moveRow(WorkflowEntry entry, long timeMillis) {
+    long oldMillis = entry.getHead().getTimerMillis();
+    long newMillis = timeMillis == Deadlines.NONE ? NO_ROW : Math.max(1, timeMillis);
+    if (newMillis == oldMillis) {
+      return false;
+    }
+    WorkflowKey key = entry.getKey();
+    TimerQueue queue = getQueue(key.namespaceId());
+    if (oldMillis != NO_ROW) {
+      queue.deleteRow(new TimerRow(oldMillis, key.workflowId()));
+    }
+    if (newMillis != NO_ROW) {
+      queue.putRow(new TimerRow(newMillis, key.workflowId()));
+    }
+    entry.getHead().setTimerMillis(newMillis);
+    changeHandler.accept(queue);
+    return true;
+  }
+}

@@ -1,0 +1,141 @@
+package dev.anabranch.server.partition;
+
+import com.google.common.collect.Lists;
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.protocol.ApiException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The workflows of one session that are in memory, least recently used first, bounded in bytes.
+ *
+ * <p>Every write goes through a cached entry, and an entry stays until its writes have committed.
+ * Therefore a load, which reads committed rows, never misses a write.
+ */
+public final class WorkflowCache {
+  private static final int LOAD_BATCH_SIZE = 16;
+  private static final int MAX_SKIPPED_ENTRIES = 64;
+
+  private final LeaderSession session;
+  private final PartitionContext context;
+  private final Map<WorkflowKey, WorkflowEntry> entries = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<WorkflowKey, List<PendingAction<?>>> loads = new HashMap<>();
+  private long chargedBytes;
+
+  private record PendingAction<R>(
+      Function<WorkflowEntry, CompletableFuture<R>> action, CompletableFuture<R> result) {
+
+    void run(WorkflowEntry entry) {
+      Futures.forwardResult(runAction(entry, action), result);
+    }
+  }
+
+  WorkflowCache(LeaderSession session, PartitionContext context) {
+    this.session = session;
+    this.context = context;
+  }
+
+  public @Nullable WorkflowEntry findEntry(WorkflowKey key) {
+    return entries.get(key);
+  }
+
+  /** Runs {@code action} on the workflow's entry: at once if it is cached, or after its load. */
+  public <R> CompletableFuture<R> useEntry(
+      WorkflowKey key, Function<WorkflowEntry, CompletableFuture<R>> action) {
+    WorkflowEntry entry = entries.get(key);
+    if (entry != null) {
+      return runAction(entry, action);
+    }
+    PendingAction<R> pending = new PendingAction<>(action, new CompletableFuture<>());
+    List<PendingAction<?>> waiting = loads.get(key);
+    if (waiting != null) {
+      waiting.add(pending);
+    } else {
+      loads.put(key, Lists.newArrayList(pending));
+      loadBatch(List.of(key));
+    }
+    return pending.result();
+  }
+
+  /** Starts to load those of {@code keys} that are absent, several in each read. */
+  public void prefetchEntries(List<WorkflowKey> keys) {
+    List<WorkflowKey> absentKeys = new ArrayList<>();
+    for (WorkflowKey key : keys) {
+      if (!entries.containsKey(key) && !loads.containsKey(key)) {
+        loads.put(key, new ArrayList<>());
+        absentKeys.add(key);
+      }
+    }
+    Lists.partition(absentKeys, LOAD_BATCH_SIZE).forEach(this::loadBatch);
+  }
+
+  /** Accounts for a change of {@code entry}, and evicts other entries if the cache is full. */
+  void updateSize(WorkflowEntry entry) {
+    chargedBytes += entry.updateChargedBytes();
+    long limitBytes = context.getCacheBytesPerSession();
+    Iterator<WorkflowEntry> eldestFirst = entries.values().iterator();
+    int skippedCount = 0;
+    while (chargedBytes > limitBytes
+        && eldestFirst.hasNext()
+        && skippedCount < MAX_SKIPPED_ENTRIES) {
+      WorkflowEntry candidate = eldestFirst.next();
+      if (candidate.isEvictable() && !candidate.getKey().equals(entry.getKey())) {
+        chargedBytes -= candidate.getChargedBytes();
+        eldestFirst.remove();
+      } else {
+        skippedCount++;
+      }
+    }
+  }
+
+  private static <R> CompletableFuture<R> runAction(
+      WorkflowEntry entry, Function<WorkflowEntry, CompletableFuture<R>> action) {
+    entry.pin();
+    try {
+      return action.apply(entry);
+    } finally {
+      entry.unpin();
+    }
+  }
+
+  private void loadBatch(List<WorkflowKey> keys) {
+    context.getMetrics().workflowLoads().increment(keys.size());
+    CompletableFuture<List<WorkflowEntry>> read =
+        session.read(
+            reader ->
+                keys.stream()
+                    .map(key -> WorkflowLoader.loadEntry(new WorkflowRows(reader, key)))
+                    .toList());
+    Futures.handleOrHalt(
+        context.getRuntime(),
+        read,
+        loaded -> loaded.forEach(this::installEntry),
+        failure -> failLoads(keys, Failures.reportFailure(keys, failure)));
+  }
+
+  private void installEntry(WorkflowEntry entry) {
+    entry.pin();
+    entries.put(entry.getKey(), entry);
+    updateSize(entry);
+    removeActions(entry.getKey()).forEach(pending -> pending.run(entry));
+    entry.unpin();
+  }
+
+  private void failLoads(List<WorkflowKey> keys, ApiException failure) {
+    for (WorkflowKey key : keys) {
+      removeActions(key).forEach(pending -> pending.result().completeExceptionally(failure));
+    }
+  }
+
+  private List<PendingAction<?>> removeActions(WorkflowKey key) {
+    List<PendingAction<?>> actions = loads.remove(key);
+    return actions == null ? List.of() : actions;
+  }
+}

@@ -1,0 +1,182 @@
+package dev.anabranch.server.partition;
+
+import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.protocol.partition.WorkflowHead;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.CompletedStep;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One cached workflow, with all staged changes applied. A loader builds it off the loop; after that
+ * only the loop uses it. The cache can evict it between loop tasks, unless it is pinned.
+ */
+public final class WorkflowEntry {
+  // Parsed protobuf messages take several times their serialized size.
+  private static final int HEAP_BYTES_PER_SERIALIZED_BYTE = 4;
+  private static final int FIXED_HEAP_BYTES = 2048;
+
+  private final WorkflowKey key;
+  private final WorkflowHead.Builder head;
+  private final StagedInputs stagedInputs = new StagedInputs();
+  private final Map<Long, CompletedStep> salvageableSteps = new LinkedHashMap<>();
+  private HistoryTree tree;
+  private WorkflowState state;
+  private RecentEvents recentEvents = RecentEvents.EMPTY;
+  private long salvageableBytes;
+  private long bytesSinceHead;
+  private @Nullable CompletableFuture<Void> lastCommit;
+  private int pinCount;
+  private long chargedBytes;
+
+  WorkflowEntry(WorkflowKey key, WorkflowHead storedHead) {
+    this.key = key;
+    this.head = storedHead.toBuilder().clearSegments().clearState();
+    this.tree = new HistoryTree(storedHead.getSegmentsList());
+    this.state = storedHead.getState();
+  }
+
+  public WorkflowKey getKey() {
+    return key;
+  }
+
+  public HistoryTree getTree() {
+    return tree;
+  }
+
+  public void setTree(HistoryTree tree) {
+    this.tree = tree;
+  }
+
+  /** Returns the fold of the winning branch, or an older state while {@link #isRebuilding}. */
+  public WorkflowState getState() {
+    return state;
+  }
+
+  void setState(WorkflowState state, RecentEvents recentEvents) {
+    this.state = state;
+    this.recentEvents = recentEvents;
+  }
+
+  RecentEvents getRecentEvents() {
+    return recentEvents;
+  }
+
+  /**
+   * Returns the fields of the head row other than its segments and state. After a change, call
+   * {@link WorkflowWriter#writeHead}.
+   */
+  public WorkflowHead.Builder getHead() {
+    return head;
+  }
+
+  WorkflowHead buildHeadRow() {
+    return head.clone()
+        .setFormatVersion(WorkflowRows.FORMAT_VERSION)
+        .addAllSegments(tree.getSegments())
+        .setState(state)
+        .build();
+  }
+
+  /** Returns whether the state lags the tree. That is also so for a quarantined workflow. */
+  public boolean isRebuilding() {
+    return head.getRebuilding();
+  }
+
+  public boolean isQuarantined() {
+    return !head.getQuarantineReason().isEmpty();
+  }
+
+  public WorkflowSnapshot createSnapshot() {
+    return new WorkflowSnapshot(
+        key,
+        state,
+        tree,
+        recentEvents.events(),
+        head.getPurgeBoundaryId(),
+        head.getQuarantineReason());
+  }
+
+  StagedInputs getStagedInputs() {
+    return stagedInputs;
+  }
+
+  boolean hasSalvageableSteps() {
+    return !salvageableSteps.isEmpty();
+  }
+
+  public @Nullable CompletedStep findSalvageableStep(long stepKey) {
+    return salvageableSteps.get(stepKey);
+  }
+
+  Collection<CompletedStep> getSalvageableSteps() {
+    return salvageableSteps.values();
+  }
+
+  void addSalvageableStep(CompletedStep step) {
+    if (salvageableSteps.putIfAbsent(step.getReceipt().getStepKey(), step) == null) {
+      salvageableBytes += step.getSerializedSize();
+    }
+  }
+
+  boolean removeSalvageableStep(long stepKey) {
+    CompletedStep step = salvageableSteps.remove(stepKey);
+    salvageableBytes -= step == null ? 0 : step.getSerializedSize();
+    return step != null;
+  }
+
+  /** Returns the size of the transitions that a load would fold onto the head row's state. */
+  long getBytesSinceHead() {
+    return bytesSinceHead;
+  }
+
+  void resetBytesSinceHead() {
+    bytesSinceHead = 0;
+  }
+
+  void addFoldedBytes(long byteCount) {
+    bytesSinceHead += byteCount;
+    head.setBytesSinceCheckpoint(head.getBytesSinceCheckpoint() + byteCount);
+  }
+
+  /** Completes when all rows of this workflow that are staged now are readable. */
+  public CompletableFuture<Void> awaitCommit() {
+    return lastCommit == null ? CompletableFuture.completedFuture(null) : lastCommit;
+  }
+
+  void setLastCommit(CompletableFuture<Void> commit) {
+    lastCommit = commit;
+  }
+
+  /** Prevents eviction until the matching {@link #unpin}. */
+  public void pin() {
+    pinCount++;
+  }
+
+  public void unpin() {
+    pinCount--;
+  }
+
+  boolean isPinned() {
+    return pinCount > 0;
+  }
+
+  boolean isEvictable() {
+    return pinCount == 0 && (lastCommit == null || lastCommit.isDone());
+  }
+
+  long getChargedBytes() {
+    return chargedBytes;
+  }
+
+  /** Estimates the heap size again, and returns the increase. */
+  long updateChargedBytes() {
+    long previousBytes = chargedBytes;
+    long serializedBytes = salvageableBytes + state.getSerializedSize() + recentEvents.byteCount();
+    chargedBytes = FIXED_HEAP_BYTES + HEAP_BYTES_PER_SERIALIZED_BYTE * serializedBytes;
+    return chargedBytes - previousBytes;
+  }
+}

@@ -1,0 +1,54 @@
+package dev.anabranch.server.partition;
+
+import dev.anabranch.engine.history.TransitionRange;
+import dev.anabranch.engine.state.TransitionApplier;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.WorkflowHead;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.Transition;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Builds a workflow's cache entry from its head row and the transitions after it. Blocking. */
+final class WorkflowLoader {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkflowLoader.class);
+
+  private WorkflowLoader() {}
+
+  static WorkflowEntry loadEntry(WorkflowRows rows) {
+    WorkflowHead head = rows.findHead();
+    if (head == null) {
+      return new WorkflowEntry(rows.getKey(), WorkflowHead.getDefaultInstance());
+    }
+    WorkflowEntry entry = new WorkflowEntry(rows.getKey(), head);
+    if (!head.getRebuilding()) {
+      TransitionId tipId = entry.getTree().getWinningTipId();
+      TransitionRange unfolded =
+          new TransitionRange(
+              tipId.getFailoverVersion(), tipId.getOriginSequence() + 1, Long.MAX_VALUE);
+      rows.scanTransitions(List.of(unfolded), transition -> foldTransition(entry, transition));
+    }
+    if (!entry.getTree().getLosingBranches().isEmpty()) {
+      rows.readSalvageableSteps().forEach(entry::addSalvageableStep);
+    }
+    return entry;
+  }
+
+  private static boolean foldTransition(WorkflowEntry entry, Transition transition) {
+    entry.setTree(entry.getTree().addTransition(transition.getId(), transition.getParentId()));
+    if (entry.isRebuilding()) {
+      return true;
+    }
+    try {
+      WorkflowState state = TransitionApplier.apply(entry.getState(), transition);
+      entry.setState(state, entry.getRecentEvents().addTransition(transition, state.getRun()));
+      entry.addFoldedBytes(transition.getSerializedSize());
+    } catch (RuntimeException e) {
+      // The rebuild meets the same failure and quarantines the workflow.
+      LOG.error("Cannot apply a stored transition of workflow {}", entry.getKey(), e);
+      entry.getHead().setRebuilding(true);
+    }
+    return true;
+  }
+}

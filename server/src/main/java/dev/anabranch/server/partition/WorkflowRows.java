@@ -1,0 +1,203 @@
+package dev.anabranch.server.partition;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.protocol.history.HistorySegment;
+import dev.anabranch.engine.history.TransitionRange;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.partition.RunRecord;
+import dev.anabranch.protocol.partition.WorkflowHead;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.CompletedStep;
+import dev.anabranch.protocol.transition.Transition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of one workflow's rows, and blocking reads of them. No key depends on which branch wins,
+ * so a branch switch rewrites no row.
+ */
+public final class WorkflowRows {
+  static final int FORMAT_VERSION = 1;
+
+  private final KeyValueReader reader;
+  private final WorkflowKey key;
+
+  public WorkflowRows(KeyValueReader reader, WorkflowKey key) {
+    this.reader = reader;
+    this.key = key;
+  }
+
+  public static KeyBuilder addId(KeyBuilder builder, TransitionId id) {
+    return builder.addLong(id.getFailoverVersion()).addLong(id.getOriginSequence());
+  }
+
+  public static byte[] getHeadKey(WorkflowKey key) {
+    return PartitionTable.WORKFLOW_HEAD.startKey(key).build();
+  }
+
+  public static byte[] getTransitionKey(WorkflowKey key, TransitionId id) {
+    return addId(PartitionTable.TRANSITION.startKey(key), id).build();
+  }
+
+  public static byte[] getCheckpointKey(WorkflowKey key, TransitionId id) {
+    return addId(PartitionTable.CHECKPOINT.startKey(key), id).build();
+  }
+
+  public static byte[] getInputKey(WorkflowKey key, String inputId, TransitionId id) {
+    return addId(PartitionTable.INPUT.startKey(key).addString(inputId), id).build();
+  }
+
+  public static byte[] getRunKey(WorkflowKey key, RunRecord record) {
+    KeyBuilder builder = PartitionTable.RUN.startKey(key).addString(record.getRun().getRunId());
+    return addId(builder.addByte(record.getFateValue()), record.getTransitionId()).build();
+  }
+
+  public static byte[] getSalvageableStepKey(WorkflowKey key, long stepKey) {
+    return PartitionTable.SALVAGEABLE_STEP
+        .startKey(key)
+        .addString(Long.toHexString(stepKey))
+        .build();
+  }
+
+  public static <M> M parseRow(Parser<M> parser, byte[] value) {
+    try {
+      return parser.parseFrom(value);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a stored row of " + value.length + " bytes is invalid", e);
+    }
+  }
+
+  /** Reads every row whose key starts with {@code prefix}. */
+  public static <M> List<M> readRows(KeyValueReader reader, KeyBuilder prefix, Parser<M> parser) {
+    List<M> rows = new ArrayList<>();
+    reader.scan(
+        prefix.build(), prefix.buildPrefixEnd(), (_, value) -> rows.add(parseRow(parser, value)));
+    return rows;
+  }
+
+  public WorkflowKey getKey() {
+    return key;
+  }
+
+  public @Nullable WorkflowHead findHead() {
+    byte[] value = reader.get(getHeadKey(key));
+    if (value == null) {
+      return null;
+    }
+    WorkflowHead head = parseRow(WorkflowHead.parser(), value);
+    verify(
+        head.getFormatVersion() == FORMAT_VERSION,
+        "workflow %s has the unsupported format version %s",
+        key,
+        head.getFormatVersion());
+    return head;
+  }
+
+  /** Reads the tree without folding any transition. */
+  public HistoryTree readTree() {
+    WorkflowHead head = findHead();
+    if (head == null || head.getSegmentsCount() == 0) {
+      return HistoryTree.EMPTY;
+    }
+    List<HistorySegment> segments = new ArrayList<>(head.getSegmentsList());
+    HistorySegment last = segments.getLast();
+    if (!head.getRebuilding()) {
+      scanTransitionsReverse(
+          List.of(
+              new TransitionRange(last.getFailoverVersion(), last.getLastSequence(), Long.MAX_VALUE)),
+          tip -> {
+            long lastSequence = tip.getId().getOriginSequence();
+            segments.set(segments.size() - 1, last.toBuilder().setLastSequence(lastSequence).build());
+            return false;
+          });
+    }
+    return new HistoryTree(segments);
+  }
+
+  public @Nullable Transition findTransition(TransitionId id) {
+    byte[] value = reader.get(getTransitionKey(key, id));
+    return value == null ? null : parseRow(Transition.parser(), value);
+  }
+
+  /** Visits the stored transitions of {@code ranges}, until {@code visitor} returns false. */
+  public void scanTransitions(List<TransitionRange> ranges, Predicate<Transition> visitor) {
+    TransitionScan scan = new TransitionScan(visitor);
+    for (int index = 0; index < ranges.size() && !scan.stopped; index++) {
+      TransitionRange range = ranges.get(index);
+      reader.scan(
+          getTransitionKey(key, range.getFirstId()),
+          KeyBuilder.getSuccessor(getTransitionKey(key, range.getLastId())),
+          scan);
+    }
+  }
+
+  /** Like {@link #scanTransitions}, from the last transition to the first. */
+  public void scanTransitionsReverse(List<TransitionRange> ranges, Predicate<Transition> visitor) {
+    TransitionScan scan = new TransitionScan(visitor);
+    for (int index = ranges.size() - 1; index >= 0 && !scan.stopped; index--) {
+      TransitionRange range = ranges.get(index);
+      reader.scanReverse(
+          getTransitionKey(key, range.getFirstId()),
+          KeyBuilder.getSuccessor(getTransitionKey(key, range.getLastId())),
+          scan);
+    }
+  }
+
+  /** Returns the newest checkpoint on {@code branch}, or the state before its first transition. */
+  public WorkflowState readLatestCheckpoint(Branch branch) {
+    List<WorkflowState> found = new ArrayList<>(1);
+    for (TransitionRange range : branch.ranges().reverse()) {
+      reader.scanReverse(
+          getCheckpointKey(key, range.getFirstId()),
+          KeyBuilder.getSuccessor(getCheckpointKey(key, range.getLastId())),
+          (_, value) -> !found.add(parseRow(WorkflowState.parser(), value)));
+      if (!found.isEmpty()) {
+        return found.getFirst();
+      }
+    }
+    return WorkflowState.getDefaultInstance();
+  }
+
+  /** Returns the occurrences of {@code inputId} on all branches, in ascending order. */
+  public List<InputOccurrence> readInputOccurrences(String inputId) {
+    return readRows(
+        reader, PartitionTable.INPUT.startKey(key).addString(inputId), InputOccurrence.parser());
+  }
+
+  public List<RunRecord> readRunRecords(String runId) {
+    return readRows(reader, PartitionTable.RUN.startKey(key).addString(runId), RunRecord.parser());
+  }
+
+  public List<RunRecord> readAllRunRecords() {
+    return readRows(reader, PartitionTable.RUN.startKey(key), RunRecord.parser());
+  }
+
+  List<CompletedStep> readSalvageableSteps() {
+    return readRows(reader, PartitionTable.SALVAGEABLE_STEP.startKey(key), CompletedStep.parser());
+  }
+
+  private static final class TransitionScan implements KeyValueReader.RowVisitor {
+    private final Predicate<Transition> visitor;
+    private boolean stopped;
+
+    TransitionScan(Predicate<Transition> visitor) {
+      this.visitor = visitor;
+    }
+
+    @Override
+    public boolean visit(byte[] rowKey, byte[] value) {
+      stopped = !visitor.test(parseRow(Transition.parser(), value));
+      return !stopped;
+    }
+  }
+}

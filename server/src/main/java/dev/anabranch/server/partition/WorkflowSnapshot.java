@@ -1,0 +1,29 @@
+package dev.anabranch.server.partition;
+
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.state.WorkflowState;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.List;
+
+/**
+ * One workflow at one moment. Immutable.
+ *
+ * @param recentEvents the last events of the current run, as many as are in memory
+ * @param purgeBoundaryId the first stored transition of the branch, or {@code NONE} if all are
+ * @param quarantineReason empty unless the workflow is quarantined; {@code state} is then stale
+ */
+public record WorkflowSnapshot(
+    WorkflowKey key,
+    WorkflowState state,
+    HistoryTree tree,
+    List<HistoryEvent> recentEvents,
+    TransitionId purgeBoundaryId,
+    String quarantineReason) {
+
+  /** Returns the branch whose fold is {@code state}. */
+  public Branch getBranch() {
+    return tree.getBranch(state.getTipId());
+  }
+}

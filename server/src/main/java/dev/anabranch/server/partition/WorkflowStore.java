@@ -1,0 +1,192 @@
+package dev.anabranch.server.partition;
+
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.protocol.partition.RunFate;
+import dev.anabranch.protocol.partition.RunRecord;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.replication.WriteGate;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Implements {@link Partition} for one session. Reconciliation also uses its parts, which can store
+ * transitions that this site did not decide.
+ */
+public final class WorkflowStore implements Partition {
+  private final LeaderSession session;
+  private final PartitionContext context;
+  private final WriteGate gate;
+  private final BackgroundPacer pacer;
+  private final WorkflowCache cache;
+  private final WorkflowWaiters waiters;
+  private final WorkflowWriter writer;
+  private final OperationQueues queues;
+  private final UpdatePipeline pipeline;
+  private final TimerService timerService;
+  private final HistoryReader historyReader;
+
+  WorkflowStore(
+      LeaderSession session,
+      PartitionContext context,
+      WriteGate gate,
+      Map<String, Long> timerWatermarks) {
+    this.session = session;
+    this.context = context;
+    this.gate = gate;
+    pacer = new BackgroundPacer(session.getLoop(), context);
+    cache = new WorkflowCache(session, context);
+    waiters = new WorkflowWaiters(session);
+    TimerIndex timerIndex = new TimerIndex(session, context, timerWatermarks);
+    writer = new WorkflowWriter(session, context, cache, waiters, timerIndex);
+    queues = new OperationQueues(session, context, cache, writer);
+    pipeline = new UpdatePipeline(session, context, gate, queues, writer);
+    timerService = new TimerService(this, timerIndex);
+    historyReader = new HistoryReader(this);
+  }
+
+  void start() {
+    context.addSessions(1);
+    timerService.start();
+  }
+
+  void close() {
+    context.addSessions(-1);
+    queues.close();
+    waiters.close();
+    pacer.close();
+  }
+
+  @Override
+  public LeaderSession getSession() {
+    return session;
+  }
+
+  @Override
+  public WriteGate getWriteGate() {
+    return gate;
+  }
+
+  @Override
+  public HistoryReader getHistoryReader() {
+    return historyReader;
+  }
+
+  @Override
+  public BackgroundPacer getPacer() {
+    return pacer;
+  }
+
+  public PartitionContext getContext() {
+    return context;
+  }
+
+  public WorkflowCache getCache() {
+    return cache;
+  }
+
+  public WorkflowWriter getWriter() {
+    return writer;
+  }
+
+  public OperationQueues getQueues() {
+    return queues;
+  }
+
+  public UpdatePipeline getPipeline() {
+    return pipeline;
+  }
+
+  /** Runs {@code query} off the loop, on the committed rows of one workflow. */
+  public <T> CompletableFuture<T> readRows(WorkflowKey key, Function<WorkflowRows, T> query) {
+    return session.read(reader -> query.apply(new WorkflowRows(reader, key)));
+  }
+
+  @Override
+  public <R> CompletableFuture<R> updateWorkflow(
+      WorkflowKey key, List<String> inputIds, Function<WorkflowUpdate, R> handler) {
+    return pipeline.updateWorkflow(key, inputIds, handler);
+  }
+
+  @Override
+  public CompletableFuture<WorkflowSnapshot> readWorkflow(WorkflowKey key) {
+    return queues.submitOperation(
+        key,
+        List.of(),
+        (entry, _) -> {
+          WorkflowSnapshot snapshot = entry.createSnapshot();
+          return session.confirmLeadership().thenApply(_ -> snapshot);
+        });
+  }
+
+  @Override
+  public CompletableFuture<RunState> readRun(WorkflowKey key, String runId) {
+    return readWorkflow(key)
+        .thenCompose(snapshot -> resolveRun(snapshot, runId))
+        .thenApply(RunRecord::getRun);
+  }
+
+  /** Finds a run of a committed snapshot. The record of the current run has no fate. */
+  CompletableFuture<RunRecord> resolveRun(WorkflowSnapshot snapshot, String runId) {
+    RunState currentRun = snapshot.state().getRun();
+    if (snapshot.state().hasRun() && (runId.isEmpty() || runId.equals(currentRun.getRunId()))) {
+      return CompletableFuture.completedFuture(RunRecord.newBuilder().setRun(currentRun).build());
+    }
+    if (runId.isEmpty() || snapshot.tree().isEmpty()) {
+      return CompletableFuture.failedFuture(Failures.createNotFoundError(snapshot.key(), runId));
+    }
+    return readRows(snapshot.key(), rows -> rows.readRunRecords(runId))
+        .thenApply(
+            records -> {
+              RunRecord record = RunRecords.selectRecord(records, snapshot.getBranch());
+              if (record == null) {
+                throw Failures.createNotFoundError(snapshot.key(), runId);
+              }
+              return record;
+            });
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteRun(WorkflowKey key, String runId) {
+    return readWorkflow(key)
+        .thenCompose(
+            snapshot ->
+                resolveRun(snapshot, runId)
+                    .thenCompose(record -> updateWorkflow(key, u -> deleteRun(u, snapshot, record))))
+        .thenCompose(
+            isDeleted -> isDeleted ? CompletableFuture.completedFuture(null) : deleteRun(key, runId));
+  }
+
+  /** Returns false if the workflow has changed so that {@code record} must be read again. */
+  private static boolean deleteRun(
+      WorkflowUpdate update, WorkflowSnapshot snapshot, RunRecord record) {
+    String currentRunId = update.getDecision().getState().getRun().getRunId();
+    boolean wasCurrent = record.getFate() == RunFate.RUN_FATE_UNSPECIFIED;
+    if (!update.isOnWinningBranch(snapshot.state().getTipId())
+        || (wasCurrent && !currentRunId.equals(record.getRun().getRunId()))) {
+      return false;
+    }
+    update.deleteRun(record.getRun());
+    return true;
+  }
+
+  @Override
+  public CompletableFuture<WorkflowSnapshot> awaitWorkflow(
+      WorkflowKey key, Predicate<WorkflowSnapshot> condition, Duration timeout) {
+    return queues.submitOperation(
+        key, List.of(), (entry, _) -> waiters.addWaiter(entry, condition, timeout));
+  }
+
+  @Override
+  public void addDecisionHook(DecisionHook hook) {
+    pipeline.addHook(hook);
+  }
+
+  @Override
+  public void addStateListener(StateListener listener) {
+    writer.addListener(listener);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.anabranch.server.partition;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimap;
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.ScheduledTask;
+import io.temporal.api.enums.v1.ResourceExhaustedCause;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Requests that wait for a committed change of a workflow. They do not keep it in the cache. */
+final class WorkflowWaiters {
+  private static final int MAX_WAITER_COUNT = 100_000;
+
+  private final LeaderSession session;
+  private final Multimap<WorkflowKey, Waiter> waiters = LinkedHashMultimap.create();
+
+  private static final class Waiter {
+    final Predicate<WorkflowSnapshot> condition;
+    final CompletableFuture<WorkflowSnapshot> result = new CompletableFuture<>();
+    WorkflowSnapshot latest;
+
+    Waiter(Predicate<WorkflowSnapshot> condition, WorkflowSnapshot snapshot) {
+      this.condition = condition;
+      this.latest = snapshot;
+    }
+
+    void offerSnapshot(WorkflowSnapshot snapshot) {
+      latest = snapshot;
+      try {
+        if (condition.test(snapshot)) {
+          result.complete(snapshot);
+        }
+      } catch (RuntimeException e) {
+        result.completeExceptionally(Failures.reportFailure(snapshot.key(), e));
+      }
+    }
+  }
+
+  WorkflowWaiters(LeaderSession session) {
+    this.session = session;
+  }
+
+  /** Offers {@code condition} the present state of {@code entry} and each later one. */
+  CompletableFuture<WorkflowSnapshot> addWaiter(
+      WorkflowEntry entry, Predicate<WorkflowSnapshot> condition, Duration timeout) {
+    if (waiters.size() >= MAX_WAITER_COUNT) {
+      return CompletableFuture.failedFuture(
+          Failures.createOverloadError(
+              ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_CONCURRENT_LIMIT,
+              "The partition has " + waiters.size() + " open long polls."));
+    }
+    WorkflowKey key = entry.getKey();
+    WorkflowSnapshot snapshot = entry.createSnapshot();
+    Waiter waiter = new Waiter(condition, snapshot);
+    CompletableFuture<Void> confirmation = session.confirmLeadership();
+    waiters.put(key, waiter);
+    ScheduledTask expiry =
+        session.getLoop().schedule(timeout, () -> waiter.result.complete(waiter.latest));
+    waiter.result.whenComplete(
+        (_, _) -> {
+          waiters.remove(key, waiter);
+          expiry.cancel();
+        });
+    waiter.offerSnapshot(snapshot);
+    // The first snapshot can be uncommitted, so no result leaves before the confirmation.
+    return confirmation.thenCompose(_ -> waiter.result);
+  }
+
+  void notifyAfterCommit(WorkflowEntry entry) {
+    if (!waiters.containsKey(entry.getKey())) {
+      return;
+    }
+    // A waiter that arrives later has seen this snapshot already, and must not go back to it.
+    List<Waiter> present = List.copyOf(waiters.get(entry.getKey()));
+    WorkflowSnapshot snapshot = entry.createSnapshot();
+    session.awaitCommit().thenRun(() -> present.forEach(waiter -> waiter.offerSnapshot(snapshot)));
+  }
+
+  void close() {
+    for (Waiter waiter : List.copyOf(waiters.values())) {
+      waiter.result.completeExceptionally(Failures.createSessionClosedError());
+    }
+  }
+}

@@ -1,0 +1,264 @@
+package dev.anabranch.server.partition;
+
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.partition.RunRecord;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.CompletedStep;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.partition.StateChange.Cause;
+import dev.anabranch.server.partition.StateChange.RunChange;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Stages the rows of a workflow and keeps its cache entry equal to them.
+ *
+ * <p>A transition that extends the winning segment writes one row. The head row follows only when
+ * the transitions since the last one outweigh the state, so that the bytes written stay linear in
+ * the history and a load folds a bounded amount. Checkpoint rows follow the same rule at a longer
+ * interval, and are kept for rebuilds.
+ */
+public final class WorkflowWriter {
+  private static final int MIN_HEAD_INTERVAL_BYTES = 4096;
+  private static final int HEAD_INTERVAL_IN_STATES = 2;
+  private static final int CHECKPOINT_INTERVAL_IN_STATES = 16;
+
+  private final LeaderSession session;
+  private final PartitionContext context;
+  private final WorkflowCache cache;
+  private final WorkflowWaiters waiters;
+  private final TimerIndex timers;
+  private final List<StateListener> listeners = new ArrayList<>();
+  private final Map<WorkflowKey, WorkflowEntry> changedHeads = new LinkedHashMap<>();
+  private boolean notifying;
+
+  WorkflowWriter(
+      LeaderSession session,
+      PartitionContext context,
+      WorkflowCache cache,
+      WorkflowWaiters waiters,
+      TimerIndex timers) {
+    this.session = session;
+    this.context = context;
+    this.cache = cache;
+    this.waiters = waiters;
+    this.timers = timers;
+  }
+
+  void addListener(StateListener listener) {
+    listeners.add(listener);
+  }
+
+  boolean isNotifying() {
+    return notifying;
+  }
+
+  /** Stages a transition whose parent is the winning tip, and makes its fold the state. */
+  public void appendTransition(WorkflowEntry entry, FoldedTransition folded, Cause cause) {
+    Transition transition = folded.transition();
+    WorkflowState before = entry.getState();
+    WorkflowState after = folded.state();
+    writeTransition(entry, transition);
+    List<String> deletedRunIds = Transitions.getDeletedRunIds(transition);
+    writeRunRecords(
+        entry,
+        RunRecords.createRecords(transition.getId(), folded.supersededRuns(), deletedRunIds));
+    removeObsoleteSteps(entry, transition, after);
+    entry.setState(
+        after,
+        cause == Cause.DECISION
+            ? entry.getRecentEvents().addTransition(transition, after.getRun())
+            : RecentEvents.EMPTY);
+    entry.addFoldedBytes(transition.getSerializedSize());
+    writeCheckpointIfDue(entry);
+    boolean startsSegment =
+        transition.getId().getFailoverVersion() != transition.getParentId().getFailoverVersion();
+    long headIntervalBytes = (long) HEAD_INTERVAL_IN_STATES * after.getSerializedSize();
+    if (timers.updateRow(entry)
+        || startsSegment
+        || entry.getBytesSinceHead() >= Math.max(MIN_HEAD_INTERVAL_BYTES, headIntervalBytes)) {
+      markHeadChanged(entry);
+    }
+    publishChange(
+        entry,
+        new StateChange(entry.getKey(), before, after, getRunChanges(before, folded), cause));
+  }
+
+  /** Stages a transition of any branch without applying it. */
+  public void storeTransition(WorkflowEntry entry, Transition transition) {
+    writeTransition(entry, transition);
+    writeHead(entry);
+  }
+
+  /** Ends a rebuild: {@code state} must be the fold of the winning branch. */
+  public void replaceState(WorkflowEntry entry, WorkflowState state, List<RunChange> runChanges) {
+    WorkflowState before = entry.getState();
+    entry.setState(state, RecentEvents.EMPTY);
+    entry.getHead().setRebuilding(false).clearQuarantineReason();
+    timers.resetRow(entry);
+    markHeadChanged(entry);
+    publishChange(
+        entry, new StateChange(entry.getKey(), before, state, runChanges, Cause.REBUILD));
+  }
+
+  /** Stages the head row, once per proposal. */
+  public void writeHead(WorkflowEntry entry) {
+    markHeadChanged(entry);
+    entry.setLastCommit(session.awaitCommit());
+  }
+
+  public void writeRunRecords(WorkflowEntry entry, List<RunRecord> records) {
+    for (RunRecord record : records) {
+      session.put(WorkflowRows.getRunKey(entry.getKey(), record), record.toByteArray());
+    }
+  }
+
+  public void writeCheckpoint(WorkflowKey key, WorkflowState state) {
+    session.put(WorkflowRows.getCheckpointKey(key, state.getTipId()), state.toByteArray());
+  }
+
+  /** Returns whether {@code byteCount} bytes of transitions justify a checkpoint of a state. */
+  public boolean isCheckpointDue(long byteCount, WorkflowState state) {
+    return byteCount >= context.getOptions().checkpointIntervalBytes()
+        && byteCount >= (long) CHECKPOINT_INTERVAL_IN_STATES * state.getSerializedSize();
+  }
+
+  /** Keeps the result of a step of a losing branch, until the winner completes that step. */
+  public void addSalvageableStep(WorkflowEntry entry, CompletedStep step) {
+    long stepKey = step.getReceipt().getStepKey();
+    session.put(WorkflowRows.getSalvageableStepKey(entry.getKey(), stepKey), step.toByteArray());
+    entry.addSalvageableStep(step);
+    cache.updateSize(entry);
+  }
+
+  private void writeTransition(WorkflowEntry entry, Transition transition) {
+    entry.setTree(entry.getTree().addTransition(transition.getId(), transition.getParentId()));
+    writeTransitionRows(entry, transition);
+  }
+
+  /** Stages the rows of {@code transition}, and leaves the tree as it is. */
+  public void writeTransitionRows(WorkflowEntry entry, Transition transition) {
+    session.put(
+        WorkflowRows.getTransitionKey(entry.getKey(), transition.getId()),
+        transition.toByteArray());
+    if (!entry.isPinned()) {
+      entry.getStagedInputs().removeCommittedRows();
+    }
+    for (WorkflowInput input : Transitions.getInputs(transition)) {
+      writeInput(entry, transition.getId(), input);
+    }
+  }
+
+  private void writeInput(WorkflowEntry entry, TransitionId transitionId, WorkflowInput input) {
+    InputReceipt receipt = input.getReceipt();
+    writeInputOccurrence(
+        entry,
+        receipt.getInputId(),
+        InputOccurrence.newBuilder()
+            .setTransitionId(transitionId)
+            .setDisposition(receipt.getDisposition())
+            .setReinjected(!receipt.getOriginId().equals(transitionId))
+            .build());
+    if (receipt.getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE) {
+      session.put(
+          PartitionTable.LATE_SIGNAL
+              .startKey(entry.getKey())
+              .addString(receipt.getInputId())
+              .build(),
+          input.toByteArray());
+    }
+  }
+
+  public void writeInputOccurrence(WorkflowEntry entry, String inputId, InputOccurrence occurrence) {
+    session.put(
+        WorkflowRows.getInputKey(entry.getKey(), inputId, occurrence.getTransitionId()),
+        occurrence.toByteArray());
+    entry.getStagedInputs().addOccurrence(inputId, occurrence, session.awaitCommit());
+  }
+
+  private void removeObsoleteSteps(
+      WorkflowEntry entry, Transition transition, WorkflowState after) {
+    if (!entry.hasSalvageableSteps()) {
+      return;
+    }
+    List<CompletedStep> completedSteps = Transitions.getCompletedSteps(transition);
+    for (CompletedStep step : completedSteps) {
+      if (step.getReceipt().getSalvaged()) {
+        context.getMetrics().salvagedSteps().increment();
+      }
+    }
+    boolean isSameRun = after.getRun().getRunId().equals(transition.getRunId());
+    for (CompletedStep step : isSameRun ? completedSteps : List.copyOf(entry.getSalvageableSteps())) {
+      long stepKey = step.getReceipt().getStepKey();
+      if (entry.removeSalvageableStep(stepKey)) {
+        session.delete(WorkflowRows.getSalvageableStepKey(entry.getKey(), stepKey));
+      }
+    }
+  }
+
+  private void writeCheckpointIfDue(WorkflowEntry entry) {
+    if (isCheckpointDue(entry.getHead().getBytesSinceCheckpoint(), entry.getState())) {
+      writeCheckpoint(entry.getKey(), entry.getState());
+      entry.getHead().clearBytesSinceCheckpoint();
+      markHeadChanged(entry);
+    }
+  }
+
+  private void markHeadChanged(WorkflowEntry entry) {
+    boolean isFirstChange = changedHeads.isEmpty();
+    changedHeads.put(entry.getKey(), entry);
+    if (isFirstChange) {
+      session.beforeProposal(this::writeChangedHeads);
+    }
+  }
+
+  private void writeChangedHeads() {
+    for (WorkflowEntry entry : changedHeads.values()) {
+      session.put(WorkflowRows.getHeadKey(entry.getKey()), entry.buildHeadRow().toByteArray());
+      entry.resetBytesSinceHead();
+    }
+    changedHeads.clear();
+  }
+
+  private void publishChange(WorkflowEntry entry, StateChange change) {
+    notifying = true;
+    try {
+      for (StateListener listener : listeners) {
+        listener.handleStateChange(change, session);
+      }
+    } finally {
+      notifying = false;
+    }
+    entry.setLastCommit(session.awaitCommit());
+    waiters.notifyAfterCommit(entry);
+    cache.updateSize(entry);
+  }
+
+  private static List<RunChange> getRunChanges(WorkflowState before, FoldedTransition folded) {
+    List<RunChange> changes = new ArrayList<>(1);
+    RunState previous = before.hasRun() ? before.getRun() : null;
+    for (RunState run : folded.supersededRuns()) {
+      changes.add(new RunChange(previous, run));
+      previous = null;
+    }
+    RunState current = folded.state().hasRun() ? folded.state().getRun() : null;
+    if (previous != null && current != null && !previous.getRunId().equals(current.getRunId())) {
+      changes.add(new RunChange(previous, null));
+      previous = null;
+    }
+    if (previous != null || current != null) {
+      changes.add(new RunChange(previous, current));
+    }
+    folded.deletedRuns().forEach(run -> changes.add(new RunChange(run, null)));
+    return changes;
+  }
+}

@@ -1,0 +1,76 @@
+package dev.anabranch.server.reconciliation;
+
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.protocol.reconciliation.DescribeBranchesRequest;
+import dev.anabranch.protocol.reconciliation.DescribeBranchesResponse;
+import dev.anabranch.protocol.reconciliation.ListLateSignalsRequest;
+import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
+import dev.anabranch.protocol.reconciliation.ListRollbacksRequest;
+import dev.anabranch.protocol.reconciliation.ListRollbacksResponse;
+import dev.anabranch.protocol.reconciliation.ReadBranchRequest;
+import dev.anabranch.protocol.reconciliation.ReadBranchResponse;
+import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
+import dev.anabranch.protocol.reconciliation.ReconciliationStatusRequest;
+import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.partition.WorkflowRows;
+import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.replication.TransitionSink;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The reconciliation of one partition during one leader session. Confined to its loop. */
+public final class PartitionReconciliation {
+  private final WorkflowStore store;
+  private final Reconciler reconciler;
+  private final TransitionSink transitionSink;
+
+  /** {@code lastRollbackSequence} is the result of {@link #readLastRollbackSequence}. */
+  public PartitionReconciliation(WorkflowStore store, long lastRollbackSequence) {
+    this.store = store;
+    this.reconciler = new Reconciler(store);
+    this.transitionSink =
+        new ReplicatedTransitionStore(
+            store, reconciler, new RollbackLog(store, lastRollbackSequence));
+  }
+
+  public static long readLastRollbackSequence(KeyValueReader reader) {
+    return RollbackLog.readLastSequence(reader);
+  }
+
+  /** Resumes the work that earlier sessions left unfinished. */
+  public void start() {
+    reconciler.start();
+  }
+
+  public TransitionSink getTransitionSink() {
+    return transitionSink;
+  }
+
+  public CompletableFuture<ListRollbacksResponse> listRollbacks(ListRollbacksRequest request) {
+    return readReport(reader -> new RollbackReport(reader, request).readPage());
+  }
+
+  public CompletableFuture<DescribeBranchesResponse> describeBranches(
+      DescribeBranchesRequest request) {
+    WorkflowKey key = new WorkflowKey(request.getNamespaceId(), request.getWorkflowId());
+    return readReport(reader -> new BranchReport(new WorkflowRows(reader, key)).describeTree());
+  }
+
+  public CompletableFuture<ReadBranchResponse> readBranch(ReadBranchRequest request) {
+    WorkflowKey key = new WorkflowKey(request.getNamespaceId(), request.getWorkflowId());
+    return readReport(reader -> new BranchReport(new WorkflowRows(reader, key)).readBranch(request));
+  }
+
+  public CompletableFuture<ReconciliationStatus> getStatus(ReconciliationStatusRequest request) {
+    return readReport(reader -> StatusReport.readStatus(reader, request.getNamespaceId()));
+  }
+
+  public CompletableFuture<ListLateSignalsResponse> listLateSignals(
+      ListLateSignalsRequest request) {
+    return readReport(reader -> LateSignals.readPage(reader, request));
+  }
+
+  private <T> CompletableFuture<T> readReport(Function<KeyValueReader, T> query) {
+    return store.getSession().confirmLeadership().thenCompose(_ -> store.getSession().read(query));
+  }
+}

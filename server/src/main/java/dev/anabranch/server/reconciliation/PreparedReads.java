@@ -1,0 +1,64 @@
+package dev.anabranch.server.reconciliation;
+
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.partition.WorkflowEntry;
+import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.partition.WorkflowRows;
+import dev.anabranch.server.partition.WorkflowStore;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Reads that must finish before a replicated transition can be stored. A result is valid for one
+ * transition and one winning tip; together those determine what is read.
+ */
+final class PreparedReads {
+  private static final int MAX_READ_COUNT = 1024;
+
+  private final WorkflowStore store;
+  private final SequencedMap<ReadKey, PreparedRead> reads = new LinkedHashMap<>();
+
+  private record ReadKey(WorkflowKey workflow, long failoverVersion, long originSequence) {
+    ReadKey(WorkflowEntry entry, Transition transition) {
+      this(
+          entry.getKey(),
+          transition.getId().getFailoverVersion(),
+          transition.getId().getOriginSequence());
+    }
+  }
+
+  private record PreparedRead(TransitionId tipId, CompletableFuture<?> result) {}
+
+  PreparedReads(WorkflowStore store) {
+    this.store = store;
+  }
+
+  /** Returns the read for {@code transition}, and starts it with {@code query} if none is valid. */
+  @SuppressWarnings("unchecked") // A transition and a tip always select the same query.
+  <T> CompletableFuture<T> prepareRead(
+      WorkflowEntry entry, Transition transition, Function<WorkflowRows, T> query) {
+    ReadKey key = new ReadKey(entry, transition);
+    TransitionId tipId = entry.getTree().getWinningTipId();
+    PreparedRead read = reads.get(key);
+    if (read != null
+        && TransitionIds.isSame(read.tipId(), tipId)
+        && !read.result().isCompletedExceptionally()) {
+      return (CompletableFuture<T>) read.result();
+    }
+    CompletableFuture<T> result =
+        entry.awaitCommit().thenCompose(_ -> store.readRows(key.workflow(), query));
+    reads.putLast(key, new PreparedRead(tipId, result));
+    if (reads.size() > MAX_READ_COUNT) {
+      reads.pollFirstEntry();
+    }
+    return result;
+  }
+
+  void removeRead(WorkflowEntry entry, Transition transition) {
+    reads.remove(new ReadKey(entry, transition));
+  }
+}

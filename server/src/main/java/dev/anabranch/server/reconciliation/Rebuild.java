@@ -1,0 +1,191 @@
+package dev.anabranch.server.reconciliation;
+
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.RunRecord;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.server.partition.Futures;
+import dev.anabranch.server.partition.RunRecords;
+import dev.anabranch.server.partition.StateChange.RunChange;
+import dev.anabranch.server.partition.WorkflowEntry;
+import dev.anabranch.server.partition.WorkflowRows;
+import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.partition.WorkflowWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Folds the winning branch of one workflow into its state (R3), off the loop, in paced slices.
+ *
+ * <p>The tree can change between slices. If the partial state is still on the winning branch the
+ * fold continues, and otherwise it starts again. The entry's state is replaced only in a loop task
+ * in which the fold has reached the winning tip. Until then the head row keeps the old state, which
+ * the derived indexes reflect, so the next leader repeats the rebuild with the same result.
+ */
+final class Rebuild {
+  // Transitions can arrive faster than a slice and a commit take. So few are folded on the loop.
+  private static final int MAX_BUFFERED_TRANSITIONS = 256;
+  private static final int FIXED_SLICE_COST = 4;
+
+  private final WorkflowStore store;
+  private final WorkflowWriter writer;
+  private final WorkflowEntry entry;
+  private final CompletableFuture<String> result = new CompletableFuture<>();
+  private final List<Transition> arrivals = new ArrayList<>();
+  private @Nullable WorkflowState state;
+  private long bytesSinceCheckpoint;
+  private @Nullable CompletableFuture<Void> pause;
+  private boolean isUrgent;
+
+  private record SliceResult(BranchFold fold, List<RunRecord> storedRuns) {}
+
+  Rebuild(WorkflowStore store, WorkflowEntry entry) {
+    this.store = store;
+    this.writer = store.getWriter();
+    this.entry = entry;
+  }
+
+  /**
+   * Starts the fold. The result is empty once the entry has the winning state, and otherwise says
+   * why it cannot. It completes in the same loop task.
+   */
+  CompletableFuture<String> start() {
+    runSlice();
+    return result;
+  }
+
+  /** Stops waiting for the pacer, because a request waits for this workflow. */
+  void expedite() {
+    isUrgent = true;
+    if (pause != null) {
+      pause.complete(null);
+    }
+  }
+
+  /** Notes a transition that has just extended the winning branch. */
+  void addArrival(Transition transition) {
+    if (arrivals.size() < MAX_BUFFERED_TRANSITIONS) {
+      arrivals.add(transition);
+    }
+  }
+
+  private void runSlice() {
+    Branch winner = entry.getTree().getWinningBranch();
+    WorkflowState oldState = entry.getState();
+    if (state != null && !winner.contains(state.getTipId())) {
+      state = null;
+    }
+    WorkflowState partialState = state;
+    TransitionId boundaryId = entry.getHead().getPurgeBoundaryId();
+    arrivals.clear();
+    CompletableFuture<SliceResult> slice =
+        entry
+            .awaitCommit()
+            .thenCompose(
+                _ ->
+                    store.readRows(
+                        entry.getKey(),
+                        rows -> {
+                          WorkflowState base =
+                              partialState != null
+                                  ? partialState
+                                  : findBaseState(rows, winner, oldState, boundaryId);
+                          BranchFold fold = new BranchFold(base).foldSlice(rows, winner);
+                          return new SliceResult(
+                              fold, fold.hasReached(winner) ? rows.readAllRunRecords() : List.of());
+                        }));
+    Futures.handleOrHalt(
+        store.getContext().getRuntime(),
+        slice,
+        sliceResult -> finishSlice(sliceResult, winner),
+        result::completeExceptionally);
+  }
+
+  private WorkflowState findBaseState(
+      WorkflowRows rows, Branch winner, WorkflowState oldState, TransitionId boundaryId) {
+    if (!store.getContext().getOptions().rebuildFromCheckpoints()) {
+      return rows.readLatestCheckpoint(winner.truncateAfter(boundaryId));
+    }
+    return winner.contains(oldState.getTipId()) ? oldState : rows.readLatestCheckpoint(winner);
+  }
+
+  private void finishSlice(SliceResult slice, Branch foldedBranch) {
+    BranchFold fold = slice.fold();
+    Branch winner = entry.getTree().getWinningBranch();
+    boolean isCurrent = winner.contains(foldedBranch.getTipId());
+    boolean hasReadRuns = fold.hasReached(foldedBranch);
+    if (isCurrent && hasReadRuns) {
+      arrivals.forEach(fold::addTransition);
+    }
+    writeProgress(fold);
+    int cost = FIXED_SLICE_COST + fold.getTransitionCount();
+    if (isCurrent && !fold.getFailure().isEmpty()) {
+      result.complete(fold.getFailure());
+    } else if (hasReadRuns && fold.hasReached(winner)) {
+      store.getPacer().charge(cost);
+      List<RunRecord> runs = new ArrayList<>(slice.storedRuns());
+      runs.addAll(fold.getRunRecords());
+      entry.getHead().setBytesSinceCheckpoint(bytesSinceCheckpoint);
+      writer.replaceState(entry, fold.getState(), getRunChanges(runs, fold.getState()));
+      result.complete("");
+    } else {
+      continueAfterPause(cost);
+    }
+  }
+
+  private void writeProgress(BranchFold fold) {
+    state = fold.getState();
+    bytesSinceCheckpoint += fold.getByteCount();
+    store.getContext().getMetrics().rebuiltTransitions().increment(fold.getTransitionCount());
+    boolean isCheckpointDue = writer.isCheckpointDue(bytesSinceCheckpoint, fold.getState());
+    if (isCheckpointDue || !fold.getRunRecords().isEmpty()) {
+      // A later rebuild can start at a checkpoint, so the run rows before it commit no later.
+      writer.writeRunRecords(entry, fold.getRunRecords());
+      writer.writeHead(entry);
+    }
+    if (isCheckpointDue) {
+      writer.writeCheckpoint(entry.getKey(), fold.getState());
+      bytesSinceCheckpoint = 0;
+    }
+  }
+
+  private void continueAfterPause(int cost) {
+    if (isUrgent) {
+      store.getPacer().charge(cost);
+      runSlice();
+      return;
+    }
+    pause = store.getPacer().acquire(cost);
+    Futures.handleOrHalt(
+        store.getContext().getRuntime(), pause, _ -> runSlice(), result::completeExceptionally);
+  }
+
+  private List<RunChange> getRunChanges(List<RunRecord> records, WorkflowState newState) {
+    Map<String, RunState> oldRuns = getVisibleRuns(records, entry.getState());
+    List<RunChange> changes = new ArrayList<>();
+    getVisibleRuns(records, newState)
+        .forEach(
+            (runId, run) -> {
+              RunState oldRun = oldRuns.remove(runId);
+              if (!run.equals(oldRun)) {
+                changes.add(new RunChange(oldRun, run));
+              }
+            });
+    oldRuns.values().forEach(run -> changes.add(new RunChange(run, null)));
+    return changes;
+  }
+
+  private Map<String, RunState> getVisibleRuns(List<RunRecord> records, WorkflowState folded) {
+    Branch branch = entry.getTree().getBranch(folded.getTipId());
+    Map<String, RunState> runs = RunRecords.selectSupersededRuns(records, branch);
+    if (folded.hasRun()) {
+      runs.put(folded.getRun().getRunId(), folded.getRun());
+    }
+    return runs;
+  }
+}

@@ -1,0 +1,194 @@
+package dev.anabranch.server.reconciliation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.reconciliation.ReconciliationMark;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.partition.Failures;
+import dev.anabranch.server.partition.Futures;
+import dev.anabranch.server.partition.PartitionTable;
+import dev.anabranch.server.partition.WorkflowEntry;
+import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.partition.WorkflowStore;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings each marked workflow up to date: rebuilds its state, re-injects its pending inputs and
+ * salvages its pending steps, in that order.
+ *
+ * <p>The mark is a durable row that commits with whatever made the work necessary. It is deleted
+ * only after a whole pass during which the workflow was not marked again. A standby site keeps the
+ * mark while work remains for the active site, and does that work if it activates first.
+ */
+final class Reconciler {
+  private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
+  private static final int PASS_COST = 4;
+
+  private final WorkflowStore store;
+  private final LeaderSession session;
+  private final MarkedWorkflows markedWorkflows;
+  private final Map<WorkflowKey, RunningRebuild> rebuilds = new HashMap<>();
+
+  private record RunningRebuild(Rebuild rebuild, CompletableFuture<Void> finished) {}
+
+  Reconciler(WorkflowStore store) {
+    this.store = store;
+    this.session = store.getSession();
+    this.markedWorkflows =
+        new MarkedWorkflows(store, PartitionTable.RECONCILIATION, this::reconcileWorkflow);
+  }
+
+  void start() {
+    store.getQueues().setRebuildRequestHandler(this::expediteRebuild);
+    store.getWriteGate().addWritableListener(_ -> markedWorkflows.scanMarks());
+    markedWorkflows.scanMarks();
+  }
+
+  /** Blocks the workflow until its state is the fold of the winning branch again. */
+  void requireRebuild(WorkflowEntry entry) {
+    entry.getHead().setRebuilding(true);
+    markWorkflow(entry);
+  }
+
+  void markWorkflow(WorkflowEntry entry) {
+    writeMark(entry);
+    markedWorkflows.enqueueWorkflow(entry.getKey());
+  }
+
+  void quarantineWorkflow(WorkflowEntry entry, String reason) {
+    LOG.error("Workflow {} is quarantined: {}", entry.getKey(), reason);
+    store.getContext().getMetrics().quarantines().increment();
+    entry.getHead().setRebuilding(true).setQuarantineReason(reason);
+    writeMark(entry);
+    store.getQueues().resumeQueue(entry.getKey());
+  }
+
+  /** Notes a transition of another site that has extended the winning branch. */
+  void handleWinningTransition(WorkflowEntry entry, Transition transition) {
+    if (!entry.getHead().getReconciling()) {
+      return;
+    }
+    RunningRebuild running = rebuilds.get(entry.getKey());
+    if (running != null) {
+      running.rebuild().addArrival(transition);
+    } else if (!entry.isRebuilding()
+        && (!hasSalvageableActivity(entry) || !Transitions.getInputIds(transition).isEmpty())) {
+      markedWorkflows.enqueueWorkflow(entry.getKey());
+    }
+  }
+
+  private void expediteRebuild(WorkflowEntry entry) {
+    if (!entry.getHead().getReconciling()) {
+      markWorkflow(entry);
+    }
+    startRebuild(entry).rebuild().expedite();
+  }
+
+  private CompletableFuture<Void> reconcileWorkflow(WorkflowKey key) {
+    return store
+        .getPacer()
+        .acquire(PASS_COST)
+        .thenCompose(_ -> store.getCache().useEntry(key, this::rebuildIfRequired))
+        .thenCompose(_ -> Reinjection.drainInputs(store, key))
+        .thenCompose(isDrained -> salvageAndUnmark(key, isDrained));
+  }
+
+  private CompletableFuture<Void> rebuildIfRequired(WorkflowEntry entry) {
+    // A quarantined workflow is tried again, because the branch or the software can have changed.
+    return entry.isRebuilding() && !entry.getHead().getTreeInvalid()
+        ? startRebuild(entry).finished().thenCompose(_ -> entry.awaitCommit())
+        : entry.awaitCommit();
+  }
+
+  private RunningRebuild startRebuild(WorkflowEntry entry) {
+    WorkflowKey key = entry.getKey();
+    RunningRebuild running = rebuilds.get(key);
+    if (running != null) {
+      return running;
+    }
+    RunningRebuild started =
+        new RunningRebuild(new Rebuild(store, entry), new CompletableFuture<>());
+    rebuilds.put(key, started);
+    entry.pin();
+    Futures.handleOrHalt(
+        store.getContext().getRuntime(),
+        started.rebuild().start(),
+        failure -> finishRebuild(entry, started, failure),
+        failure -> {
+          String message = Failures.reportFailure(key, failure).getMessage();
+          if (session.isOpen()) {
+            finishRebuild(entry, started, "its rows cannot be read: " + message);
+          }
+        });
+    return started;
+  }
+
+  private void finishRebuild(WorkflowEntry entry, RunningRebuild running, String failure) {
+    rebuilds.remove(entry.getKey());
+    entry.unpin();
+    if (failure.isEmpty()) {
+      store.getContext().getMetrics().rebuilds().increment();
+      writeMark(entry);
+      store.getQueues().resumeQueue(entry.getKey());
+    } else if (!failure.equals(entry.getHead().getQuarantineReason())) {
+      quarantineWorkflow(entry, failure);
+    }
+    running.finished().complete(null);
+  }
+
+  private CompletableFuture<Void> salvageAndUnmark(WorkflowKey key, boolean isDrained) {
+    return store
+        .getQueues()
+        .submitOperation(
+            key,
+            List.of(),
+            (entry, inputs) -> {
+              if (entry.isQuarantined()) {
+                return completedFuture(null);
+              }
+              CompletableFuture<Void> salvage = completedFuture(null);
+              if (hasSalvageableActivity(entry)) {
+                if (!store.getWriteGate().isWritable(key.namespaceId())) {
+                  return salvage;
+                }
+                // Every decision salvages what it can.
+                salvage = store.getPipeline().decide(entry, inputs, _ -> true).thenAccept(_ -> {});
+              }
+              if (isDrained && !markedWorkflows.isMarkedAgain(key)) {
+                deleteMark(entry);
+              }
+              return salvage;
+            });
+  }
+
+  private static boolean hasSalvageableActivity(WorkflowEntry entry) {
+    return entry.getState().getRun().getActivitiesList().stream()
+        .anyMatch(activity -> entry.findSalvageableStep(activity.getStepKey()) != null);
+  }
+
+  private void writeMark(WorkflowEntry entry) {
+    ReconciliationMark mark =
+        ReconciliationMark.newBuilder()
+            .setRebuilding(entry.isRebuilding())
+            .setQuarantineReason(entry.getHead().getQuarantineReason())
+            .build();
+    session.put(PartitionTable.RECONCILIATION.startKey(entry.getKey()).build(), mark.toByteArray());
+    entry.getHead().setReconciling(true);
+    store.getWriter().writeHead(entry);
+  }
+
+  private void deleteMark(WorkflowEntry entry) {
+    if (entry.getHead().getReconciling()) {
+      session.delete(PartitionTable.RECONCILIATION.startKey(entry.getKey()).build());
+      entry.getHead().setReconciling(false);
+      store.getWriter().writeHead(entry);
+    }
+  }
+}

@@ -1,0 +1,245 @@
+package dev.anabranch.server.reconciliation;
+
+import com.google.protobuf.ByteString;
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.HistoryTree.Placement;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.TransitionApplier;
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.RunFate;
+import dev.anabranch.protocol.partition.RunRecord;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.partition.FoldedTransition;
+import dev.anabranch.server.partition.PartitionMetrics;
+import dev.anabranch.server.partition.RunRecords;
+import dev.anabranch.server.partition.StateChange;
+import dev.anabranch.server.partition.WorkflowEntry;
+import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.partition.WorkflowRows;
+import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.partition.WorkflowWriter;
+import dev.anabranch.server.replication.TransitionSink;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Stores the transitions of other sites in their trees (R2, R5).
+ *
+ * <p>A transition that extends the winner is applied at once. One that replaces the winner commits
+ * together with the rollback record (R8), the lost inputs (R7), the lost steps, and the mark that
+ * blocks the workflow until it is rebuilt (R4). One that arrives as a loser commits with the same
+ * rows for itself. Neither a rebuild nor a quarantine delays the stream: transitions are then
+ * stored without being applied.
+ */
+final class ReplicatedTransitionStore implements TransitionSink {
+  private static final StoreResult STORED = new StoreResult.Stored();
+  private static final long CATCH_UP_AGE_MILLIS = 5_000;
+  private static final int CATCH_UP_BATCH_SIZE = 64;
+
+  private final WorkflowStore store;
+  private final WorkflowWriter writer;
+  private final PartitionMetrics metrics;
+  private final Reconciler reconciler;
+  private final RollbackLog rollbackLog;
+  private final PreparedReads preparedReads;
+  private int unpacedCount;
+
+  ReplicatedTransitionStore(WorkflowStore store, Reconciler reconciler, RollbackLog rollbackLog) {
+    this.store = store;
+    this.writer = store.getWriter();
+    this.metrics = store.getContext().getMetrics();
+    this.reconciler = reconciler;
+    this.rollbackLog = rollbackLog;
+    this.preparedReads = new PreparedReads(store);
+  }
+
+  @Override
+  public void prefetch(String namespaceId, List<Transition> transitions) {
+    List<WorkflowKey> keys = new ArrayList<>(transitions.size());
+    transitions.forEach(transition -> keys.add(new WorkflowKey(namespaceId, transition.getWorkflowId())));
+    store.getCache().prefetchEntries(keys);
+    for (int index = 0; index < keys.size(); index++) {
+      Transition transition = transitions.get(index);
+      if (transition.hasParentId()
+          && transition.getId().getFailoverVersion()
+              != transition.getParentId().getFailoverVersion()) {
+        // A failure repeats when the transition is stored, and is reported then.
+        store.getCache().useEntry(keys.get(index), entry -> prefetchLostWork(entry, transition));
+      }
+    }
+  }
+
+  @Override
+  public StoreResult store(String namespaceId, Transition transition) {
+    if (unpacedCount >= CATCH_UP_BATCH_SIZE) {
+      unpacedCount = 0;
+      CompletableFuture<Void> permit = store.getPacer().acquire(CATCH_UP_BATCH_SIZE);
+      if (!permit.isDone()) {
+        return new StoreResult.Deferred(permit);
+      }
+    }
+    WorkflowKey key = new WorkflowKey(namespaceId, transition.getWorkflowId());
+    WorkflowEntry entry = store.getCache().findEntry(key);
+    if (entry == null) {
+      return new StoreResult.Deferred(
+          store.getCache().useEntry(key, _ -> CompletableFuture.completedFuture(null)));
+    }
+    StoreResult result = storeInTree(entry, transition);
+    if (result instanceof StoreResult.Stored) {
+      metrics.replicatedTransitions().increment();
+      long ageMillis = store.getContext().getWallClockMillis() - transition.getTimestampMillis();
+      unpacedCount += ageMillis > CATCH_UP_AGE_MILLIS ? 1 : 0;
+    }
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<ExportPage> export(String namespaceId, ByteString cursor) {
+    return NamespaceExport.readPage(store, namespaceId, cursor);
+  }
+
+  private StoreResult storeInTree(WorkflowEntry entry, Transition transition) {
+    return switch (entry.getTree().getPlacement(transition.getId(), transition.getParentId())) {
+      case DUPLICATE -> STORED;
+      case MISSING_PARENT -> {
+        if (entry.getHead().getTreeInvalid()) {
+          yield storeOutsideTree(entry, transition);
+        }
+        metrics.missingParents().increment();
+        yield new StoreResult.ParentMissing();
+      }
+      case INVALID -> storeOutsideTree(entry, transition);
+      case EXTENDS_WINNER -> extendWinner(entry, transition);
+      case REPLACES_WINNER -> replaceWinner(entry, transition);
+      case EXTENDS_LOSER -> extendLoser(entry, transition);
+    };
+  }
+
+  private StoreResult extendWinner(WorkflowEntry entry, Transition transition) {
+    if (entry.isRebuilding()) {
+      writer.storeTransition(entry, transition);
+      reconciler.handleWinningTransition(entry, transition);
+      return STORED;
+    }
+    List<String> oldRunIds = new ArrayList<>(Transitions.getDeletedRunIds(transition));
+    oldRunIds.remove(transition.getRunId());
+    List<RunState> deletedRuns = List.of();
+    if (!oldRunIds.isEmpty()) {
+      CompletableFuture<List<RunState>> read = readSupersededRuns(entry, transition, oldRunIds);
+      if (read.state() != CompletableFuture.State.SUCCESS) {
+        return new StoreResult.Deferred(read);
+      }
+      deletedRuns = read.resultNow();
+      preparedReads.removeRead(entry, transition);
+    }
+    List<RunState> supersededRuns = new ArrayList<>(0);
+    WorkflowState state;
+    try {
+      state = TransitionApplier.apply(entry.getState(), transition, supersededRuns::add);
+    } catch (RuntimeException e) {
+      // The rebuild meets the same failure, reports it and quarantines the workflow.
+      writer.storeTransition(entry, transition);
+      reconciler.requireRebuild(entry);
+      return STORED;
+    }
+    writer.appendTransition(
+        entry,
+        new FoldedTransition(transition, state, supersededRuns, deletedRuns),
+        StateChange.Cause.REPLICATION);
+    reconciler.handleWinningTransition(entry, transition);
+    return STORED;
+  }
+
+  private StoreResult replaceWinner(WorkflowEntry entry, Transition transition) {
+    CompletableFuture<LostWork> read = readLostWork(entry, transition);
+    if (read.state() != CompletableFuture.State.SUCCESS) {
+      return new StoreResult.Deferred(read);
+    }
+    preparedReads.removeRead(entry, transition);
+    TransitionId oldTipId = entry.getTree().getWinningTipId();
+    writer.storeTransition(entry, transition);
+    carryOver(entry, read.resultNow());
+    rollbackLog.recordSwitch(entry, oldTipId, read.resultNow());
+    reconciler.requireRebuild(entry);
+    metrics.branchSwitches().increment();
+    return STORED;
+  }
+
+  private StoreResult extendLoser(WorkflowEntry entry, Transition transition) {
+    LostWork work = new LostWork();
+    work.addTransition(transition);
+    writer.storeTransition(entry, transition);
+    carryOver(entry, work);
+    rollbackLog.recordStrandedTransition(entry, transition);
+    if (!work.getInputs().isEmpty() || !work.getSteps().isEmpty()) {
+      reconciler.markWorkflow(entry);
+    }
+    metrics.strandedTransitions().increment();
+    return STORED;
+  }
+
+  private StoreResult storeOutsideTree(WorkflowEntry entry, Transition transition) {
+    writer.writeTransitionRows(entry, transition);
+    if (!entry.getHead().getTreeInvalid()) {
+      entry.getHead().setTreeInvalid(true);
+      reconciler.quarantineWorkflow(
+          entry,
+          "transition %s with parent %s does not continue the chain of its failover version"
+              .formatted(
+                  TransitionIds.formatId(transition.getId()),
+                  TransitionIds.formatId(transition.getParentId())));
+    }
+    return STORED;
+  }
+
+  private void carryOver(WorkflowEntry entry, LostWork work) {
+    writer.writeRunRecords(entry, work.getRuns());
+    work.getSteps().forEach(step -> writer.addSalvageableStep(entry, step));
+    work.getInputs()
+        .forEach(input -> PendingInputs.writeRow(store.getSession(), entry.getKey(), input));
+  }
+
+  private CompletableFuture<LostWork> prefetchLostWork(WorkflowEntry entry, Transition transition) {
+    Placement placement = entry.getTree().getPlacement(transition.getId(), transition.getParentId());
+    return placement == Placement.REPLACES_WINNER
+        ? readLostWork(entry, transition)
+        : CompletableFuture.completedFuture(new LostWork());
+  }
+
+  private CompletableFuture<LostWork> readLostWork(WorkflowEntry entry, Transition transition) {
+    Branch oldBranch = entry.getTree().getWinningBranch();
+    TransitionId forkId =
+        oldBranch.findForkPoint(entry.getTree().getBranch(transition.getParentId()));
+    return preparedReads.prepareRead(
+        entry,
+        transition,
+        rows -> {
+          LostWork work = new LostWork();
+          rows.scanTransitions(oldBranch.getRangesAfter(forkId), work::addTransition);
+          return work;
+        });
+  }
+
+  private CompletableFuture<List<RunState>> readSupersededRuns(
+      WorkflowEntry entry, Transition transition, List<String> runIds) {
+    Branch branch = entry.getTree().getWinningBranch();
+    return preparedReads.prepareRead(
+        entry, transition, rows -> readSupersededRuns(rows, branch, runIds));
+  }
+
+  private static List<RunState> readSupersededRuns(
+      WorkflowRows rows, Branch branch, List<String> runIds) {
+    List<RunState> runs = new ArrayList<>();
+    for (String runId : runIds) {
+      RunRecord record = RunRecords.selectRecord(rows.readRunRecords(runId), branch);
+      if (record != null && record.getFate() == RunFate.RUN_FATE_SUPERSEDED) {
+        runs.add(record.getRun());
+      }
+    }
+    return runs;
+  }
+}

@@ -1,0 +1,135 @@
+package dev.anabranch.server.reconciliation;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.util.Timestamps;
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.reconciliation.RollbackKind;
+import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.protocol.reconciliation.RolledBackInput;
+import dev.anabranch.protocol.reconciliation.RolledBackStep;
+import dev.anabranch.protocol.transition.CompletedStep;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.partition.PartitionTable;
+import dev.anabranch.server.partition.WorkflowEntry;
+import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.partition.WorkflowStore;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Appends rollback records, each in the commit that stores the transitions that cause it (R8). The
+ * transitions of one stranded tail that share a commit share a record.
+ */
+final class RollbackLog {
+  private final WorkflowStore store;
+  private final LeaderSession session;
+  private final Map<WorkflowKey, OpenTail> openTails = new LinkedHashMap<>();
+  private long lastSequence;
+
+  private static final class OpenTail {
+    final LostWork work = new LostWork();
+    HistoryTree tree = HistoryTree.EMPTY;
+    TransitionId tipId = TransitionIds.NONE;
+  }
+
+  RollbackLog(WorkflowStore store, long lastSequence) {
+    this.store = store;
+    this.session = store.getSession();
+    this.lastSequence = lastSequence;
+  }
+
+  static long readLastSequence(KeyValueReader reader) {
+    byte[] value = reader.get(getLastSequenceKey());
+    return value == null ? 0 : Longs.fromByteArray(value);
+  }
+
+  static byte[] getRecordKey(String namespaceId, long sequence) {
+    return PartitionTable.ROLLBACK.startKey().addString(namespaceId).addLong(sequence).build();
+  }
+
+  /** Records that the entry's tree has just abandoned the branch that ends at {@code oldTipId}. */
+  void recordSwitch(WorkflowEntry entry, TransitionId oldTipId, LostWork work) {
+    closeTail(entry.getKey());
+    writeRecord(
+        entry.getKey(), RollbackKind.ROLLBACK_KIND_BRANCH_SWITCH, entry.getTree(), oldTipId, work);
+  }
+
+  /** Records that the entry's tree has just stored {@code transition} on a losing branch. */
+  void recordStrandedTransition(WorkflowEntry entry, Transition transition) {
+    OpenTail tail = openTails.get(entry.getKey());
+    if (tail == null || !tail.tipId.equals(transition.getParentId())) {
+      closeTail(entry.getKey());
+      tail = new OpenTail();
+      openTails.put(entry.getKey(), tail);
+      session.beforeProposal(() -> closeTail(entry.getKey()));
+    }
+    tail.work.addTransition(transition);
+    tail.tree = entry.getTree();
+    tail.tipId = transition.getId();
+  }
+
+  private void closeTail(WorkflowKey key) {
+    OpenTail tail = openTails.remove(key);
+    if (tail != null) {
+      writeRecord(key, RollbackKind.ROLLBACK_KIND_STRANDED_TAIL, tail.tree, tail.tipId, tail.work);
+    }
+  }
+
+  private void writeRecord(
+      WorkflowKey key, RollbackKind kind, HistoryTree tree, TransitionId tipId, LostWork work) {
+    Branch winner = tree.getWinningBranch();
+    ChainSummary summary = work.getSummary();
+    RollbackRecord.Builder record =
+        RollbackRecord.newBuilder()
+            .setSequence(++lastSequence)
+            .setPartitionIndex(session.getGroupId().index())
+            .setWorkflowId(key.workflowId())
+            .setRecordTime(Timestamps.fromMillis(store.getContext().getWallClockMillis()))
+            .setKind(kind)
+            .setLosingTipId(tipId)
+            .setWinningTipId(winner.getTipId())
+            .setFailoverVersion(winner.getRangesAfter(tipId).getFirst().failoverVersion())
+            .addAllLostRanges(summary.getRanges())
+            .setTransitionCount(summary.getTransitionCount())
+            .setEventCount(summary.getEventCount())
+            .addAllRuns(summary.getRuns());
+    TransitionId forkId = winner.findForkPoint(tree.getBranch(tipId));
+    if (!TransitionIds.isNone(forkId)) {
+      record.setForkId(forkId);
+    }
+    work.getSteps().forEach(step -> record.addSteps(describeStep(step)));
+    work.getInputs().forEach(input -> record.addInputs(describeInput(input)));
+    session.put(getRecordKey(key.namespaceId(), lastSequence), record.build().toByteArray());
+    session.put(getLastSequenceKey(), Longs.toByteArray(lastSequence));
+  }
+
+  private static RolledBackStep describeStep(CompletedStep step) {
+    return RolledBackStep.newBuilder()
+        .setRunId(step.getRunId())
+        .setScheduledEventId(step.getCompletion().getScheduledEventId())
+        .setActivityId(step.getReceipt().getActivityId())
+        .setActivityType(step.getReceipt().getActivityType())
+        .setStepKey(step.getReceipt().getStepKey())
+        .build();
+  }
+
+  private static RolledBackInput describeInput(WorkflowInput input) {
+    return RolledBackInput.newBuilder()
+        .setInputId(input.getReceipt().getInputId())
+        .setOriginId(input.getReceipt().getOriginId())
+        .setEventType(input.getEvent().getEventType())
+        .setSignalName(
+            input.getEvent().getWorkflowExecutionSignaledEventAttributes().getSignalName())
+        .build();
+  }
+
+  private static byte[] getLastSequenceKey() {
+    return PartitionTable.ROLLBACK.startKey().build();
+  }
+}

@@ -1,0 +1,52 @@
+package dev.anabranch.server.reconciliation;
+
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.protocol.reconciliation.QuarantinedWorkflow;
+import dev.anabranch.protocol.reconciliation.ReconciliationMark;
+import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.partition.PartitionTable;
+import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.partition.WorkflowRows;
+
+/** Counts the unfinished reconciliation of one namespace. Blocking. */
+final class StatusReport {
+  private static final int MAX_LISTED_WORKFLOWS = 100;
+
+  private StatusReport() {}
+
+  static ReconciliationStatus readStatus(KeyValueReader reader, String namespaceId) {
+    ReconciliationStatus.Builder status = ReconciliationStatus.newBuilder();
+    new NamespaceScan(reader, PartitionTable.RECONCILIATION, namespaceId)
+        .scanAll(
+            (key, value) ->
+                addMark(status, key, WorkflowRows.parseRow(ReconciliationMark.parser(), value)));
+    new NamespaceScan(reader, PartitionTable.PENDING_INPUT, namespaceId)
+        .scanAll((_, _) -> status.setPendingInputCount(status.getPendingInputCount() + 1));
+    new NamespaceScan(reader, PartitionTable.LATE_SIGNAL, namespaceId)
+        .scanAll(
+            (key, value) -> {
+              WorkflowInput input = WorkflowRows.parseRow(WorkflowInput.parser(), value);
+              if (LateSignals.isLate(new WorkflowRows(reader, key), input)) {
+                status.setLateSignalCount(status.getLateSignalCount() + 1);
+              }
+            });
+    return status.build();
+  }
+
+  private static void addMark(
+      ReconciliationStatus.Builder status, WorkflowKey key, ReconciliationMark mark) {
+    status.setReconcilingCount(status.getReconcilingCount() + 1);
+    if (mark.getQuarantineReason().isEmpty()) {
+      status.setRebuildingCount(status.getRebuildingCount() + (mark.getRebuilding() ? 1 : 0));
+      return;
+    }
+    status.setQuarantinedCount(status.getQuarantinedCount() + 1);
+    if (status.getQuarantinedCount() <= MAX_LISTED_WORKFLOWS) {
+      status.addQuarantinedWorkflows(
+          QuarantinedWorkflow.newBuilder()
+              .setWorkflowId(key.workflowId())
+              .setReason(mark.getQuarantineReason()));
+    }
+  }
+}
