@@ -37,7 +37,8 @@ class HistoryTreeTest {
 
   @Test
   void classifiesEachPlacement() {
-    assertThat(FORKED.getPlacement(createId(10, 5), createId(10, 2))).isEqualTo(Placement.DUPLICATE);
+    assertThat(FORKED.getPlacement(createId(10, 5), createId(10, 2)))
+        .isEqualTo(Placement.DUPLICATE);
     assertThat(FORKED.getPlacement(createId(12, 2), createId(11, 7)))
         .isEqualTo(Placement.MISSING_PARENT);
     assertThat(FORKED.getPlacement(createId(12, 2), createId(11, 4)))
@@ -69,8 +70,10 @@ class HistoryTreeTest {
   void branchRangesStartAndEndAtTheGivenTransition() {
     Branch winner = FORKED.getWinningBranch();
 
-    assertThat(winner.getRangesAfter(createId(10, 5))).containsExactly(new TransitionRange(11, 3, 4));
-    assertThat(winner.getRangesFrom(createId(11, 4))).containsExactly(new TransitionRange(11, 4, 4));
+    assertThat(winner.getRangesAfter(createId(10, 5)))
+        .containsExactly(new TransitionRange(11, 3, 4));
+    assertThat(winner.getRangesFrom(createId(11, 4)))
+        .containsExactly(new TransitionRange(11, 4, 4));
     assertThat(winner.truncateAfter(createId(10, 2)).getTipId()).isEqualTo(createId(10, 2));
     assertThat(winner.truncateAfter(NONE)).isEqualTo(Branch.EMPTY);
   }
@@ -89,7 +92,10 @@ class HistoryTreeTest {
         assertThat(tree.getWinningBranch().contains(id)).isEqualTo(winningPath.contains(id));
         assertThat(tree.getWinningBranch().findForkPoint(tree.getBranch(id)))
             .isEqualTo(
-                getPath(parents, id).stream().filter(winningPath::contains).findFirst().orElse(NONE));
+                getPath(parents, id).stream()
+                    .filter(winningPath::contains)
+                    .findFirst()
+                    .orElse(NONE));
       }
     }
   }

@@ -2,9 +2,9 @@ package dev.anabranch.server.partition;
 
 import dev.anabranch.cluster.runtime.EventLoop;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -14,7 +14,8 @@ import java.util.concurrent.CompletableFuture;
 public final class BackgroundPacer {
   private final EventLoop loop;
   private final PartitionContext context;
-  private final Set<CompletableFuture<Void>> permits = new LinkedHashSet<>();
+  private final Map<Long, CompletableFuture<Void>> permits = new LinkedHashMap<>();
+  private long permitCount;
 
   BackgroundPacer(EventLoop loop, PartitionContext context) {
     this.loop = loop;
@@ -37,11 +38,12 @@ public final class BackgroundPacer {
       return CompletableFuture.completedFuture(null);
     }
     CompletableFuture<Void> permit = new CompletableFuture<>();
-    permits.add(permit);
+    long permitNumber = permitCount++;
+    permits.put(permitNumber, permit);
     loop.schedule(
         Duration.ofNanos(delayNanos),
         () -> {
-          permits.remove(permit);
+          permits.remove(permitNumber);
           permit.complete(null);
         });
     return permit;
@@ -53,7 +55,8 @@ public final class BackgroundPacer {
   }
 
   void close() {
-    List.copyOf(permits).forEach(permit -> permit.completeExceptionally(Failures.createSessionClosedError()));
+    List.copyOf(permits.values())
+        .forEach(permit -> permit.completeExceptionally(Failures.createSessionClosedError()));
     permits.clear();
   }
 }

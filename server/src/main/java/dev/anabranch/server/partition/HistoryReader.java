@@ -189,7 +189,8 @@ public final class HistoryReader {
       ByteString sameToken = followsRun ? token.toByteString() : ByteString.EMPTY;
       return completedFuture(new HistoryPage(History.getDefaultInstance(), sameToken));
     }
-    TransitionId startId = token.hasPositionId() ? token.getPositionId() : run.getFirstTransitionId();
+    TransitionId startId =
+        token.hasPositionId() ? token.getPositionId() : run.getFirstTransitionId();
     HistoryScan scan =
         new HistoryScan(
             run, startId, token.getNextEventId(), lastEventId, pageSize, MAX_PAGE_BYTES);

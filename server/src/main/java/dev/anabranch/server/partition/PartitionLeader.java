@@ -29,7 +29,8 @@ public final class PartitionLeader implements GroupLeader {
       PartitionReplication replication,
       StoredState stored) {
     this.replication = replication;
-    store = new WorkflowStore(session, context, replication.getWriteGate(), stored.timerWatermarks());
+    store =
+        new WorkflowStore(session, context, replication.getWriteGate(), stored.timerWatermarks());
     reconciliation = new PartitionReconciliation(store, stored.lastRollbackSequence());
   }
 

@@ -8,8 +8,8 @@ import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
-import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.engine.history.TransitionRange;
+import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.partition.RunRecord;
@@ -114,10 +114,12 @@ public final class WorkflowRows {
     if (!head.getRebuilding()) {
       scanTransitionsReverse(
           List.of(
-              new TransitionRange(last.getFailoverVersion(), last.getLastSequence(), Long.MAX_VALUE)),
+              new TransitionRange(
+                  last.getFailoverVersion(), last.getLastSequence(), Long.MAX_VALUE)),
           tip -> {
             long lastSequence = tip.getId().getOriginSequence();
-            segments.set(segments.size() - 1, last.toBuilder().setLastSequence(lastSequence).build());
+            segments.set(
+                segments.size() - 1, last.toBuilder().setLastSequence(lastSequence).build());
             return false;
           });
     }

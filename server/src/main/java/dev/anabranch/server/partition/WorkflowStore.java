@@ -155,9 +155,11 @@ public final class WorkflowStore implements Partition {
         .thenCompose(
             snapshot ->
                 resolveRun(snapshot, runId)
-                    .thenCompose(record -> updateWorkflow(key, u -> deleteRun(u, snapshot, record))))
+                    .thenCompose(
+                        record -> updateWorkflow(key, u -> deleteRun(u, snapshot, record))))
         .thenCompose(
-            isDeleted -> isDeleted ? CompletableFuture.completedFuture(null) : deleteRun(key, runId));
+            isDeleted ->
+                isDeleted ? CompletableFuture.completedFuture(null) : deleteRun(key, runId));
   }
 
   /** Returns false if the workflow has changed so that {@code record} must be read again. */

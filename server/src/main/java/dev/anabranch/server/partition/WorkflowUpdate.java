@@ -1,13 +1,13 @@
 package dev.anabranch.server.partition;
 
 import dev.anabranch.engine.reconciliation.SalvageHandler;
+import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.PendingActivity;
-import dev.anabranch.protocol.transition.CompletedStep;
-import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.CompletedStep;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -106,8 +106,7 @@ public final class WorkflowWriter {
     entry.getHead().setRebuilding(false).clearQuarantineReason();
     timers.resetRow(entry);
     markHeadChanged(entry);
-    publishChange(
-        entry, new StateChange(entry.getKey(), before, state, runChanges, Cause.REBUILD));
+    publishChange(entry, new StateChange(entry.getKey(), before, state, runChanges, Cause.REBUILD));
   }
 
   /** Stages the head row, once per proposal. */
@@ -178,7 +177,8 @@ public final class WorkflowWriter {
     }
   }
 
-  public void writeInputOccurrence(WorkflowEntry entry, String inputId, InputOccurrence occurrence) {
+  public void writeInputOccurrence(
+      WorkflowEntry entry, String inputId, InputOccurrence occurrence) {
     session.put(
         WorkflowRows.getInputKey(entry.getKey(), inputId, occurrence.getTransitionId()),
         occurrence.toByteArray());
@@ -197,7 +197,8 @@ public final class WorkflowWriter {
       }
     }
     boolean isSameRun = after.getRun().getRunId().equals(transition.getRunId());
-    for (CompletedStep step : isSameRun ? completedSteps : List.copyOf(entry.getSalvageableSteps())) {
+    for (CompletedStep step :
+        isSameRun ? completedSteps : List.copyOf(entry.getSalvageableSteps())) {
       long stepKey = step.getReceipt().getStepKey();
       if (entry.removeSalvageableStep(stepKey)) {
         session.delete(WorkflowRows.getSalvageableStepKey(entry.getKey(), stepKey));

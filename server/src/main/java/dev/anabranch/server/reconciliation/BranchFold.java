@@ -15,7 +15,9 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Applies a bounded number of consecutive transitions to a state. It stops at the first failure. */
+/**
+ * Applies a bounded number of consecutive transitions to a state. It stops at the first failure.
+ */
 final class BranchFold {
   private static final Logger LOG = LoggerFactory.getLogger(BranchFold.class);
   private static final int MAX_SLICE_TRANSITIONS = 256;

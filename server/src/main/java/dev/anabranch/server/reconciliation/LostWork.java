@@ -9,7 +9,9 @@ import dev.anabranch.server.partition.LostRuns;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What consecutive transitions of a losing branch contain that must be carried over or reported. */
+/**
+ * What consecutive transitions of a losing branch contain that must be carried over or reported.
+ */
 final class LostWork {
   private final ChainSummary summary = new ChainSummary();
   private final List<WorkflowInput> inputs = new ArrayList<>();

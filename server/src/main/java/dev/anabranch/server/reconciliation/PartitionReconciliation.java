@@ -58,7 +58,8 @@ public final class PartitionReconciliation {
 
   public CompletableFuture<ReadBranchResponse> readBranch(ReadBranchRequest request) {
     WorkflowKey key = new WorkflowKey(request.getNamespaceId(), request.getWorkflowId());
-    return readReport(reader -> new BranchReport(new WorkflowRows(reader, key)).readBranch(request));
+    return readReport(
+        reader -> new BranchReport(new WorkflowRows(reader, key)).readBranch(request));
   }
 
   public CompletableFuture<ReconciliationStatus> getStatus(ReconciliationStatusRequest request) {

@@ -1,11 +1,11 @@
 package dev.anabranch.server.reconciliation;
 
 import dev.anabranch.engine.history.Branch;
-import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.Futures;
 import dev.anabranch.server.partition.RunRecords;
 import dev.anabranch.server.partition.StateChange.RunChange;

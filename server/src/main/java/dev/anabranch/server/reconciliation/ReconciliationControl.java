@@ -9,28 +9,40 @@ import dev.anabranch.cluster.membership.LeaderEndpoint;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.reconciliation.DescribeBranchesRequest;
+import dev.anabranch.protocol.reconciliation.DescribeBranchesResponse;
+import dev.anabranch.protocol.reconciliation.ListLateSignalsRequest;
+import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
+import dev.anabranch.protocol.reconciliation.ListRollbacksRequest;
+import dev.anabranch.protocol.reconciliation.ListRollbacksResponse;
+import dev.anabranch.protocol.reconciliation.ReadBranchRequest;
+import dev.anabranch.protocol.reconciliation.ReadBranchResponse;
+import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
+import dev.anabranch.protocol.reconciliation.ReconciliationStatusRequest;
 import dev.anabranch.server.partition.WorkflowKey;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import dev.anabranch.protocol.reconciliation.ListRollbacksRequest;
-import dev.anabranch.protocol.reconciliation.ListRollbacksResponse;
-import dev.anabranch.protocol.reconciliation.DescribeBranchesRequest;
-import dev.anabranch.protocol.reconciliation.DescribeBranchesResponse;
-import dev.anabranch.protocol.reconciliation.ReadBranchRequest;
-import dev.anabranch.protocol.reconciliation.ReadBranchResponse;
-import dev.anabranch.protocol.reconciliation.ReconciliationStatusRequest;
-import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
-import dev.anabranch.protocol.reconciliation.ListLateSignalsRequest;
-import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
 
 /** Inspects and drives the reconciliation of any site's partitions, from any node. Thread-safe. */
 public final class ReconciliationControl {
-  private static final PeerMethod<ListRollbacksRequest, ListRollbacksResponse> LIST_ROLLBACKS = createMethod("listRollbacks", ListRollbacksRequest.parser(), ListRollbacksResponse.parser());
-  private static final PeerMethod<DescribeBranchesRequest, DescribeBranchesResponse> DESCRIBE_BRANCHES = createMethod("describeBranches", DescribeBranchesRequest.parser(), DescribeBranchesResponse.parser());
-  private static final PeerMethod<ReadBranchRequest, ReadBranchResponse> READ_BRANCH = createMethod("readBranch", ReadBranchRequest.parser(), ReadBranchResponse.parser());
-  private static final PeerMethod<ReconciliationStatusRequest, ReconciliationStatus> GET_STATUS = createMethod("getStatus", ReconciliationStatusRequest.parser(), ReconciliationStatus.parser());
-  private static final PeerMethod<ListLateSignalsRequest, ListLateSignalsResponse> LIST_LATE_SIGNALS = createMethod("listLateSignals", ListLateSignalsRequest.parser(), ListLateSignalsResponse.parser());
+  private static final PeerMethod<ListRollbacksRequest, ListRollbacksResponse> LIST_ROLLBACKS =
+      createMethod("listRollbacks", ListRollbacksRequest.parser(), ListRollbacksResponse.parser());
+  private static final PeerMethod<DescribeBranchesRequest, DescribeBranchesResponse>
+      DESCRIBE_BRANCHES =
+          createMethod(
+              "describeBranches",
+              DescribeBranchesRequest.parser(),
+              DescribeBranchesResponse.parser());
+  private static final PeerMethod<ReadBranchRequest, ReadBranchResponse> READ_BRANCH =
+      createMethod("readBranch", ReadBranchRequest.parser(), ReadBranchResponse.parser());
+  private static final PeerMethod<ReconciliationStatusRequest, ReconciliationStatus> GET_STATUS =
+      createMethod(
+          "getStatus", ReconciliationStatusRequest.parser(), ReconciliationStatus.parser());
+  private static final PeerMethod<ListLateSignalsRequest, ListLateSignalsResponse>
+      LIST_LATE_SIGNALS =
+          createMethod(
+              "listLateSignals", ListLateSignalsRequest.parser(), ListLateSignalsResponse.parser());
 
   private final GroupRouter router;
   private final Topology topology;
@@ -41,40 +53,49 @@ public final class ReconciliationControl {
   }
 
   /** Serves the calls of this class at partition leaders. */
-  public static <L extends GroupLeader> void registerMethods(LeaderEndpoint<L> endpoint, Function<L, PartitionReconciliation> accessor) {
-    endpoint.register(LIST_ROLLBACKS, (leader, request) -> accessor.apply(leader).listRollbacks(request));
-    endpoint.register(DESCRIBE_BRANCHES, (leader, request) -> accessor.apply(leader).describeBranches(request));
+  public static <L extends GroupLeader> void registerMethods(
+      LeaderEndpoint<L> endpoint, Function<L, PartitionReconciliation> accessor) {
+    endpoint.register(
+        LIST_ROLLBACKS, (leader, request) -> accessor.apply(leader).listRollbacks(request));
+    endpoint.register(
+        DESCRIBE_BRANCHES, (leader, request) -> accessor.apply(leader).describeBranches(request));
     endpoint.register(READ_BRANCH, (leader, request) -> accessor.apply(leader).readBranch(request));
     endpoint.register(GET_STATUS, (leader, request) -> accessor.apply(leader).getStatus(request));
-    endpoint.register(LIST_LATE_SIGNALS, (leader, request) -> accessor.apply(leader).listLateSignals(request));
+    endpoint.register(
+        LIST_LATE_SIGNALS, (leader, request) -> accessor.apply(leader).listLateSignals(request));
   }
 
   /** Returns the next rollback records of one partition, with their present outcomes. */
-  public CompletableFuture<ListRollbacksResponse> listRollbacks(String site, int partitionIndex, ListRollbacksRequest request, Duration timeout) {
+  public CompletableFuture<ListRollbacksResponse> listRollbacks(
+      String site, int partitionIndex, ListRollbacksRequest request, Duration timeout) {
     GroupId group = GroupId.forPartition(partitionIndex);
     return router.callLeader(site, group, LIST_ROLLBACKS, request, timeout);
   }
 
   /** Returns the history tree of a workflow ID. */
-  public CompletableFuture<DescribeBranchesResponse> describeBranches(String site, DescribeBranchesRequest request, Duration timeout) {
+  public CompletableFuture<DescribeBranchesResponse> describeBranches(
+      String site, DescribeBranchesRequest request, Duration timeout) {
     GroupId group = getGroupId(request.getNamespaceId(), request.getWorkflowId());
     return router.callLeader(site, group, DESCRIBE_BRANCHES, request, timeout);
   }
 
   /** Returns one page of the events of any branch, over all its runs. */
-  public CompletableFuture<ReadBranchResponse> readBranch(String site, ReadBranchRequest request, Duration timeout) {
+  public CompletableFuture<ReadBranchResponse> readBranch(
+      String site, ReadBranchRequest request, Duration timeout) {
     GroupId group = getGroupId(request.getNamespaceId(), request.getWorkflowId());
     return router.callLeader(site, group, READ_BRANCH, request, timeout);
   }
 
   /** Counts the unfinished work of one partition. */
-  public CompletableFuture<ReconciliationStatus> getStatus(String site, int partitionIndex, ReconciliationStatusRequest request, Duration timeout) {
+  public CompletableFuture<ReconciliationStatus> getStatus(
+      String site, int partitionIndex, ReconciliationStatusRequest request, Duration timeout) {
     GroupId group = GroupId.forPartition(partitionIndex);
     return router.callLeader(site, group, GET_STATUS, request, timeout);
   }
 
   /** Returns one page of a partition's late signals, with their payloads. */
-  public CompletableFuture<ListLateSignalsResponse> listLateSignals(String site, int partitionIndex, ListLateSignalsRequest request, Duration timeout) {
+  public CompletableFuture<ListLateSignalsResponse> listLateSignals(
+      String site, int partitionIndex, ListLateSignalsRequest request, Duration timeout) {
     GroupId group = GroupId.forPartition(partitionIndex);
     return router.callLeader(site, group, LIST_LATE_SIGNALS, request, timeout);
   }
@@ -83,7 +104,9 @@ public final class ReconciliationControl {
     return new WorkflowKey(namespaceId, workflowId).getGroupId(topology.getPartitionCount());
   }
 
-  private static <Q extends MessageLite, R extends MessageLite> PeerMethod<Q, R> createMethod(String name, Parser<Q> requestParser, Parser<R> responseParser) {
-    return new PeerMethod<>("reconciliation." + name, TrafficClass.DATA, requestParser, responseParser);
+  private static <Q extends MessageLite, R extends MessageLite> PeerMethod<Q, R> createMethod(
+      String name, Parser<Q> requestParser, Parser<R> responseParser) {
+    return new PeerMethod<>(
+        "reconciliation." + name, TrafficClass.DATA, requestParser, responseParser);
   }
 }

@@ -60,7 +60,8 @@ final class ReplicatedTransitionStore implements TransitionSink {
   @Override
   public void prefetch(String namespaceId, List<Transition> transitions) {
     List<WorkflowKey> keys = new ArrayList<>(transitions.size());
-    transitions.forEach(transition -> keys.add(new WorkflowKey(namespaceId, transition.getWorkflowId())));
+    transitions.forEach(
+        transition -> keys.add(new WorkflowKey(namespaceId, transition.getWorkflowId())));
     store.getCache().prefetchEntries(keys);
     for (int index = 0; index < keys.size(); index++) {
       Transition transition = transitions.get(index);
@@ -204,7 +205,8 @@ final class ReplicatedTransitionStore implements TransitionSink {
   }
 
   private CompletableFuture<LostWork> prefetchLostWork(WorkflowEntry entry, Transition transition) {
-    Placement placement = entry.getTree().getPlacement(transition.getId(), transition.getParentId());
+    Placement placement =
+        entry.getTree().getPlacement(transition.getId(), transition.getParentId());
     return placement == Placement.REPLACES_WINNER
         ? readLostWork(entry, transition)
         : CompletableFuture.completedFuture(new LostWork());

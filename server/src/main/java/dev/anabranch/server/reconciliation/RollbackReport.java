@@ -61,7 +61,8 @@ final class RollbackReport {
       return false;
     }
     response.setLastSequence(record.getSequence());
-    if (request.getWorkflowId().isEmpty() || request.getWorkflowId().equals(record.getWorkflowId())) {
+    if (request.getWorkflowId().isEmpty()
+        || request.getWorkflowId().equals(record.getWorkflowId())) {
       response.addRollbacks(addOutcomes(record));
       byteCount += record.getSerializedSize();
     }
