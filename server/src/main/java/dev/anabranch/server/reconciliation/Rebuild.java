@@ -172,7 +172,7 @@ final class Rebuild {
         .forEach(
             (runId, run) -> {
               RunState oldRun = oldRuns.remove(runId);
-              if (!run.equals(oldRun)) {
+              if (oldRun == null || !run.equals(oldRun)) {
                 changes.add(new RunChange(oldRun, run));
               }
             });
