@@ -1,0 +1,159 @@
+package dev.anabranch.engine.child;
+
+import static dev.anabranch.engine.testing.Commands.cancelWorkflow;
+import static dev.anabranch.engine.testing.Commands.completeRun;
+import static dev.anabranch.engine.testing.Commands.continueAsNew;
+import static dev.anabranch.engine.testing.Commands.signalWorkflow;
+import static dev.anabranch.engine.testing.Commands.startChild;
+import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON;
+import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_REQUEST_CANCEL;
+import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.engine.testing.TestBranch;
+import io.temporal.api.command.v1.Command;
+import org.junit.jupiter.api.Test;
+
+class BetweenWorkflowsTest {
+  private static final Command START_CHILD = startChild("leg", PARENT_CLOSE_POLICY_TERMINATE);
+
+  private final TestBranch parent = TestBranch.createStarted();
+  private final TestBranch child = new TestBranch("leg");
+
+  @Test
+  void givesTheParentTheResultOfTheChildsLastRunOnce() {
+    parent.completeTask(START_CHILD);
+    parent.deliverMessagesTo(child);
+    child.completeTask(continueAsNew());
+    child.completeTask(completeRun("arrived"));
+    child.deliverMessagesTo(parent);
+    child.deliverMessagesTo(parent);
+    parent.deliverMessagesTo(child);
+
+    assertThat(parent.getEventTypes(6))
+        .containsExactly(
+            "ChildWorkflowExecutionStarted",
+            "WorkflowTaskScheduled",
+            "ChildWorkflowExecutionCompleted");
+    assertThat(
+            parent
+                .getEvent(8)
+                .getChildWorkflowExecutionCompletedEventAttributes()
+                .getStartedEventId())
+        .isEqualTo(6);
+  }
+
+  @Test
+  void adoptsAChildWhoseInitiationRolledBack() {
+    TestBranch winner = parent.fork();
+    parent.completeTask(START_CHILD);
+    parent.deliverMessagesTo(child);
+    child.completeTask(completeRun("arrived"));
+    child.deliverMessagesTo(winner);
+    winner.signal("shifts the event IDs");
+    winner.completeTask(START_CHILD);
+    winner.deliverMessagesTo(child);
+
+    assertThat(winner.getEventTypes(7))
+        .startsWith("ChildWorkflowExecutionStarted", "ChildWorkflowExecutionCompleted");
+    assertThat(child.getRun().getStatus()).isEqualTo(WORKFLOW_EXECUTION_STATUS_COMPLETED);
+  }
+
+  @Test
+  void createsAChildAgainWhoseStartIsStranded() {
+    parent.completeTask(START_CHILD);
+    TestBranch winningChild = child.fork();
+    parent.deliverMessagesTo(child);
+    TestBranch winner = parent.fork();
+    winner.deliverMessagesTo(winningChild);
+
+    assertThat(winningChild.getRun().getRunId()).isEqualTo(child.getRun().getRunId());
+    assertThat(winner.getHistory()).isEqualTo(parent.getHistory());
+  }
+
+  @Test
+  void keepsTheLosersChildFromCompletingTheWinners() {
+    TestBranch winner = parent.fork();
+    parent.completeTask(START_CHILD);
+    parent.deliverMessagesTo(child);
+    winner.completeTask(startChild("other-leg", PARENT_CLOSE_POLICY_ABANDON));
+    child.completeTask(completeRun("arrived"));
+    child.deliverMessagesTo(winner);
+
+    assertThat(winner.getEventTypes(6)).isEmpty();
+  }
+
+  @Test
+  void appliesTheParentClosePolicyToTheLosersChild() {
+    TestBranch winner = parent.fork();
+    parent.completeTask(START_CHILD);
+    parent.deliverMessagesTo(child);
+    winner.reinjectFrom(parent);
+    assertThat(winner.getState().getOutboxList()).isEmpty();
+    winner.completeTask(completeRun("done"));
+    winner.deliverMessagesTo(child);
+
+    assertThat(child.getRun().getStatus()).isEqualTo(WORKFLOW_EXECUTION_STATUS_TERMINATED);
+    assertThat(winner.getState().getOrphanedChildrenList()).isEmpty();
+  }
+
+  @Test
+  void asksAChildToCancelWhenItsParentCloses() {
+    parent.completeTask(startChild("leg", PARENT_CLOSE_POLICY_REQUEST_CANCEL), completeRun("done"));
+    parent.deliverMessagesTo(child);
+
+    assertThat(child.getRun().getCancelRequested()).isTrue();
+  }
+
+  @Test
+  void failsTheStartOfAChildWhoseIdIsInUse() {
+    child.start(_ -> {});
+    parent.completeTask(START_CHILD);
+    parent.deliverMessagesTo(child);
+
+    assertThat(parent.getEventTypes(6)).startsWith("StartChildWorkflowExecutionFailed");
+  }
+
+  @Test
+  void keepsAPendingChildAcrossAReset() {
+    parent.completeTask(START_CHILD);
+    parent.deliverMessagesTo(child);
+    parent.completeTask();
+    parent.reset(9);
+    parent.deliverMessagesTo(child);
+    child.completeTask(completeRun("arrived"));
+    child.deliverMessagesTo(parent);
+
+    assertThat(parent.getEventTypes(11)).containsExactly("ChildWorkflowExecutionCompleted");
+  }
+
+  @Test
+  void deliversASignalOnceWhenItsSenderRollsBack() {
+    child.start(_ -> {});
+    TestBranch winner = parent.fork();
+    parent.completeTask(signalWorkflow("leg", "depart"));
+    parent.deliverMessagesTo(child);
+    winner.completeTask(
+        signalWorkflow("leg", "load"),
+        signalWorkflow("leg", "depart"),
+        signalWorkflow("leg", "depart"));
+    winner.deliverMessagesTo(child);
+
+    assertThat(child.getSignalNames()).containsExactly("depart", "load", "depart");
+    assertThat(winner.getRun().getExternalRequestsList()).isEmpty();
+  }
+
+  @Test
+  void failsRequestsToAnUnknownWorkflow() {
+    parent.completeTask(signalWorkflow("leg", "depart"), cancelWorkflow("leg"));
+    parent.deliverMessagesTo(child);
+
+    assertThat(parent.getEventTypes(7))
+        .containsExactly(
+            "SignalExternalWorkflowExecutionFailed",
+            "WorkflowTaskScheduled",
+            "RequestCancelExternalWorkflowExecutionFailed");
+  }
+}

@@ -1,0 +1,137 @@
+package dev.anabranch.engine.reconciliation;
+
+import static dev.anabranch.engine.testing.Commands.completeRun;
+import static dev.anabranch.engine.testing.Commands.continueAsNew;
+import static dev.anabranch.engine.testing.Commands.recordMarker;
+import static dev.anabranch.engine.testing.TestBranch.assertFailsWith;
+import static dev.anabranch.engine.testing.UpdateMessages.acceptUpdate;
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
+import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_FAILOVER_CLOSE_COMMAND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.rpc.Code;
+import dev.anabranch.engine.state.WorkflowLimits;
+import dev.anabranch.engine.testing.TestBranch;
+import org.junit.jupiter.api.Test;
+
+class ReinjectionTest {
+  private final TestBranch loser = TestBranch.createStarted();
+
+  @Test
+  void deliversABufferedSignalOnceAndReplacesTheOpenTask() {
+    loser.startTask();
+    TestBranch winner = loser.fork();
+    loser.signal("retried");
+    loser.signal("stranded");
+    winner.signal("retried");
+
+    assertThat(winner.reinjectFrom(loser)).containsExactly(INPUT_DISPOSITION_DELIVERED);
+    winner.signal("stranded");
+    assertThat(winner.getSignalNames()).containsExactly("retried", "stranded");
+    assertThat(winner.getEvent(4).getWorkflowTaskFailedEventAttributes().getCause())
+        .isEqualTo(WORKFLOW_TASK_FAILED_CAUSE_FAILOVER_CLOSE_COMMAND);
+  }
+
+  @Test
+  void keepsTheOriginOfACopyThatIsStrandedAgain() {
+    TestBranch second = loser.fork();
+    TestBranch third = second.fork();
+    loser.signal("scan");
+    second.reinjectFrom(loser);
+    third.reinjectFrom(second);
+
+    assertThat(third.reinjectFrom(loser)).isEmpty();
+    assertThat(third.getInputs().getFirst().getReceipt())
+        .isEqualTo(loser.getInputs().getFirst().getReceipt());
+  }
+
+  @Test
+  void ignoresTheSignalLimit() {
+    TestBranch winner = loser.fork();
+    winner.setLimits(new WorkflowLimits(100, 100, 100, 0, 100, 10_000));
+    loser.signal("scan");
+
+    assertFailsWith(Code.INVALID_ARGUMENT, () -> winner.signal("other"));
+    assertThat(winner.reinjectFrom(loser)).containsExactly(INPUT_DISPOSITION_DELIVERED);
+  }
+
+  @Test
+  void reopensARunWhoseLastTaskOnlyClosedIt() {
+    TestBranch winner = loser.fork();
+    loser.signal("scan");
+    winner.completeTask(completeRun("done"));
+
+    assertThat(winner.reinjectFrom(loser)).containsExactly(INPUT_DISPOSITION_DELIVERED);
+    assertThat(winner.getEventTypes(4))
+        .containsExactly(
+            "WorkflowTaskFailed", "WorkflowExecutionSignaled", "WorkflowTaskScheduled");
+  }
+
+  @Test
+  void recordsALateSignalIfReopeningCouldRepeatALocalActivity() {
+    TestBranch winner = loser.fork();
+    loser.signal("scan");
+    winner.completeTask(recordMarker("LocalActivity"), completeRun("done"));
+
+    assertThat(winner.reinjectFrom(loser)).containsExactly(INPUT_DISPOSITION_LATE);
+    assertThat(winner.reinjectFrom(loser)).isEmpty();
+  }
+
+  @Test
+  void revivesATerminatedRunOnlyOnCommand() {
+    TestBranch winner = loser.fork();
+    loser.signal("scan");
+    winner.terminate();
+
+    assertThat(winner.reinjectFrom(loser)).containsExactly(INPUT_DISPOSITION_LATE);
+    winner.execute(
+        decision ->
+            ReinjectionHandler.deliverLateSignal(
+                decision, winner.getInputs().getLast(), winner.getHistory()));
+    assertThat(winner.getSignalNames()).containsExactly("scan");
+    assertThat(winner.getTasks()).hasSize(1);
+  }
+
+  @Test
+  void startsARunForASignalWithStart() {
+    TestBranch winner = loser.fork();
+    loser.signalWithStart("scan");
+    winner.terminate();
+
+    assertThat(winner.reinjectFrom(loser)).containsExactly(INPUT_DISPOSITION_DELIVERED);
+    assertThat(winner.getSignalNames()).containsExactly("scan");
+  }
+
+  @Test
+  void carriesCancelAndTerminateToTheSameChainOnly() {
+    TestBranch sameChain = loser.fork();
+    TestBranch otherChain = loser.fork();
+    loser.requestCancel();
+    loser.terminate();
+    sameChain.completeTask(continueAsNew());
+    otherChain.completeTask(completeRun("done"));
+    otherChain.start(_ -> {});
+
+    assertThat(sameChain.reinjectFrom(loser))
+        .containsExactly(INPUT_DISPOSITION_DELIVERED, INPUT_DISPOSITION_DELIVERED);
+    assertThat(sameChain.getRun().getStatus()).isEqualTo(WORKFLOW_EXECUTION_STATUS_TERMINATED);
+    assertThat(otherChain.reinjectFrom(loser))
+        .containsExactly(INPUT_DISPOSITION_REFUSED, INPUT_DISPOSITION_REFUSED);
+  }
+
+  @Test
+  void carriesAnAcceptedUpdateOverOnceAndHoldsTheCloseForIt() {
+    TestBranch winner = loser.fork();
+    loser.admitUpdate("u");
+    loser.completeTask(request -> request.addMessages(acceptUpdate("u")));
+    winner.startTask();
+    winner.reinjectFrom(loser);
+
+    assertThat(winner.completeTask(completeRun("done")).rejection()).hasMessage("UnhandledCommand");
+    winner.completeTask(request -> request.addMessages(acceptUpdate("u")));
+    assertThat(winner.getInputIds()).isEqualTo(loser.getInputIds());
+  }
+}

@@ -1,0 +1,60 @@
+package dev.anabranch.engine.reconciliation;
+
+import static dev.anabranch.engine.testing.Commands.scheduleActivity;
+import static dev.anabranch.engine.testing.Commands.toPayloads;
+import static dev.anabranch.engine.testing.Commands.toText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.engine.testing.TestBranch;
+import dev.anabranch.protocol.state.TaskToken;
+import org.junit.jupiter.api.Test;
+
+class SalvageTest {
+  private final TestBranch loser = TestBranch.createStarted();
+
+  @Test
+  void salvagesEachStepAsTheWinnerReachesIt() {
+    loser.completeTask(scheduleActivity("file"));
+    TaskToken token = loser.startActivity(5);
+    TestBranch winner = loser.fork();
+    loser.completeActivity(token, "filed");
+    runStep(loser, "book");
+
+    assertThat(winner.salvageFrom(loser)).isEqualTo(1);
+    assertThat(toText(winner.getEvent(7).getActivityTaskCompletedEventAttributes().getResult()))
+        .isEqualTo("filed");
+    winner.signal("shifts the event IDs");
+    winner.completeTask(scheduleActivity("book"));
+    assertThat(winner.salvageFrom(loser)).isEqualTo(1);
+    winner.completeTask(scheduleActivity("book"));
+    assertThat(winner.salvageFrom(loser)).isZero();
+  }
+
+  @Test
+  void salvagesNothingPastTheFirstDifference() {
+    TestBranch winner = loser.fork();
+    runStep(loser, "file");
+    runStep(loser, "book");
+    winner.completeTask(
+        scheduleActivity("file", command -> command.setInput(toPayloads("other"))),
+        scheduleActivity("book"));
+
+    assertThat(winner.salvageFrom(loser)).isZero();
+  }
+
+  @Test
+  void salvagesNothingAcrossAReset() {
+    TestBranch winner = loser.fork();
+    runStep(loser, "file");
+    winner.completeTask();
+    winner.reset(4);
+    winner.completeTask(scheduleActivity("file"));
+
+    assertThat(winner.salvageFrom(loser)).isZero();
+  }
+
+  private static void runStep(TestBranch branch, String name) {
+    branch.completeTask(scheduleActivity(name));
+    branch.completeActivity(branch.startActivity(branch.getRun().getNextEventId() - 1), name);
+  }
+}
