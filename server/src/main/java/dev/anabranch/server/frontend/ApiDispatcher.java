@@ -52,8 +52,19 @@ public final class ApiDispatcher {
    */
   public <Q extends Message, R extends Message> CompletableFuture<R> call(
       MethodDescriptor<Q, R> method, Q request, CallContext context) {
+    return serveCall(method, request, context, filters);
+  }
+
+  /** Like {@link #call}, without the filters. For calls that the server makes on its own behalf. */
+  public <Q extends Message, R extends Message> CompletableFuture<R> callAsServer(
+      MethodDescriptor<Q, R> method, Q request, CallContext context) {
+    return serveCall(method, request, context, List.of());
+  }
+
+  private <Q extends Message, R> CompletableFuture<R> serveCall(
+      MethodDescriptor<Q, R> method, Q request, CallContext context, List<CallFilter> callFilters) {
     CompletableFuture<R> result = new CompletableFuture<>();
-    invokeHandler(method, request, context)
+    invokeHandler(method, request, context, callFilters)
         .whenComplete(
             (response, failure) -> {
               if (failure == null) {
@@ -69,9 +80,9 @@ public final class ApiDispatcher {
   }
 
   private <Q extends Message, R> CompletableFuture<R> invokeHandler(
-      MethodDescriptor<Q, R> method, Q request, CallContext context) {
+      MethodDescriptor<Q, R> method, Q request, CallContext context, List<CallFilter> callFilters) {
     try {
-      for (CallFilter filter : filters) {
+      for (CallFilter filter : callFilters) {
         filter.checkCall(method, request, context);
       }
       return getHandler(method).handleCall(request, context);

@@ -1,13 +1,17 @@
 package dev.anabranch.server.frontend;
 
+import com.google.common.collect.Comparators;
 import dev.anabranch.cluster.runtime.NodeClock;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** The deadline, cancellation state and headers of one client call. Thread-safe. */
 public final class CallContext {
+  private static final Duration MAX_REPLY_MARGIN = Duration.ofMillis(500);
+
   private final NodeClock clock;
   private final long deadlineNanos;
+  private final long replyMarginNanos;
   private final CallHeaders headers;
   private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
 
@@ -15,6 +19,7 @@ public final class CallContext {
   public CallContext(NodeClock clock, Duration timeout, CallHeaders headers) {
     this.clock = clock;
     this.deadlineNanos = clock.getMonotonicNanos() + timeout.toNanos();
+    this.replyMarginNanos = Math.min(timeout.toNanos() / 16, MAX_REPLY_MARGIN.toNanos());
     this.headers = headers;
   }
 
@@ -24,7 +29,17 @@ public final class CallContext {
 
   /** Returns the time until the deadline, or zero after it. */
   public Duration getRemainingTime() {
-    return Duration.ofNanos(Math.max(0, deadlineNanos - clock.getMonotonicNanos()));
+    return getTimeUntil(deadlineNanos);
+  }
+
+  /** Returns the time until a reply must leave in order to reach the client before its deadline. */
+  public Duration getReplyTime() {
+    return getTimeUntil(deadlineNanos - replyMarginNanos);
+  }
+
+  /** Returns how long a long poll can wait: {@code maxWait}, or less if the deadline is near. */
+  public Duration limitWaitTime(Duration maxWait) {
+    return Comparators.min(maxWait, getTimeUntil(deadlineNanos - 3 * replyMarginNanos));
   }
 
   /** Records that the client has cancelled the call or disconnected. */
@@ -39,5 +54,9 @@ public final class CallContext {
   /** Runs {@code listener} on the cancelling thread, or at once if the call is cancelled. */
   public void addCancellationListener(Runnable listener) {
     cancellation.thenRun(listener);
+  }
+
+  private Duration getTimeUntil(long timeNanos) {
+    return Duration.ofNanos(Math.max(0, timeNanos - clock.getMonotonicNanos()));
   }
 }

@@ -1,14 +1,16 @@
 package dev.anabranch.server.matching;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.transport.PeerMethod;
+import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.matching.FindTaskRequest;
 import dev.anabranch.protocol.matching.Poller;
-import dev.anabranch.protocol.matching.QueueId;
 import dev.anabranch.protocol.matching.ReleaseTaskRequest;
 import dev.anabranch.protocol.matching.StartTaskRequest;
 import dev.anabranch.protocol.matching.StartedTask;
@@ -36,6 +38,7 @@ final class LeaderClient {
   private final String claimIdPrefix;
   private final AtomicLong claimCount = new AtomicLong();
   private final Counter releasedTasks;
+  private final CacheEvictions evictions;
 
   LeaderClient(MatchingContext context, GroupRouter router) {
     this.context = context;
@@ -44,6 +47,11 @@ final class LeaderClient {
     this.claimIdPrefix = Long.toUnsignedString(processId, Character.MAX_RADIX) + "-";
     this.releasedTasks =
         context.runtime().getMeterRegistry().counter("anabranch.matching.released");
+    this.evictions = new CacheEvictions(context, this::startTask);
+  }
+
+  CacheEvictions getEvictions() {
+    return evictions;
   }
 
   String createClaimId() {
@@ -51,17 +59,20 @@ final class LeaderClient {
   }
 
   void startTask(PollClaim claim, TaskHint hint) {
-    Poller poller = claim.getPoller();
+    String stamp = evictions.getStamp(claim.getPoller(), hint.getWorkflowId());
+    Poller poller = claim.getPoller().toBuilder().setEvictionStamp(stamp).build();
     var request = StartTaskRequest.newBuilder().setPoller(poller).setHint(hint).build();
-    callLeader(poller.getQueue(), hint.getWorkflowId(), MatchingMethods.START_TASK, request)
+    WorkflowKey workflow =
+        new WorkflowKey(poller.getQueue().getNamespaceId(), hint.getWorkflowId());
+    callLeader(workflow, MatchingMethods.START_TASK, request)
         .whenComplete(
             (task, failure) -> {
-              if (failure == null) {
-                claim.deliverTask(task);
-              } else if (isOutcomeUnknown(failure)) {
+              if (failure != null) {
                 claim.recoverTask(hint.getWorkflowId());
+              } else if (task.getEvictionStamp().isEmpty()) {
+                claim.deliverTask(task);
               } else {
-                claim.releasePoll();
+                evictions.beginEviction(claim, hint, task);
               }
             });
   }
@@ -69,25 +80,25 @@ final class LeaderClient {
   void findTask(PollClaim claim, String workflowId) {
     Poller poller = claim.getPoller();
     var request = FindTaskRequest.newBuilder().setPoller(poller).setWorkflowId(workflowId).build();
-    new RepeatedCall<>(
-            poller.getQueue(), workflowId, MatchingMethods.FIND_TASK, request, claim::deliverTask)
+    WorkflowKey workflow = new WorkflowKey(poller.getQueue().getNamespaceId(), workflowId);
+    new RepeatedCall<>(workflow, MatchingMethods.FIND_TASK, request, claim::deliverTask)
         .sendRequest();
   }
 
-  void releaseTask(QueueId queue, StartedTask task) {
-    ReleaseTaskRequest.Builder request = ReleaseTaskRequest.newBuilder().setQueue(queue);
-    if (task.hasActivityTask()) {
-      request
-          .setWorkflowId(task.getActivityTask().getWorkflowExecution().getWorkflowId())
-          .setTaskToken(task.getActivityTask().getTaskToken());
-    } else {
-      request
-          .setWorkflowId(task.getWorkflowTask().getWorkflowExecution().getWorkflowId())
-          .setTaskToken(task.getWorkflowTask().getTaskToken());
+  void releaseTask(String namespaceId, StartedTask task) {
+    if (task.getWorkflowTask().hasQuery()) {
+      // The leader offers an unanswered query again by itself.
+      return;
     }
+    ByteString token =
+        task.hasActivityTask()
+            ? task.getActivityTask().getTaskToken()
+            : task.getWorkflowTask().getTaskToken();
+    var request =
+        ReleaseTaskRequest.newBuilder().setTaskToken(token).setIsActivity(task.hasActivityTask());
+    WorkflowKey workflow = new WorkflowKey(namespaceId, TaskTokens.parse(token).getWorkflowId());
     new RepeatedCall<>(
-            queue,
-            request.getWorkflowId(),
+            workflow,
             MatchingMethods.RELEASE_TASK,
             request.build(),
             response -> releasedTasks.increment())
@@ -99,8 +110,7 @@ final class LeaderClient {
   }
 
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLeader(
-      QueueId queue, String workflowId, PeerMethod<Q, R> method, Q request) {
-    WorkflowKey workflow = new WorkflowKey(queue.getNamespaceId(), workflowId);
+      WorkflowKey workflow, PeerMethod<Q, R> method, Q request) {
     GroupId group = workflow.getGroupId(context.topology().getPartitionCount());
     String site = context.topology().getLocalNode().site();
     return router.callLeader(site, group, method, request, CALL_TIMEOUT);
@@ -108,21 +118,15 @@ final class LeaderClient {
 
   /** An idempotent call that is repeated while its outcome is unknown. */
   private final class RepeatedCall<Q extends MessageLite, R extends MessageLite> {
-    private final QueueId queue;
-    private final String workflowId;
+    private final WorkflowKey workflow;
     private final PeerMethod<Q, R> method;
     private final Q request;
     private final Consumer<R> responseHandler;
     private int attemptCount;
 
     RepeatedCall(
-        QueueId queue,
-        String workflowId,
-        PeerMethod<Q, R> method,
-        Q request,
-        Consumer<R> responseHandler) {
-      this.queue = queue;
-      this.workflowId = workflowId;
+        WorkflowKey workflow, PeerMethod<Q, R> method, Q request, Consumer<R> responseHandler) {
+      this.workflow = workflow;
       this.method = method;
       this.request = request;
       this.responseHandler = responseHandler;
@@ -130,17 +134,16 @@ final class LeaderClient {
 
     void sendRequest() {
       attemptCount++;
-      callLeader(queue, workflowId, method, request)
+      callLeader(workflow, method, request)
           .whenComplete(
               (response, failure) -> {
                 if (failure == null) {
                   responseHandler.accept(response);
                 } else if (isOutcomeUnknown(failure) && attemptCount < MAX_ATTEMPT_COUNT) {
-                  context
-                      .getLoop(QueueKey.fromProto(queue))
-                      .schedule(RETRY_DELAY, this::sendRequest);
+                  EventLoop loop = context.runtime().getDataLoops().getFirst();
+                  loop.schedule(RETRY_DELAY, this::sendRequest);
                 } else {
-                  LOGGER.debug("{} failed for workflow {}", method.name(), workflowId, failure);
+                  LOGGER.debug("{} failed for workflow {}", method.name(), workflow, failure);
                 }
               });
     }

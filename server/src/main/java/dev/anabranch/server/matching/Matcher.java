@@ -1,20 +1,18 @@
 package dev.anabranch.server.matching;
 
-import com.google.rpc.Code;
+import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.Transport;
-import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.matching.AnnounceTasksResponse;
 import dev.anabranch.protocol.matching.AssignTasksResponse;
 import dev.anabranch.protocol.matching.QueueDescription;
 import dev.anabranch.protocol.matching.QueueId;
+import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskBatch;
 import dev.anabranch.protocol.matching.TaskHint;
-import io.temporal.api.enums.v1.ResourceExhaustedCause;
-import io.temporal.api.errordetails.v1.ResourceExhaustedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +45,7 @@ public final class Matcher {
 
   /** Holds a poll on this node until a task is started for it or it expires. */
   public Poll addPoll(PollRequest request) {
-    requireBelowLimit("open polls", pollCount.get(), MAX_POLL_COUNT);
+    ResourceErrors.requireBelowLimit("open polls on this node", pollCount.get(), MAX_POLL_COUNT);
     Poll poll = null;
     while (poll == null) {
       poll = queues.computeIfAbsent(request.queue(), this::createQueue).addPoll(request);
@@ -66,6 +64,21 @@ public final class Matcher {
   /** Offers one task that has no backlog row. The caller repeats the offer while the task waits. */
   public void offerTask(QueueKey key, TaskHint hint) {
     context.selector().offerTasks(key, List.of(hint), 0);
+  }
+
+  /** Gives a started task back to its workflow, because no worker will receive it. */
+  public void releaseTask(String namespaceId, StartedTask task) {
+    leaderClient.releaseTask(namespaceId, task);
+  }
+
+  /** Takes a worker's report on a task. Returns false unless it was an eviction task. */
+  public boolean confirmEviction(ByteString taskToken) {
+    return leaderClient.getEvictions().confirmEviction(taskToken);
+  }
+
+  /** Returns an ID, unique in the deployment, under which tasks can be started. */
+  public String createClaimId() {
+    return leaderClient.createClaimId();
   }
 
   /** Ends the idle polls of one worker on one queue, without a task. */
@@ -97,24 +110,18 @@ public final class Matcher {
     return collected.thenApply(last -> descriptions);
   }
 
+  public NodeId getRendezvousNode(QueueKey key) {
+    return context.selector().getPrimaryNode(key);
+  }
+
   MatchingContext getContext() {
     return context;
   }
 
   private PollQueue createQueue(QueueKey key) {
-    requireBelowLimit("polled task queues", queues.size(), MAX_QUEUE_COUNT);
+    ResourceErrors.requireBelowLimit(
+        "polled task queues on this node", queues.size(), MAX_QUEUE_COUNT);
     return new PollQueue(context, leaderClient, key, queue -> queues.remove(key, queue));
-  }
-
-  private static void requireBelowLimit(String subject, int count, int limit) {
-    if (count >= limit) {
-      throw new ApiException(
-          Code.RESOURCE_EXHAUSTED,
-          "This node has %d %s; the limit is %d".formatted(count, subject, limit),
-          ResourceExhaustedFailure.newBuilder()
-              .setCause(ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_CONCURRENT_LIMIT)
-              .build());
-    }
   }
 
   private CompletableFuture<AssignTasksResponse> assignTasks(NodeId source, TaskBatch batch) {

@@ -2,6 +2,7 @@ package dev.anabranch.server.matching;
 
 import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.matching.StartedTask;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A poll that is set aside for one attempt to start a task. The holder ends the claim with exactly
@@ -33,9 +34,10 @@ public final class PollClaim {
     return poller;
   }
 
-  /** Hands {@code task} to the worker, or releases the poll if it holds no task. */
+  /** Hands {@code task} to the worker, or releases the poll if nothing was started. */
   public void deliverTask(StartedTask task) {
-    if (task.getTaskCase() == StartedTask.TaskCase.TASK_NOT_SET) {
+    if (task.getTaskCase() == StartedTask.TaskCase.TASK_NOT_SET
+        || !task.getEvictionStamp().isEmpty()) {
       releasePoll();
     } else {
       queue.deliverTask(this, task);
@@ -51,6 +53,15 @@ public final class PollClaim {
   public void recoverTask(String workflowId) {
     releasePoll();
     queue.getLeaderClient().findTask(this, workflowId);
+  }
+
+  /** Ends the claim. Returns false, and drops {@code task}, if the worker has no open poll. */
+  boolean offerTask(StartedTask task) {
+    return queue.offerTask(this, task);
+  }
+
+  @Nullable PollClaim claimPollOfSameWorker() {
+    return queue.claimPollOfSameWorker(poll);
   }
 
   Poll getPoll() {

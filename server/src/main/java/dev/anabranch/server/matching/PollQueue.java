@@ -104,7 +104,7 @@ final class PollQueue {
   /** Claims a poll for a new task, unless older tasks wait or the queue has a rate limit. */
   synchronized @Nullable PollClaim reservePoll() {
     boolean isAvailable = polls.getIdleCount() > 0 && !hasBacklog && maxTasksPerSecond.isEmpty();
-    return isAvailable ? claimPoll() : null;
+    return isAvailable ? claimPoll(polls.getFirstIdlePoll()) : null;
   }
 
   AssignTasksResponse assignTasks(NodeId source, TaskBatch batch) {
@@ -174,14 +174,29 @@ final class PollQueue {
   void deliverTask(PollClaim claim, StartedTask task) {
     Poll poll;
     synchronized (this) {
-      poll = polls.endPollOfSameWorker(claim.getPoll());
+      poll = endPollOfSameWorker(claim);
       if (poll == null) {
         holdUndeliveredTask(new UndeliveredTask(claim.getPoll().getRequest(), task));
         return;
       }
-      lastActivityNanos = context.getNowNanos();
     }
     poll.getResult().complete(task);
+  }
+
+  /** Like {@link #deliverTask}, but returns false instead of holding the task. */
+  boolean offerTask(PollClaim claim, StartedTask task) {
+    Poll poll = endPollOfSameWorker(claim);
+    return poll != null && poll.getResult().complete(task);
+  }
+
+  synchronized @Nullable PollClaim claimPollOfSameWorker(Poll previousPoll) {
+    Poll poll = polls.findIdlePollOfSameWorker(previousPoll);
+    return poll == null ? null : claimPoll(poll);
+  }
+
+  private synchronized @Nullable Poll endPollOfSameWorker(PollClaim claim) {
+    lastActivityNanos = context.getNowNanos();
+    return polls.endPollOfSameWorker(claim.getPoll());
   }
 
   private void recordPoll(PollRequest request) {
@@ -206,7 +221,7 @@ final class PollQueue {
         return;
       }
     }
-    leaderClient.releaseTask(queueId, undeliveredTask.task());
+    leaderClient.releaseTask(key.namespaceId(), undeliveredTask.task());
   }
 
   private @Nullable StartedTask takeUndeliveredTask(PollRequest request) {
@@ -218,10 +233,9 @@ final class PollQueue {
     return null;
   }
 
-  private PollClaim claimPoll() {
+  private PollClaim claimPoll(Poll poll) {
     long nowNanos = context.getNowNanos();
-    PollClaim claim =
-        new PollClaim(this, polls.takeIdlePoll(), leaderClient.createClaimId(), nowNanos);
+    PollClaim claim = new PollClaim(this, poll, leaderClient.createClaimId(), nowNanos);
     polls.addClaim(claim);
     scheduleTimer(nowNanos + PollSet.CLAIM_TIMEOUT.toNanos());
     return claim;
@@ -230,7 +244,7 @@ final class PollQueue {
   private List<PollClaim> claimPolls(TaskBatch batch) {
     List<PollClaim> claims = new ArrayList<>();
     while (claims.size() < batch.getHintsCount() && polls.getIdleCount() > 0) {
-      claims.add(claimPoll());
+      claims.add(claimPoll(polls.getFirstIdlePoll()));
     }
     return claims;
   }

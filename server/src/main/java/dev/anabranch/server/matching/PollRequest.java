@@ -16,6 +16,9 @@ public record PollRequest(
     String cacheKey,
     OptionalDouble maxTasksPerSecond,
     Duration timeout) {
+  /** The rate that stands for no limit in Temporal's API. */
+  public static final double UNLIMITED_TASKS_PER_SECOND = 100_000;
+
   boolean isFromSameWorker(PollRequest other) {
     return identity.equals(other.identity) && cacheKey.equals(other.cacheKey);
   }

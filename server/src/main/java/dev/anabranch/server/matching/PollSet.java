@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
@@ -36,12 +35,17 @@ final class PollSet {
     idlePolls.add(poll);
   }
 
-  /** Removes the poll that has waited longest. Follow it with {@link #addClaim}. */
-  Poll takeIdlePoll() {
-    return idlePolls.removeFirst();
+  /** Returns the poll that has waited longest. */
+  Poll getFirstIdlePoll() {
+    return idlePolls.getFirst();
+  }
+
+  @Nullable Poll findIdlePollOfSameWorker(Poll poll) {
+    return findPollOfSameWorker(idlePolls.stream(), poll);
   }
 
   void addClaim(PollClaim claim) {
+    idlePolls.remove(claim.getPoll());
     claims.put(claim.getPoll(), claim);
   }
 
@@ -79,16 +83,20 @@ final class PollSet {
     if (endPoll(poll)) {
       return poll;
     }
-    Optional<Poll> substitute =
-        Stream.concat(idlePolls.stream(), claims.keySet().stream())
-            .filter(candidate -> candidate.getRequest().isFromSameWorker(poll.getRequest()))
-            .findFirst();
-    substitute.ifPresent(this::endPoll);
-    return substitute.orElse(null);
+    Poll substitute =
+        findPollOfSameWorker(Stream.concat(idlePolls.stream(), claims.keySet().stream()), poll);
+    return substitute != null && endPoll(substitute) ? substitute : null;
   }
 
   /** Returns the time from {@code nowNanos} to the first expiry of an idle poll. */
   OptionalLong getNanosUntilExpiry(long nowNanos) {
     return idlePolls.stream().mapToLong(poll -> poll.getExpiryNanos() - nowNanos).min();
+  }
+
+  private static @Nullable Poll findPollOfSameWorker(Stream<Poll> candidates, Poll poll) {
+    return candidates
+        .filter(candidate -> candidate.getRequest().isFromSameWorker(poll.getRequest()))
+        .findFirst()
+        .orElse(null);
   }
 }

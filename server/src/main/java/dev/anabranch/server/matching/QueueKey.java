@@ -1,5 +1,6 @@
 package dev.anabranch.server.matching;
 
+import dev.anabranch.engine.state.DispatchableTask;
 import dev.anabranch.protocol.matching.QueueId;
 import io.temporal.api.enums.v1.TaskQueueType;
 
@@ -11,6 +12,12 @@ public record QueueKey(String namespaceId, String name, boolean isActivityQueue)
 
   public static QueueKey forActivities(String namespaceId, String name) {
     return new QueueKey(namespaceId, name, true);
+  }
+
+  /** Returns the queue to which {@code task} goes first, which can be a sticky queue. */
+  public static QueueKey forTask(String namespaceId, DispatchableTask task) {
+    String name = task.stickyQueue().isEmpty() ? task.taskQueue() : task.stickyQueue();
+    return new QueueKey(namespaceId, name, task.type() == TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY);
   }
 
   public static QueueKey fromProto(QueueId queue) {

@@ -10,13 +10,10 @@ import java.util.SequencedMap;
 final class RecentPollers {
   private static final int MAX_POLLER_COUNT = 1_000;
 
-  /** What Temporal reports for a worker that declares no rate limit. */
-  private static final double DEFAULT_TASKS_PER_SECOND = 100_000;
-
   private final SequencedMap<String, LastPoll> pollsByIdentity = new LinkedHashMap<>();
 
   void recordPoll(PollRequest request, long wallClockMillis) {
-    double rate = request.maxTasksPerSecond().orElse(DEFAULT_TASKS_PER_SECOND);
+    double rate = request.maxTasksPerSecond().orElse(PollRequest.UNLIMITED_TASKS_PER_SECOND);
     pollsByIdentity.putLast(request.identity(), new LastPoll(wallClockMillis, rate));
     if (pollsByIdentity.size() > MAX_POLLER_COUNT) {
       pollsByIdentity.pollFirstEntry();

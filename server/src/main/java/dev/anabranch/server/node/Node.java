@@ -13,6 +13,10 @@ import dev.anabranch.server.admin.AdminModule;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.failover.FailoverModule;
 import dev.anabranch.server.frontend.ApiDispatcher;
+import dev.anabranch.server.frontend.WorkflowApi;
+import dev.anabranch.server.partition.PartitionHost;
+import dev.anabranch.server.partition.PartitionOptions;
+import dev.anabranch.server.replication.ReplicationContext;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +35,7 @@ public final class Node implements AutoCloseable {
   private final Membership membership;
   private final FailoverModule failover;
   private final ApiDispatcher api;
+  private final WorkflowApi workflowApi;
 
   private Node(NodeConfig config, NodeEnvironment environment) throws IOException {
     NodeRuntime runtime = environment.runtime();
@@ -49,6 +54,25 @@ public final class Node implements AutoCloseable {
     GroupRouter router = membership.getRouter();
     Topology topology = membership.getTopology();
     failover = new FailoverModule(runtime, transport, router, topology, config.namespaces());
+    ReplicationContext replication =
+        new ReplicationContext(
+            runtime,
+            topology,
+            router,
+            failover.getDirectory(),
+            failover.getAuthority(),
+            ReplicationContext.DEFAULT_LOG_LIMIT_BYTES);
+    PartitionHost partitionHost = new PartitionHost(replication, PartitionOptions.DEFAULTS);
+    workflowApi =
+        new WorkflowApi(
+            runtime,
+            topology,
+            transport,
+            router,
+            failover.getDirectory(),
+            failover.getAuthority(),
+            partitionHost,
+            api);
     new AdminModule(runtime, router, topology, failover, config.deployment()).registerCalls(api);
     new NodeApi(membership).registerHandlers(api);
   }
@@ -64,6 +88,10 @@ public final class Node implements AutoCloseable {
 
   public ApiDispatcher getApi() {
     return api;
+  }
+
+  public WorkflowApi getWorkflowApi() {
+    return workflowApi;
   }
 
   public Membership getMembership() {

@@ -135,6 +135,7 @@ public final class GrpcListener implements AutoCloseable {
         .channelType(
             Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .directExecutor()
+        .addTransportFilter(ResponseBudget.createTransportFilter())
         .maxInboundMessageSize(MAX_FRAME_BYTES)
         .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
         // SDKs ping as often as every 10 s, also with no call open.

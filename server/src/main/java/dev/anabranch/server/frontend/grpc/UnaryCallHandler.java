@@ -8,6 +8,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.CallHeaders;
+import dev.anabranch.server.workflow.WorkflowMethod;
 import io.grpc.Context;
 import io.grpc.Deadline;
 import io.grpc.Metadata;
@@ -20,6 +21,7 @@ import io.grpc.protobuf.StatusProto;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the calls of one unary gRPC method to the {@link ApiDispatcher}. */
@@ -28,6 +30,13 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
   /** Applies to a call without a deadline, and caps longer deadlines. */
   private static final Duration MAX_CALL_TIMEOUT = Duration.ofMinutes(10);
 
+  /**
+   * A response up to this size is always sent: it can acknowledge a write, and an error is no
+   * smaller.
+   */
+  private static final int SMALL_RESPONSE_BYTES = 256;
+
+  private static final long CALL_CLOSED = -1;
   private static final Metadata.Key<String> CLIENT_NAME = createKey("client-name");
   private static final Metadata.Key<String> REDIRECTION = createKey("xdc-redirection");
   private static final Metadata.Key<String> AUTHORIZATION = createKey("authorization");
@@ -37,14 +46,11 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
   private final ApiDispatcher dispatcher;
   private final NodeClock clock;
 
-  @SuppressWarnings("unchecked") // A generated message's parser returns that message's type.
   UnaryCallHandler(MethodDescriptor<Q, R> method, ApiDispatcher dispatcher, NodeClock clock) {
     this.method = method;
     this.dispatcher = dispatcher;
     this.clock = clock;
-    var marshaller = (MethodDescriptor.PrototypeMarshaller<Q>) method.getRequestMarshaller();
-    Q prototype = Objects.requireNonNull(marshaller.getMessagePrototype());
-    this.requestParser = (Parser<Q>) prototype.getParserForType();
+    this.requestParser = WorkflowMethod.getParser(method.getRequestMarshaller());
   }
 
   @Override
@@ -77,17 +83,24 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
   private final class CallListener extends ServerCall.Listener<RequestFrame> {
     private final ServerCall<RequestFrame, R> call;
     private final CallContext context;
+    private final ResponseBudget budget;
+
+    /** The size of the unread response, or {@link #CALL_CLOSED}. */
+    private final AtomicLong unreadBytes = new AtomicLong();
+
     private boolean hasRequest;
 
     CallListener(ServerCall<RequestFrame, R> call, CallContext context) {
       this.call = call;
       this.context = context;
+      this.budget = Objects.requireNonNull(call.getAttributes().get(ResponseBudget.ATTRIBUTE));
     }
 
     @Override
     public void onMessage(RequestFrame frame) {
       hasRequest = true;
       try {
+        budget.requireCapacity();
         dispatcher
             .call(method, frame.parseRequest(requestParser), context)
             .whenComplete(this::endCall);
@@ -106,6 +119,12 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
     @Override
     public void onCancel() {
       context.cancelCall();
+      onComplete();
+    }
+
+    @Override
+    public void onComplete() {
+      budget.addBytes(-Math.max(0, unreadBytes.getAndSet(CALL_CLOSED)));
     }
 
     private void endCall(R response, @Nullable Throwable failure) {
@@ -113,9 +132,24 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
         sendError(ApiException.fromFailure(failure));
         return;
       }
-      call.sendHeaders(new Metadata());
-      call.sendMessage(response);
-      call.close(Status.OK, new Metadata());
+      try {
+        sendResponse(response);
+      } catch (ApiException error) {
+        sendError(error);
+      }
+    }
+
+    private void sendResponse(R response) {
+      int size = response.getSerializedSize();
+      if (size > SMALL_RESPONSE_BYTES) {
+        budget.requireCapacity();
+      }
+      if (unreadBytes.compareAndSet(0, size)) {
+        budget.addBytes(size);
+        call.sendHeaders(new Metadata());
+        call.sendMessage(response);
+        call.close(Status.OK, new Metadata());
+      }
     }
 
     private void sendError(ApiException error) {

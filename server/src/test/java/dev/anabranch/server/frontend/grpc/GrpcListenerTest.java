@@ -1,18 +1,21 @@
 package dev.anabranch.server.frontend.grpc;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.rpc.Code;
-import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
+import dev.anabranch.server.frontend.ManualClock;
 import io.grpc.CallOptions;
+import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
+import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.health.v1.HealthCheckRequest;
@@ -41,19 +44,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class GrpcListenerTest {
-  private static final NodeClock FIXED_CLOCK =
-      new NodeClock() {
-        @Override
-        public long getMonotonicNanos() {
-          return 0;
-        }
-
-        @Override
-        public long getWallClockMillis() {
-          return 0;
-        }
-      };
-
   private final ApiDispatcher dispatcher = new ApiDispatcher(new SimpleMeterRegistry());
   private GrpcListener listener;
   private ManagedChannel channel;
@@ -62,7 +52,7 @@ class GrpcListenerTest {
   @BeforeEach
   void startListener() throws IOException {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    listener = GrpcListener.start(address, null, dispatcher, FIXED_CLOCK, List.of());
+    listener = GrpcListener.start(address, null, dispatcher, new ManualClock(), List.of());
     channel =
         ManagedChannelBuilder.forAddress(address.getHostString(), listener.getPort())
             .usePlaintext()
@@ -147,6 +137,33 @@ class GrpcListenerTest {
     call.cancel(true);
 
     assertThat(cancelled.join()).isTrue();
+  }
+
+  @Test
+  void refusesAConnectionThatDoesNotReadItsResponses() {
+    var response = DescribeNamespaceResponse.newBuilder();
+    response.getNamespaceInfoBuilder().setDescription("x".repeat(3 << 20));
+    var method = WorkflowServiceGrpc.getDescribeNamespaceMethod();
+    dispatcher.register(method, (request, context) -> completedFuture(response.build()));
+    CompletableFuture<Status> firstStatus = new CompletableFuture<>();
+    var statusListener =
+        new ClientCall.Listener<DescribeNamespaceResponse>() {
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            firstStatus.complete(status);
+          }
+        };
+
+    // No call requests its message, so flow control keeps the responses on the server.
+    for (long bytes = 0; bytes < 2 * ResponseBudget.MAX_CONNECTION_BYTES; bytes += 3 << 20) {
+      var call = channel.newCall(method, CallOptions.DEFAULT);
+      call.start(statusListener, new Metadata());
+      call.sendMessage(createRequest("freight"));
+      call.halfClose();
+    }
+
+    assertThat(firstStatus.join().getCode()).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+    assertThat(firstStatus.join().getDescription()).contains("has not read");
   }
 
   @Test

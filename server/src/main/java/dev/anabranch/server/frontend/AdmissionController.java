@@ -1,0 +1,110 @@
+package dev.anabranch.server.frontend;
+
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.matching.ResourceErrors;
+import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.workflow.WorkflowMethod;
+import io.temporal.api.enums.v1.ResourceExhaustedCause;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
+
+/**
+ * Bounds the workflow calls in progress on this node, and refuses the rest before they cost a
+ * partition anything. Concurrent admissions can exceed a limit by one call each. Thread-safe.
+ *
+ * <p>A namespace can hold only as many calls as the node has free. One namespace alone therefore
+ * gets half of the capacity, and another always finds room.
+ */
+final class AdmissionController {
+  static final int MAX_CALL_COUNT = 64_000;
+  static final int MAX_CALLS_PER_WORKFLOW = 10_000;
+  static final int MAX_LONG_POLL_COUNT = 100_000;
+  static final long MAX_REQUEST_BYTES = 128 << 20;
+
+  /** Workflows share counters by hash, which bounds the memory and needs no removal. */
+  private static final int WORKFLOW_COUNTER_COUNT = 16_384;
+
+  private final NodeClock clock;
+  private final OverloadDetector overloadDetector;
+  private final AtomicInteger callCount = new AtomicInteger();
+  private final AtomicInteger longPollCount = new AtomicInteger();
+  private final AtomicLong requestBytes = new AtomicLong();
+  private final AtomicIntegerArray workflowCallCounts =
+      new AtomicIntegerArray(WORKFLOW_COUNTER_COUNT);
+  private final Map<String, NamespaceLimits> limitsByNamespace = new ConcurrentHashMap<>();
+
+  AdmissionController(NodeClock clock) {
+    this.clock = clock;
+    this.overloadDetector = new OverloadDetector(clock.getMonotonicNanos());
+  }
+
+  /**
+   * Returns the task to run when the call ends.
+   *
+   * @throws ApiException {@code RESOURCE_EXHAUSTED}, which names the limit
+   */
+  Runnable admitCall(
+      NamespaceRecord namespace, WorkflowKey key, WorkflowMethod<?, ?> method, int requestSize) {
+    CallPriority priority = CallPriority.forMethod(method);
+    NamespaceLimits limits =
+        limitsByNamespace.computeIfAbsent(namespace.getId(), id -> new NamespaceLimits());
+    ResourceErrors.requireBelowLimit(
+        "bytes of requests in progress on this node",
+        requestBytes.get(),
+        priority.getShare(MAX_REQUEST_BYTES));
+    int workflowIndex = Math.floorMod(key.workflowId().hashCode(), WORKFLOW_COUNTER_COUNT);
+    if (method.isLongPoll()) {
+      ResourceErrors.requireBelowLimit(
+          "history, update and query waits on this node", longPollCount.get(), MAX_LONG_POLL_COUNT);
+    } else {
+      checkCapacity(priority, limits, workflowIndex);
+    }
+    limits.checkRate(namespace, priority, clock.getMonotonicNanos());
+    IntConsumer addCalls =
+        count -> {
+          requestBytes.addAndGet((long) count * requestSize);
+          if (method.isLongPoll()) {
+            longPollCount.addAndGet(count);
+          } else {
+            callCount.addAndGet(count);
+            limits.getCallCount().addAndGet(count);
+            workflowCallCounts.addAndGet(workflowIndex, count);
+          }
+        };
+    addCalls.accept(1);
+    return () -> addCalls.accept(-1);
+  }
+
+  /** Reports a call that the local site served at the first attempt. */
+  void recordSuccess(WorkflowMethod<?, ?> method, long startNanos) {
+    if (CallPriority.forMethod(method) == CallPriority.TASK_RESULT) {
+      long nowNanos = clock.getMonotonicNanos();
+      overloadDetector.recordLatency(nowNanos - startNanos, nowNanos);
+    }
+  }
+
+  private void checkCapacity(CallPriority priority, NamespaceLimits limits, int workflowIndex) {
+    if (priority == CallPriority.START
+        && overloadDetector.isOverloaded(clock.getMonotonicNanos())) {
+      throw Errors.createResourceExhausted(
+          ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_SYSTEM_OVERLOADED,
+          "New workflows are refused while most task results take over %d ms to store"
+              .formatted(OverloadDetector.SLOW_LATENCY.toMillis()));
+    }
+    long freeCount = Math.max(0, priority.getShare(MAX_CALL_COUNT) - callCount.get());
+    ResourceErrors.requireBelowLimit(
+        "calls of this namespace in progress on this node", limits.getCallCount().get(), freeCount);
+    if (priority != CallPriority.TASK_RESULT) {
+      ResourceErrors.requireBelowLimit(
+          "calls to this workflow ID in progress on this node",
+          workflowCallCounts.get(workflowIndex),
+          MAX_CALLS_PER_WORKFLOW);
+    }
+  }
+}

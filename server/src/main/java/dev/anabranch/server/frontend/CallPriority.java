@@ -1,0 +1,34 @@
+package dev.anabranch.server.frontend;
+
+import dev.anabranch.server.workflow.CallKind;
+import dev.anabranch.server.workflow.WorkflowMethod;
+import dev.anabranch.server.workflow.WorkflowMethods;
+
+/**
+ * The order in which calls are refused under load: work that adds load before work that ends it.
+ */
+enum CallPriority {
+  START(25),
+  CLIENT(60),
+  TASK_RESULT(100);
+
+  private final int capacityPercent;
+
+  CallPriority(int capacityPercent) {
+    this.capacityPercent = capacityPercent;
+  }
+
+  static CallPriority forMethod(WorkflowMethod<?, ?> method) {
+    if (method.equals(WorkflowMethods.START) || method.equals(WorkflowMethods.SIGNAL_WITH_START)) {
+      return START;
+    }
+    return method.kind() == CallKind.RELAYED && !method.isLongPoll() ? TASK_RESULT : CLIENT;
+  }
+
+  /**
+   * Returns how much of {@code capacity} can be in use when a call of this priority is admitted.
+   */
+  long getShare(long capacity) {
+    return capacity * capacityPercent / 100;
+  }
+}

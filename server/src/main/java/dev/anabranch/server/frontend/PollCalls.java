@@ -1,0 +1,181 @@
+package dev.anabranch.server.frontend;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.server.matching.Matcher;
+import dev.anabranch.server.matching.Poll;
+import dev.anabranch.server.matching.PollRequest;
+import dev.anabranch.server.matching.QueueKey;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import io.temporal.api.common.v1.WorkerVersionCapabilities;
+import io.temporal.api.deployment.v1.WorkerDeploymentOptions;
+import io.temporal.api.enums.v1.WorkerVersioningMode;
+import io.temporal.api.taskqueue.v1.TaskQueue;
+import io.temporal.api.taskqueue.v1.TaskQueueMetadata;
+import io.temporal.api.taskqueue.v1.TaskQueuePartitionMetadata;
+import io.temporal.api.workflowservice.v1.DescribeTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.DescribeTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.ListTaskQueuePartitionsRequest;
+import io.temporal.api.workflowservice.v1.ListTaskQueuePartitionsResponse;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.ShutdownWorkerRequest;
+import io.temporal.api.workflowservice.v1.ShutdownWorkerResponse;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.OptionalDouble;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Task polls and the other calls that address a task queue. A site that is not active holds polls
+ * like any other, so its workers get tasks as soon as it activates.
+ */
+final class PollCalls {
+  private static final Duration MAX_POLL_TIME = Duration.ofSeconds(60);
+
+  private final NamespaceDirectory directory;
+  private final Matcher matcher;
+  private final NodeClock clock;
+  private volatile boolean isRefusingPolls;
+
+  PollCalls(NamespaceDirectory directory, Matcher matcher, NodeClock clock) {
+    this.directory = directory;
+    this.matcher = matcher;
+    this.clock = clock;
+  }
+
+  void registerHandlers(ApiDispatcher dispatcher) {
+    dispatcher.register(
+        WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(), this::pollWorkflowTask);
+    dispatcher.register(WorkflowServiceGrpc.getPollActivityTaskQueueMethod(), this::pollActivity);
+    dispatcher.register(WorkflowServiceGrpc.getShutdownWorkerMethod(), this::shutDownWorker);
+    dispatcher.register(WorkflowServiceGrpc.getDescribeTaskQueueMethod(), this::describeQueue);
+    dispatcher.register(
+        WorkflowServiceGrpc.getListTaskQueuePartitionsMethod(), this::listQueuePartitions);
+  }
+
+  void refuseNewPolls() {
+    isRefusingPolls = true;
+  }
+
+  private CompletableFuture<PollWorkflowTaskQueueResponse> pollWorkflowTask(
+      PollWorkflowTaskQueueRequest request, CallContext context) {
+    requireUnversioned(request.getDeploymentOptions(), request.getWorkerVersionCapabilities());
+    WorkflowRouter.requireIdLength("WorkerInstanceKey", request.getWorkerInstanceKey());
+    PollRequest poll =
+        new PollRequest(
+            resolveQueue(request.getNamespace(), request.getTaskQueue(), false),
+            request.getIdentity(),
+            getCacheKey(request, context.getHeaders()),
+            OptionalDouble.empty(),
+            context.limitWaitTime(MAX_POLL_TIME));
+    return awaitTask(poll, context).thenApply(StartedTask::getWorkflowTask);
+  }
+
+  private CompletableFuture<PollActivityTaskQueueResponse> pollActivity(
+      PollActivityTaskQueueRequest request, CallContext context) {
+    requireUnversioned(request.getDeploymentOptions(), request.getWorkerVersionCapabilities());
+    PollRequest poll =
+        new PollRequest(
+            resolveQueue(request.getNamespace(), request.getTaskQueue(), true),
+            request.getIdentity(),
+            "",
+            parseRateLimit(request.getTaskQueueMetadata()),
+            context.limitWaitTime(MAX_POLL_TIME));
+    return awaitTask(poll, context).thenApply(StartedTask::getActivityTask);
+  }
+
+  private CompletableFuture<StartedTask> awaitTask(PollRequest request, CallContext context) {
+    WorkflowRouter.requireIdLength("Identity", request.identity());
+    if (isRefusingPolls) {
+      throw new ApiException(Code.UNAVAILABLE, "This node is shutting down.");
+    }
+    if (context.isCancelled() || request.timeout().isZero()) {
+      return completedFuture(StartedTask.getDefaultInstance());
+    }
+    Poll poll = matcher.addPoll(request);
+    context.addCancellationListener(poll::cancelPoll);
+    return poll.getResult();
+  }
+
+  private CompletableFuture<ShutdownWorkerResponse> shutDownWorker(
+      ShutdownWorkerRequest request, CallContext context) {
+    String namespaceId = directory.getByName(request.getNamespace()).getId();
+    QueueKey stickyQueue = QueueKey.forWorkflowTasks(namespaceId, request.getStickyTaskQueue());
+    matcher.endPolls(stickyQueue, request.getIdentity());
+    return completedFuture(ShutdownWorkerResponse.getDefaultInstance());
+  }
+
+  private CompletableFuture<DescribeTaskQueueResponse> describeQueue(
+      DescribeTaskQueueRequest request, CallContext context) {
+    QueueKey queue = resolveQueue(request.getNamespace(), request.getTaskQueue(), false);
+    return new QueueDescriber(matcher, clock).describeQueue(queue, request);
+  }
+
+  private CompletableFuture<ListTaskQueuePartitionsResponse> listQueuePartitions(
+      ListTaskQueuePartitionsRequest request, CallContext context) {
+    QueueKey queue = resolveQueue(request.getNamespace(), request.getTaskQueue(), false);
+    QueueKey activityQueue = QueueKey.forActivities(queue.namespaceId(), queue.name());
+    return completedFuture(
+        ListTaskQueuePartitionsResponse.newBuilder()
+            .addWorkflowTaskQueuePartitions(describePartition(queue))
+            .addActivityTaskQueuePartitions(describePartition(activityQueue))
+            .build());
+  }
+
+  private TaskQueuePartitionMetadata describePartition(QueueKey queue) {
+    return TaskQueuePartitionMetadata.newBuilder()
+        .setKey(queue.name())
+        .setOwnerHostName(matcher.getRendezvousNode(queue).toString())
+        .build();
+  }
+
+  private QueueKey resolveQueue(String namespace, TaskQueue taskQueue, boolean isActivityQueue) {
+    String namespaceId = directory.getByName(namespace).getId();
+    if (taskQueue.getName().isEmpty()) {
+      throw new ApiException(Code.INVALID_ARGUMENT, "TaskQueue is not set on request.");
+    }
+    WorkflowRouter.requireIdLength("TaskQueue", taskQueue.getName());
+    return new QueueKey(namespaceId, taskQueue.getName(), isActivityQueue);
+  }
+
+  /** The Java and Go SDKs replace a cached run when they get its full history. Others may not. */
+  private static String getCacheKey(PollWorkflowTaskQueueRequest request, CallHeaders headers) {
+    return switch (headers.clientName()) {
+      case "temporal-java", "temporal-go", "" -> "";
+      default -> request.getWorkerInstanceKey() + "/" + request.getIdentity();
+    };
+  }
+
+  private static OptionalDouble parseRateLimit(TaskQueueMetadata metadata) {
+    if (!metadata.hasMaxTasksPerSecond()) {
+      return OptionalDouble.empty();
+    }
+    double rate = metadata.getMaxTasksPerSecond().getValue();
+    if (Double.isNaN(rate) || rate < 0) {
+      throw new ApiException(
+          Code.INVALID_ARGUMENT, "max_tasks_per_second must not be negative: " + rate);
+    }
+    // The Go SDK declares its default of 100,000 on every poll, and means no limit by it.
+    return rate >= PollRequest.UNLIMITED_TASKS_PER_SECOND
+        ? OptionalDouble.empty()
+        : OptionalDouble.of(rate);
+  }
+
+  private static void requireUnversioned(
+      WorkerDeploymentOptions deployment, WorkerVersionCapabilities capabilities) {
+    if (deployment.getWorkerVersioningMode()
+            == WorkerVersioningMode.WORKER_VERSIONING_MODE_VERSIONED
+        || capabilities.getUseVersioning()) {
+      throw new ApiException(
+          Code.UNIMPLEMENTED,
+          "Anabranch does not implement worker versioning; turn it off in the worker's options");
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package dev.anabranch.server.frontend;
+
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.failover.Authority;
+import dev.anabranch.server.failover.NamespaceAuthority;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.workflow.CallKind;
+import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
+
+/**
+ * Chooses the site that serves a call. The choice only routes: the partition that receives a write
+ * checks its own lease and fence (R1).
+ */
+final class SiteSelector {
+  private final String localSite;
+  private final NamespaceDirectory directory;
+  private final NamespaceAuthority authority;
+
+  SiteSelector(String localSite, NamespaceDirectory directory, NamespaceAuthority authority) {
+    this.localSite = localSite;
+    this.directory = directory;
+    this.authority = authority;
+  }
+
+  boolean isLocal(String site) {
+    return site.equals(localSite);
+  }
+
+  /** Returns the site to call. The local site refuses a write unless it is active. */
+  String selectSite(String namespaceId, CallKind kind, CallHeaders headers) {
+    NamespaceRecord namespace = getNamespace(namespaceId);
+    if (!namespace.getSitesList().contains(localSite)) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "Namespace %s is not stored at site %s; it is active at site %s"
+              .formatted(namespace.getName(), localSite, namespace.getActiveSite()),
+          NamespaceNotActiveFailure.newBuilder()
+              .setNamespace(namespace.getName())
+              .setCurrentCluster(localSite)
+              .setActiveCluster(namespace.getActiveSite())
+              .build());
+    }
+    if (canRelay(namespace, kind, headers)
+        && authority.getAuthority(namespaceId) instanceof Authority.Standby standby) {
+      return standby.activeSite();
+    }
+    return localSite;
+  }
+
+  /** Returns whether a call that failed with {@code error} can soon succeed. */
+  boolean canRetry(String namespaceId, CallKind kind, CallHeaders headers, ApiException error) {
+    NamespaceRecord namespace = directory.findById(namespaceId);
+    if (namespace == null) {
+      return false;
+    }
+    Authority currentAuthority = authority.getAuthority(namespaceId);
+    if (error.hasDetail(NamespaceNotActiveFailure.class)) {
+      return canRelay(namespace, kind, headers)
+          || currentAuthority instanceof Authority.Active
+          || isLocal(namespace.getActiveSite())
+          || isLocal(namespace.getPendingFailover().getTargetSite());
+    }
+    // The partition has already waited for an unconfirmed lease.
+    boolean isLeaseLost =
+        currentAuthority instanceof Authority.Unconfirmed && !namespace.hasPendingFailover();
+    return error.getCode() == Code.UNAVAILABLE && (kind == CallKind.READ || !isLeaseLost);
+  }
+
+  NamespaceRecord getNamespace(String namespaceId) {
+    NamespaceRecord namespace = directory.findById(namespaceId);
+    if (namespace == null || namespace.getDeleted()) {
+      throw NamespaceDirectory.createNotFoundError(
+          namespace == null ? namespaceId : namespace.getName());
+    }
+    return namespace;
+  }
+
+  private static boolean canRelay(NamespaceRecord namespace, CallKind kind, CallHeaders headers) {
+    return headers.allowsRedirection()
+        && switch (kind) {
+          case READ -> false;
+          case CLIENT_WRITE -> namespace.getSettings().getForwardWrites();
+          case RELAYED -> true;
+        };
+  }
+}

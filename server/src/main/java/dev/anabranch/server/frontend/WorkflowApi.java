@@ -1,0 +1,64 @@
+package dev.anabranch.server.frontend;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.transport.Transport;
+import dev.anabranch.server.failover.NamespaceAuthority;
+import dev.anabranch.server.matching.Matcher;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.partition.PartitionHost;
+import dev.anabranch.server.workflow.WorkflowEndpoint;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+
+/** A node's workflow, task and activity calls, from the client API to the partition leader. */
+public final class WorkflowApi {
+  private final Matcher matcher;
+  private final WorkflowEndpoint endpoint;
+  private final WorkflowRouter router;
+  private final PollCalls pollCalls;
+
+  /** Registers the calls in {@code dispatcher} and at this node's partition leaders. */
+  public WorkflowApi(
+      NodeRuntime runtime,
+      Topology topology,
+      Transport transport,
+      GroupRouter groupRouter,
+      NamespaceDirectory directory,
+      NamespaceAuthority authority,
+      PartitionHost partitionHost,
+      ApiDispatcher dispatcher) {
+    matcher = new Matcher(runtime, topology, transport, groupRouter);
+    endpoint = new WorkflowEndpoint(partitionHost, matcher, directory, runtime);
+    router = new WorkflowRouter(runtime, topology, groupRouter, directory, authority, matcher);
+    pollCalls = new PollCalls(directory, matcher, runtime.getClock());
+    pollCalls.registerHandlers(dispatcher);
+    new ExecutionCalls(router).registerHandlers(dispatcher);
+    new WorkflowTaskCalls(router, matcher).registerHandlers(dispatcher);
+    new ActivityCalls(router).registerHandlers(dispatcher);
+    dispatcher.register(
+        WorkflowServiceGrpc.getGetSystemInfoMethod(),
+        (request, context) -> completedFuture(SystemInfo.RESPONSE));
+  }
+
+  /** Returns the client side of partition calls, for other areas' handlers. */
+  public WorkflowRouter getRouter() {
+    return router;
+  }
+
+  /** Returns the leader side of partition calls, where other areas register their methods. */
+  public WorkflowEndpoint getEndpoint() {
+    return endpoint;
+  }
+
+  /**
+   * Ends this node's idle polls and refuses new ones. Call it before a planned stop, after clients
+   * have been told to connect elsewhere.
+   */
+  public void drainPolls() {
+    pollCalls.refuseNewPolls();
+    matcher.endAllPolls();
+  }
+}

@@ -1,0 +1,224 @@
+package dev.anabranch.server.frontend;
+
+import com.google.common.collect.Comparators;
+import com.google.protobuf.Message;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.engine.state.WorkflowLimits;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.frontend.WorkflowCall;
+import dev.anabranch.protocol.frontend.WorkflowReply;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.failover.NamespaceAuthority;
+import dev.anabranch.server.matching.Matcher;
+import dev.anabranch.server.matching.PollClaim;
+import dev.anabranch.server.matching.QueueKey;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.workflow.WorkflowMethod;
+import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends a client call to the leader of its workflow's partition, and repeats it through leader
+ * changes and failovers for as long as the client waits. Thread-safe.
+ *
+ * <p>A call carries claims on this node's idle polls for the tasks that it is expected to create,
+ * so that the leader can start those tasks in the same commit.
+ */
+public final class WorkflowRouter {
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(6);
+  private static final Duration MAX_RETRY_TIME = Duration.ofSeconds(10);
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(200);
+
+  private final NodeRuntime runtime;
+  private final Topology topology;
+  private final GroupRouter groupRouter;
+  private final NamespaceDirectory directory;
+  private final SiteSelector siteSelector;
+  private final Matcher matcher;
+  private final AdmissionController admission;
+
+  public WorkflowRouter(
+      NodeRuntime runtime,
+      Topology topology,
+      GroupRouter groupRouter,
+      NamespaceDirectory directory,
+      NamespaceAuthority authority,
+      Matcher matcher) {
+    this.runtime = runtime;
+    this.topology = topology;
+    this.groupRouter = groupRouter;
+    this.directory = directory;
+    this.siteSelector = new SiteSelector(topology.getLocalNode().site(), directory, authority);
+    this.matcher = matcher;
+    this.admission = new AdmissionController(runtime.getClock());
+  }
+
+  /** Validates the names that a request gives for its workflow, and returns the workflow's key. */
+  public WorkflowKey resolveWorkflow(String namespace, String workflowId) {
+    String namespaceId = directory.getByName(namespace).getId();
+    if (workflowId.isEmpty()) {
+      throw new ApiException(Code.INVALID_ARGUMENT, "WorkflowId is not set on request.");
+    }
+    requireIdLength("WorkflowId", workflowId);
+    return new WorkflowKey(namespaceId, workflowId);
+  }
+
+  /**
+   * Returns the key of the workflow that a task token names. {@code namespace}, on which the call
+   * was authorized, must be the token's namespace; old SDKs leave it empty.
+   */
+  WorkflowKey resolveToken(String namespace, String namespaceId, String workflowId) {
+    if (!namespace.isEmpty() && !directory.getByName(namespace).getId().equals(namespaceId)) {
+      throw new ApiException(
+          Code.INVALID_ARGUMENT, "The task token does not belong to namespace " + namespace);
+    }
+    requireIdLength("The task token's workflow ID", workflowId);
+    return new WorkflowKey(namespaceId, workflowId);
+  }
+
+  static void requireIdLength(String field, String value) {
+    WorkflowLimits.DEFAULTS.checkIdLength(field, value);
+  }
+
+  /** Returns {@code requestId} or, if it is empty, a new ID that makes repeated attempts safe. */
+  public String ensureRequestId(String requestId) {
+    return requestId.isEmpty() ? matcher.createClaimId() : requestId;
+  }
+
+  public <Q extends Message, R extends Message> CompletableFuture<R> callWorkflow(
+      WorkflowMethod<Q, R> method, WorkflowKey key, Q request, CallContext context) {
+    return callWorkflow(method, key, request, context, List.of());
+  }
+
+  /** {@code expectedQueues} names the queue of each task that the call is likely to create. */
+  <Q extends Message, R extends Message> CompletableFuture<R> callWorkflow(
+      WorkflowMethod<Q, R> method,
+      WorkflowKey key,
+      Q request,
+      CallContext context,
+      List<QueueKey> expectedQueues) {
+    NamespaceRecord namespace = siteSelector.getNamespace(key.namespaceId());
+    Runnable endCall = admission.admitCall(namespace, key, method, request.getSerializedSize());
+    RoutedCall call = new RoutedCall(method, key, request, context);
+    call.result.whenComplete((reply, failure) -> endCall.run());
+    call.sendAttempt(expectedQueues);
+    return call.result.thenApply(method::parseResponse);
+  }
+
+  /** The attempts of one call. They run one after another. */
+  private final class RoutedCall {
+    private final WorkflowMethod<?, ?> method;
+    private final WorkflowKey key;
+    private final GroupId group;
+    private final CallContext context;
+    private final WorkflowCall.Builder envelope;
+    private final long startNanos = runtime.getClock().getMonotonicNanos();
+    private final CompletableFuture<WorkflowReply> result = new CompletableFuture<>();
+    private Duration retryDelay = MIN_RETRY_DELAY;
+
+    RoutedCall(WorkflowMethod<?, ?> method, WorkflowKey key, Message request, CallContext context) {
+      this.method = method;
+      this.key = key;
+      this.group = key.getGroupId(topology.getPartitionCount());
+      this.context = context;
+      this.envelope =
+          WorkflowCall.newBuilder()
+              .setNamespaceId(key.namespaceId())
+              .setWorkflowId(key.workflowId())
+              .setCallId(matcher.createClaimId())
+              .setRequest(request.toByteString());
+    }
+
+    void sendAttempt(List<QueueKey> expectedQueues) {
+      String site;
+      try {
+        site = siteSelector.selectSite(key.namespaceId(), method.kind(), context.getHeaders());
+      } catch (ApiException refusal) {
+        result.completeExceptionally(refusal);
+        return;
+      }
+      boolean isLocal = siteSelector.isLocal(site);
+      List<PollClaim> claims = isLocal ? reservePolls(expectedQueues) : List.of();
+      Duration waitTime = context.limitWaitTime(method.maxWait());
+      envelope.setIsRelayed(!isLocal).setWaitMillis(waitTime.toMillis()).clearPollers();
+      claims.forEach(claim -> envelope.addPollers(claim.getPoller()));
+      Duration timeout = Comparators.min(waitTime.plus(ATTEMPT_TIMEOUT), context.getReplyTime());
+      groupRouter
+          .callLeader(site, group, method.peerMethod(), envelope.build(), timeout)
+          .whenComplete(
+              (reply, failure) -> {
+                if (failure == null) {
+                  if (isLocal && retryDelay.equals(MIN_RETRY_DELAY)) {
+                    admission.recordSuccess(method, startNanos);
+                  }
+                  deliverTasks(claims, reply);
+                  result.complete(reply);
+                } else {
+                  handleFailure(claims, ApiException.fromFailure(failure));
+                }
+              });
+    }
+
+    private List<PollClaim> reservePolls(List<QueueKey> expectedQueues) {
+      List<PollClaim> claims = new ArrayList<>();
+      for (QueueKey queue : expectedQueues) {
+        PollClaim claim = matcher.reservePoll(queue);
+        if (claim != null) {
+          claims.add(claim);
+        }
+      }
+      return claims;
+    }
+
+    private static void deliverTasks(List<PollClaim> claims, WorkflowReply reply) {
+      for (PollClaim claim : claims) {
+        reply.getTasksList().stream()
+            .filter(task -> task.getClaimId().equals(claim.getPoller().getClaimId()))
+            .findFirst()
+            .ifPresentOrElse(claim::deliverTask, claim::releasePoll);
+      }
+    }
+
+    private void handleFailure(List<PollClaim> claims, ApiException error) {
+      if (error.getCode() == Code.UNAVAILABLE || error.getCode() == Code.INTERNAL) {
+        claims.forEach(claim -> claim.recoverTask(key.workflowId()));
+        envelope.setIsRetry(true);
+      } else {
+        claims.forEach(PollClaim::releasePoll);
+      }
+      if (!siteSelector.canRetry(key.namespaceId(), method.kind(), context.getHeaders(), error)) {
+        boolean isRefusal = error.hasDetail(NamespaceNotActiveFailure.class);
+        // A refusal would tell the client that nothing was stored, which is unknown after a retry.
+        result.completeExceptionally(
+            isRefusal && envelope.getIsRetry() ? createUnavailableError(error) : error);
+      } else if (hasTimeForRetry()) {
+        List<EventLoop> loops = runtime.getDataLoops();
+        loops.get(group.index() % loops.size()).schedule(retryDelay, () -> sendAttempt(List.of()));
+        retryDelay = Comparators.min(retryDelay.multipliedBy(2), MAX_RETRY_DELAY);
+      } else {
+        result.completeExceptionally(createUnavailableError(error));
+      }
+    }
+
+    private boolean hasTimeForRetry() {
+      long elapsedNanos = runtime.getClock().getMonotonicNanos() - startNanos;
+      return !context.isCancelled()
+          && elapsedNanos < MAX_RETRY_TIME.plus(method.maxWait()).toNanos()
+          && context.getReplyTime().compareTo(retryDelay.plus(MAX_RETRY_DELAY)) > 0;
+    }
+
+    private static ApiException createUnavailableError(ApiException cause) {
+      return new ApiException(Code.UNAVAILABLE, cause.getStatus().getMessage());
+    }
+  }
+}

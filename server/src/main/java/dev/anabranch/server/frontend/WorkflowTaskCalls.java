@@ -1,0 +1,105 @@
+package dev.anabranch.server.frontend;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import dev.anabranch.engine.state.TaskTokens;
+import dev.anabranch.protocol.frontend.QueryToken;
+import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.server.matching.Matcher;
+import dev.anabranch.server.matching.QueueKey;
+import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.workflow.QueryTokens;
+import dev.anabranch.server.workflow.WorkflowMethods;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.RespondQueryTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondQueryTaskCompletedResponse;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedResponse;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedResponse;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The calls in which a worker reports on a workflow task or a query task. */
+final class WorkflowTaskCalls {
+  /** Further activities of one workflow task go through the backlog. */
+  private static final int MAX_RESERVED_POLL_COUNT = 8;
+
+  private final WorkflowRouter router;
+  private final Matcher matcher;
+
+  WorkflowTaskCalls(WorkflowRouter router, Matcher matcher) {
+    this.router = router;
+    this.matcher = matcher;
+  }
+
+  void registerHandlers(ApiDispatcher dispatcher) {
+    dispatcher.register(
+        WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(), this::completeTask);
+    dispatcher.register(WorkflowServiceGrpc.getRespondWorkflowTaskFailedMethod(), this::failTask);
+    dispatcher.register(
+        WorkflowServiceGrpc.getRespondQueryTaskCompletedMethod(), this::completeQuery);
+  }
+
+  private CompletableFuture<RespondWorkflowTaskCompletedResponse> completeTask(
+      RespondWorkflowTaskCompletedRequest request, CallContext context) {
+    WorkflowKey key = resolveKey(request.getNamespace(), request.getTaskToken());
+    List<QueueKey> expectedQueues = listActivityQueues(key, request);
+    return router
+        .callWorkflow(WorkflowMethods.COMPLETE_WORKFLOW_TASK, key, request, context, expectedQueues)
+        .thenApply(
+            response -> {
+              if (context.isCancelled()) {
+                releaseEagerActivities(key, response);
+              }
+              return response;
+            });
+  }
+
+  private CompletableFuture<RespondWorkflowTaskFailedResponse> failTask(
+      RespondWorkflowTaskFailedRequest request, CallContext context) {
+    if (matcher.confirmEviction(request.getTaskToken())) {
+      return completedFuture(RespondWorkflowTaskFailedResponse.getDefaultInstance());
+    }
+    WorkflowKey key = resolveKey(request.getNamespace(), request.getTaskToken());
+    return router.callWorkflow(WorkflowMethods.FAIL_WORKFLOW_TASK, key, request, context);
+  }
+
+  private CompletableFuture<RespondQueryTaskCompletedResponse> completeQuery(
+      RespondQueryTaskCompletedRequest request, CallContext context) {
+    QueryToken token = QueryTokens.parseToken(request.getTaskToken());
+    WorkflowKey key =
+        router.resolveToken(request.getNamespace(), token.getNamespaceId(), token.getWorkflowId());
+    return router.callWorkflow(WorkflowMethods.COMPLETE_QUERY, key, request, context);
+  }
+
+  private WorkflowKey resolveKey(String namespace, ByteString tokenBytes) {
+    TaskToken token = TaskTokens.parse(tokenBytes);
+    return router.resolveToken(namespace, token.getNamespaceId(), token.getWorkflowId());
+  }
+
+  private static List<QueueKey> listActivityQueues(
+      WorkflowKey key, RespondWorkflowTaskCompletedRequest request) {
+    return request.getCommandsList().stream()
+        .filter(Command::hasScheduleActivityTaskCommandAttributes)
+        .map(Command::getScheduleActivityTaskCommandAttributes)
+        .filter(activity -> !activity.getRequestEagerExecution())
+        .limit(MAX_RESERVED_POLL_COUNT)
+        .map(
+            activity ->
+                QueueKey.forActivities(key.namespaceId(), activity.getTaskQueue().getName()))
+        .toList();
+  }
+
+  private void releaseEagerActivities(
+      WorkflowKey key, RespondWorkflowTaskCompletedResponse response) {
+    for (PollActivityTaskQueueResponse activity : response.getActivityTasksList()) {
+      matcher.releaseTask(
+          key.namespaceId(), StartedTask.newBuilder().setActivityTask(activity).build());
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package dev.anabranch.server.matching;
+
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.matching.TaskHint;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first waiting tasks of one queue in one partition, which the leader keeps on offer. The rest
+ * stays on disk until these have started. Confined to the partition's loop.
+ *
+ * <p>Invariant: every row with a key below {@code unloadedKey} is in the window. Loading starts at
+ * that key, so it does not scan the rows that were deleted before it.
+ */
+final class QueueBacklog {
+  static final int WINDOW_SIZE = 64;
+
+  private static final long MIN_OFFER_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long MAX_OFFER_INTERVAL_NANOS = Duration.ofSeconds(8).toNanos();
+
+  private final MatchingContext context;
+  private final LeaderSession session;
+  private final QueueKey queue;
+  private final NavigableMap<byte[], Offer> window = new TreeMap<>(Arrays::compareUnsigned);
+
+  /** Null if the window holds every row. */
+  private byte @Nullable [] unloadedKey;
+
+  private @Nullable PageLoad pageLoad;
+  private NodeId primaryNode;
+
+  QueueBacklog(MatchingContext context, LeaderSession session, QueueKey queue) {
+    this.context = context;
+    this.session = session;
+    this.queue = queue;
+    this.primaryNode = context.selector().getPrimaryNode(queue);
+  }
+
+  boolean isEmpty() {
+    return window.isEmpty() && unloadedKey == null;
+  }
+
+  /** Records that rows from {@code key} onwards can exist outside the window. */
+  void markUnloaded(byte[] key) {
+    unloadedKey = getLesserKey(unloadedKey, key);
+    if (pageLoad != null) {
+      pageLoad.skippedKey = getLesserKey(pageLoad.skippedKey, key);
+    }
+  }
+
+  void addRow(BacklogRow row) {
+    if (unloadedKey != null && Arrays.compareUnsigned(row.key(), unloadedKey) >= 0) {
+      markUnloaded(row.key());
+    } else {
+      addToWindow(row);
+    }
+  }
+
+  void removeRow(byte[] key) {
+    window.remove(key);
+    if (pageLoad != null) {
+      pageLoad.removedKeys.add(key);
+    }
+  }
+
+  /** Offers the tasks that are new or due for another offer, and refills the window. */
+  void offerDueTasks() {
+    long nowNanos = context.getNowNanos();
+    List<TaskHint> hints = new ArrayList<>();
+    for (Offer offer : window.values()) {
+      if (nowNanos - offer.offerNanos >= offer.intervalNanos) {
+        offer.offerNanos = nowNanos;
+        offer.intervalNanos =
+            Math.clamp(2 * offer.intervalNanos, MIN_OFFER_INTERVAL_NANOS, MAX_OFFER_INTERVAL_NANOS);
+        hints.add(offer.hint);
+      }
+    }
+    if (!hints.isEmpty()) {
+      context.selector().offerTasks(queue, hints, session.getGroupId().index());
+    }
+    if (unloadedKey != null && pageLoad == null && window.size() <= WINDOW_SIZE / 2) {
+      loadPage(unloadedKey);
+    }
+  }
+
+  /** Makes every task due if the rendezvous node has changed, as the new one has no hints. */
+  void checkRendezvousNode() {
+    NodeId currentNode = context.selector().getPrimaryNode(queue);
+    if (!currentNode.equals(primaryNode)) {
+      primaryNode = currentNode;
+      window.values().forEach(offer -> offer.intervalNanos = 0);
+    }
+  }
+
+  private void addToWindow(BacklogRow row) {
+    window.putIfAbsent(row.key(), new Offer(row.hint(), context.getNowNanos()));
+    if (window.size() > WINDOW_SIZE) {
+      markUnloaded(window.pollLastEntry().getKey());
+    }
+  }
+
+  private void loadPage(byte[] startKey) {
+    PageLoad load = new PageLoad();
+    pageLoad = load;
+    byte[] endKey = BacklogRow.startQueueKey(queue).buildPrefixEnd();
+    session
+        .awaitCommit()
+        .thenCompose(committed -> session.read(reader -> readPage(reader, startKey, endKey)))
+        .whenComplete(
+            (rows, failure) -> {
+              // After a failure the rows are still marked as unloaded, so the next sweep retries.
+              pageLoad = null;
+              if (failure == null) {
+                addPage(load, rows);
+              }
+            });
+  }
+
+  private static List<BacklogRow> readPage(KeyValueReader reader, byte[] startKey, byte[] endKey) {
+    List<BacklogRow> rows = new ArrayList<>();
+    reader.scan(
+        startKey,
+        endKey,
+        (key, value) -> {
+          rows.add(BacklogRow.parseRow(key, value));
+          return rows.size() < WINDOW_SIZE;
+        });
+    return rows;
+  }
+
+  private void addPage(PageLoad load, List<BacklogRow> rows) {
+    unloadedKey = load.skippedKey;
+    if (rows.size() == WINDOW_SIZE) {
+      markUnloaded(KeyBuilder.getSuccessor(rows.getLast().key()));
+    }
+    for (BacklogRow row : rows) {
+      if (!load.removedKeys.contains(row.key())) {
+        addToWindow(row);
+      }
+    }
+    offerDueTasks();
+  }
+
+  private static byte[] getLesserKey(byte @Nullable [] first, byte[] second) {
+    return first != null && Arrays.compareUnsigned(first, second) < 0 ? first : second;
+  }
+
+  private static final class Offer {
+    private final TaskHint hint;
+    private long offerNanos;
+    private long intervalNanos;
+
+    Offer(TaskHint hint, long nowNanos) {
+      this.hint = hint;
+      this.offerNanos = nowNanos;
+    }
+  }
+
+  /** The changes that a read in progress can miss. */
+  private static final class PageLoad {
+    private final Set<byte[]> removedKeys = new TreeSet<>(Arrays::compareUnsigned);
+    private byte @Nullable [] skippedKey;
+  }
+}

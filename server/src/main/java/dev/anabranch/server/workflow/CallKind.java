@@ -1,0 +1,11 @@
+package dev.anabranch.server.workflow;
+
+/** Determines what a site that is not active does with a call. */
+public enum CallKind {
+  /** Served from the site's own replica. */
+  READ,
+  /** Refused, unless the namespace forwards writes. */
+  CLIENT_WRITE,
+  /** Relayed to the active site: reports on tasks that were already dispatched, and queries. */
+  RELAYED
+}

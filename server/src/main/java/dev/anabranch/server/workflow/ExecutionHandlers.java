@@ -1,0 +1,184 @@
+package dev.anabranch.server.workflow;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.anabranch.engine.run.CancelHandler;
+import dev.anabranch.engine.run.RunDescriptions;
+import dev.anabranch.engine.run.StartHandler;
+import dev.anabranch.engine.run.StartResult;
+import dev.anabranch.engine.run.TerminateHandler;
+import dev.anabranch.engine.signal.SignalHandler;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowUpdate;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionResponse;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequest;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseResponse;
+import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionResponse;
+import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionResponse;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionResponse;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
+import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Serves the client calls that start, change and read one workflow. */
+final class ExecutionHandlers {
+  private ExecutionHandlers() {}
+
+  static void registerHandlers(WorkflowEndpoint endpoint) {
+    endpoint.register(WorkflowMethods.START, ExecutionHandlers::startWorkflow);
+    endpoint.register(WorkflowMethods.SIGNAL, ExecutionHandlers::signalWorkflow);
+    endpoint.register(WorkflowMethods.SIGNAL_WITH_START, ExecutionHandlers::signalWithStart);
+    endpoint.register(WorkflowMethods.REQUEST_CANCEL, ExecutionHandlers::requestCancel);
+    endpoint.register(WorkflowMethods.TERMINATE, ExecutionHandlers::terminateWorkflow);
+    endpoint.register(WorkflowMethods.DELETE, ExecutionHandlers::deleteWorkflow);
+    endpoint.register(WorkflowMethods.DESCRIBE, ExecutionHandlers::describeWorkflow);
+    endpoint.register(WorkflowMethods.GET_HISTORY, ExecutionHandlers::getHistory);
+    endpoint.register(WorkflowMethods.GET_HISTORY_REVERSE, ExecutionHandlers::getHistoryReverse);
+  }
+
+  private static CompletableFuture<StartWorkflowExecutionResponse> startWorkflow(
+      LeaderCall call, StartWorkflowExecutionRequest request) {
+    return call.updateWorkflow(List.of(), update -> decideStart(call, update, request))
+        .thenCompose(Function.identity());
+  }
+
+  private static CompletableFuture<StartWorkflowExecutionResponse> decideStart(
+      LeaderCall call, WorkflowUpdate update, StartWorkflowExecutionRequest request) {
+    Decision decision = update.getDecision();
+    StartResult result = StartHandler.start(decision, request);
+    var response =
+        StartWorkflowExecutionResponse.newBuilder()
+            .setRunId(result.runId())
+            .setStarted(result.started())
+            .setStatus(result.status());
+    if (!request.getRequestEagerExecution() || !result.started() || call.isRelayed()) {
+      return completedFuture(response.build());
+    }
+    TaskStarter starter = call.getTaskStarter();
+    CompletableFuture<StartedTask> firstTask =
+        decision.hasRecords()
+            ? starter.startWorkflowTask(
+                update, request.getIdentity(), request.getRequestId(), /* isSticky= */ false)
+            : starter.findWorkflowTask(update, request.getRequestId());
+    return firstTask.thenApply(
+        task ->
+            task.hasWorkflowTask()
+                ? response.setEagerWorkflowTask(task.getWorkflowTask()).build()
+                : response.build());
+  }
+
+  private static CompletableFuture<SignalWorkflowExecutionResponse> signalWorkflow(
+      LeaderCall call, SignalWorkflowExecutionRequest request) {
+    String inputId = InputIds.forSignal(request.getRequestId());
+    return call.updateWorkflow(
+        List.of(inputId),
+        update -> {
+          SignalHandler.signal(update.getDecision(), request, update.hasInput(inputId));
+          return SignalWorkflowExecutionResponse.getDefaultInstance();
+        });
+  }
+
+  private static CompletableFuture<SignalWithStartWorkflowExecutionResponse> signalWithStart(
+      LeaderCall call, SignalWithStartWorkflowExecutionRequest request) {
+    String inputId = InputIds.forSignal(request.getRequestId());
+    return call.updateWorkflow(
+        List.of(inputId),
+        update -> {
+          StartResult result =
+              SignalHandler.signalWithStart(
+                  update.getDecision(), request, update.hasInput(inputId));
+          return SignalWithStartWorkflowExecutionResponse.newBuilder()
+              .setRunId(result.runId())
+              .setStarted(result.started())
+              .build();
+        });
+  }
+
+  private static CompletableFuture<RequestCancelWorkflowExecutionResponse> requestCancel(
+      LeaderCall call, RequestCancelWorkflowExecutionRequest request) {
+    return call.makeDecision(
+        decision -> {
+          CancelHandler.requestCancel(decision, request);
+          return RequestCancelWorkflowExecutionResponse.getDefaultInstance();
+        });
+  }
+
+  private static CompletableFuture<TerminateWorkflowExecutionResponse> terminateWorkflow(
+      LeaderCall call, TerminateWorkflowExecutionRequest request) {
+    return call.makeDecision(
+        decision -> {
+          if (!call.isRetry() || !isTerminatedBy(decision.getRun(), request)) {
+            TerminateHandler.terminate(decision, request);
+          }
+          return TerminateWorkflowExecutionResponse.getDefaultInstance();
+        });
+  }
+
+  /** The request has no ID, so a repeated attempt recognizes its own effect by content. */
+  private static boolean isTerminatedBy(RunState run, TerminateWorkflowExecutionRequest request) {
+    HistoryEvent event = run.getCloseEvent();
+    var termination = event.getWorkflowExecutionTerminatedEventAttributes();
+    return event.hasWorkflowExecutionTerminatedEventAttributes()
+        && termination.getReason().equals(request.getReason())
+        && termination.getIdentity().equals(request.getIdentity());
+  }
+
+  private static CompletableFuture<DeleteWorkflowExecutionResponse> deleteWorkflow(
+      LeaderCall call, DeleteWorkflowExecutionRequest request) {
+    Partition partition = call.getPartition();
+    return partition
+        .readRun(call.getKey(), request.getWorkflowExecution().getRunId())
+        .thenCompose(run -> call.makeDecision(decision -> closeRun(decision, run.getRunId())))
+        .thenCompose(runId -> partition.deleteRun(call.getKey(), runId))
+        .thenApply(deleted -> DeleteWorkflowExecutionResponse.getDefaultInstance());
+  }
+
+  private static String closeRun(Decision decision, String runId) {
+    if (decision.hasOpenRun() && decision.getRun().getRunId().equals(runId)) {
+      TerminateHandler.terminateByServer(decision, "Delete workflow execution");
+    }
+    return runId;
+  }
+
+  private static CompletableFuture<DescribeWorkflowExecutionResponse> describeWorkflow(
+      LeaderCall call, DescribeWorkflowExecutionRequest request) {
+    return call.getPartition()
+        .readRun(call.getKey(), request.getExecution().getRunId())
+        .thenApply(run -> RunDescriptions.describe(call.getKey().workflowId(), run));
+  }
+
+  private static CompletableFuture<GetWorkflowExecutionHistoryResponse> getHistory(
+      LeaderCall call, GetWorkflowExecutionHistoryRequest request) {
+    return call.getPartition()
+        .getHistoryReader()
+        .readHistory(
+            call.getKey().namespaceId(),
+            request,
+            call.getWaitTime(),
+            /* includesTransientEvents= */ true);
+  }
+
+  private static CompletableFuture<GetWorkflowExecutionHistoryReverseResponse> getHistoryReverse(
+      LeaderCall call, GetWorkflowExecutionHistoryReverseRequest request) {
+    return call.getPartition()
+        .getHistoryReader()
+        .readHistoryReverse(call.getKey().namespaceId(), request);
+  }
+}

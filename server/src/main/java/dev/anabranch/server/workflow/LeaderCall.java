@@ -1,0 +1,106 @@
+package dev.anabranch.server.workflow;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.Message;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.protocol.frontend.WorkflowCall;
+import dev.anabranch.protocol.frontend.WorkflowReply;
+import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.partition.WorkflowUpdate;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** One client call at the partition leader. Confined to the partition's loop. */
+public final class LeaderCall {
+  private final WorkflowLeader leader;
+  private final WorkflowCall call;
+  private final WorkflowKey key;
+  private final List<CompletableFuture<StartedTask>> startedTasks = new ArrayList<>();
+  private boolean canStartTasks = true;
+
+  LeaderCall(WorkflowLeader leader, WorkflowCall call) {
+    this.leader = leader;
+    this.call = call;
+    this.key = new WorkflowKey(call.getNamespaceId(), call.getWorkflowId());
+  }
+
+  public WorkflowKey getKey() {
+    return key;
+  }
+
+  public Partition getPartition() {
+    return leader.partition();
+  }
+
+  /** Returns how long a long poll can wait before it must answer. */
+  public Duration getWaitTime() {
+    return Duration.ofMillis(call.getWaitMillis());
+  }
+
+  /** Returns whether an earlier attempt of this call may have been applied. */
+  public boolean isRetry() {
+    return call.getIsRetry();
+  }
+
+  /**
+   * Like {@link Partition#updateWorkflow}, and in the same transition starts new tasks for the
+   * polls that came with the call.
+   */
+  public <R> CompletableFuture<R> updateWorkflow(
+      List<String> inputIds, Function<WorkflowUpdate, R> handler) {
+    return getPartition()
+        .updateWorkflow(
+            key,
+            inputIds,
+            update -> {
+              R result = handler.apply(update);
+              if (canStartTasks && call.getPollersCount() > 0) {
+                startedTasks.addAll(getTaskStarter().startTasks(update, call.getPollersList()));
+              }
+              return result;
+            });
+  }
+
+  /** Like {@link #updateWorkflow}, for a handler that needs only the decision. */
+  public <R> CompletableFuture<R> makeDecision(Function<Decision, R> handler) {
+    return updateWorkflow(List.of(), update -> handler.apply(update.getDecision()));
+  }
+
+  /** Leaves the call's polls unused. For a call that commits a transition and then fails. */
+  void ignorePollers() {
+    canStartTasks = false;
+  }
+
+  /** Returns whether the client is attached to another site, whose workers get no new tasks. */
+  boolean isRelayed() {
+    return call.getIsRelayed();
+  }
+
+  /** Returns the request ID of the tasks that are started for the response itself. */
+  String getCallId() {
+    return call.getCallId();
+  }
+
+  TaskStarter getTaskStarter() {
+    return leader.taskStarter();
+  }
+
+  QueryRegistry getQueries() {
+    return leader.queries();
+  }
+
+  CompletableFuture<WorkflowReply> buildReply(Message response) {
+    WorkflowReply.Builder reply = WorkflowReply.newBuilder().setResponse(response.toByteString());
+    CompletableFuture<WorkflowReply.Builder> result = completedFuture(reply);
+    for (CompletableFuture<StartedTask> task : startedTasks) {
+      result = result.thenCombine(task, WorkflowReply.Builder::addTasks);
+    }
+    return result.thenApply(WorkflowReply.Builder::build);
+  }
+}

@@ -1,0 +1,106 @@
+package dev.anabranch.server.workflow;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.Empty;
+import com.google.rpc.Code;
+import dev.anabranch.engine.activity.ActivityTaskHandler;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.TaskTokens;
+import dev.anabranch.engine.task.WorkflowTaskHandler;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.matching.FindTaskRequest;
+import dev.anabranch.protocol.matching.Poller;
+import dev.anabranch.protocol.matching.ReleaseTaskRequest;
+import dev.anabranch.protocol.matching.StartTaskRequest;
+import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.protocol.matching.TaskHint;
+import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.server.matching.QueueKey;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowKey;
+import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
+import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Serves the calls that nodes make for their polls. */
+final class MatchingHandlers {
+  private MatchingHandlers() {}
+
+  static CompletableFuture<StartedTask> startTask(WorkflowLeader leader, StartTaskRequest request) {
+    Poller poller = request.getPoller();
+    TaskHint hint = request.getHint();
+    WorkflowKey key = new WorkflowKey(poller.getQueue().getNamespaceId(), hint.getWorkflowId());
+    if (!leader.partition().getWriteGate().isWritable(key.namespaceId())) {
+      // Waiting would hold the poll. The task is offered again when the partition can write.
+      return completedFuture(StartedTask.getDefaultInstance());
+    }
+    if (!hint.getQueryId().isEmpty()) {
+      return leader.queries().startQueryTask(key, hint.getQueryId(), poller);
+    }
+    return leader
+        .partition()
+        .updateWorkflow(key, update -> leader.taskStarter().startHintedTask(update, hint, poller))
+        .thenCompose(Function.identity())
+        .whenComplete(
+            (task, failure) -> {
+              if (failure != null && isPermanent(ApiException.fromFailure(failure))) {
+                leader.backlog().skipTask(QueueKey.fromProto(poller.getQueue()), hint);
+              }
+            });
+  }
+
+  static CompletableFuture<StartedTask> findTask(WorkflowLeader leader, FindTaskRequest request) {
+    QueueKey queue = QueueKey.fromProto(request.getPoller().getQueue());
+    String claimId = request.getPoller().getClaimId();
+    WorkflowKey key = new WorkflowKey(queue.namespaceId(), request.getWorkflowId());
+    Partition partition = leader.partition();
+    if (queue.isActivityQueue()) {
+      return partition.updateWorkflow(key, update -> findActivity(update.getDecision(), claimId));
+    }
+    return partition
+        .updateWorkflow(key, update -> leader.taskStarter().findWorkflowTask(update, claimId))
+        .thenCompose(Function.identity());
+  }
+
+  static CompletableFuture<Empty> releaseTask(WorkflowLeader leader, ReleaseTaskRequest request) {
+    TaskToken token = TaskTokens.parse(request.getTaskToken());
+    WorkflowKey key = new WorkflowKey(token.getNamespaceId(), token.getWorkflowId());
+    return leader
+        .partition()
+        .updateWorkflow(
+            key,
+            update -> {
+              if (request.getIsActivity()) {
+                ActivityTaskHandler.release(update.getDecision(), token);
+              } else {
+                WorkflowTaskHandler.fail(update.getDecision(), token, createUndeliveredFailure());
+              }
+              return Empty.getDefaultInstance();
+            });
+  }
+
+  /** Returns whether {@code error} concerns the workflow itself, as a quarantine does. */
+  private static boolean isPermanent(ApiException error) {
+    return error.getCode() != Code.UNAVAILABLE
+        && error.getCode() != Code.RESOURCE_EXHAUSTED
+        && !error.hasDetail(NamespaceNotActiveFailure.class);
+  }
+
+  private static StartedTask findActivity(Decision decision, String claimId) {
+    StartedTask.Builder task = StartedTask.newBuilder().setClaimId(claimId);
+    TaskStarter.findActivities(decision, claimId).forEach(task::setActivityTask);
+    return task.build();
+  }
+
+  private static RespondWorkflowTaskFailedRequest createUndeliveredFailure() {
+    String message = "The poll ended before the workflow task could be delivered.";
+    return RespondWorkflowTaskFailedRequest.newBuilder()
+        .setCause(WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_RESET_STICKY_TASK_QUEUE)
+        .setFailure(Errors.createServerFailure(message, /* nonRetryable= */ false))
+        .build();
+  }
+}

@@ -1,0 +1,283 @@
+package dev.anabranch.server.workflow;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.runtime.ScheduledTask;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.DispatchableTasks;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.matching.Poller;
+import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.protocol.matching.TaskHint;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.matching.Matcher;
+import dev.anabranch.server.matching.QueueKey;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.partition.WorkflowSnapshot;
+import dev.anabranch.server.partition.WorkflowUpdate;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.enums.v1.QueryResultType;
+import io.temporal.api.errordetails.v1.QueryFailedFailure;
+import io.temporal.api.query.v1.QueryRejected;
+import io.temporal.api.query.v1.WorkflowQuery;
+import io.temporal.api.query.v1.WorkflowQueryResult;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.QueryWorkflowRequest;
+import io.temporal.api.workflowservice.v1.QueryWorkflowResponse;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * One query, from its arrival at the partition leader to its answer. Confined to the loop.
+ *
+ * <p>The answer must reflect every write that was acknowledged before the query arrived. While the
+ * run has a workflow task, the query therefore waits and travels with the next task that starts.
+ * Once the run has none, the query is offered as a task of its own.
+ */
+final class PendingQuery {
+  private static final Duration OFFER_INTERVAL = Duration.ofSeconds(1);
+
+  /** After this many intervals without an answer, the query goes to any worker again. */
+  private static final int INTERVALS_PER_WORKER = 5;
+
+  private final String id;
+  private final WorkflowKey key;
+  private final QueryWorkflowRequest request;
+  private final Partition partition;
+  private final Matcher matcher;
+  private final NodeClock clock;
+  private final Duration timeout;
+  private final CompletableFuture<QueryWorkflowResponse> result = new CompletableFuture<>();
+
+  private Phase phase = Phase.READING;
+  private RunState run = RunState.getDefaultInstance();
+  private int intervalCount;
+
+  PendingQuery(
+      String id, LeaderCall call, QueryWorkflowRequest request, Matcher matcher, NodeClock clock) {
+    this.id = id;
+    this.key = call.getKey();
+    this.request = request;
+    this.partition = call.getPartition();
+    this.matcher = matcher;
+    this.clock = clock;
+    this.timeout = call.getWaitTime();
+  }
+
+  WorkflowQuery getQuery() {
+    return request.getQuery();
+  }
+
+  CompletableFuture<QueryWorkflowResponse> startQuery() {
+    ScheduledTask expiry = partition.getSession().getLoop().schedule(timeout, this::expireQuery);
+    result.whenComplete((response, failure) -> expiry.cancel());
+    continueAfter(
+        partition.getWriteGate().awaitWritable(key.namespaceId()),
+        writable -> readRun(request.getExecution().getRunId()));
+    return result;
+  }
+
+  /** Returns whether a workflow task of {@code runId} that starts now must carry this query. */
+  boolean awaitsWorkflowTask(String runId) {
+    return phase == Phase.AWAITING_WORKFLOW_TASK && run.getRunId().equals(runId);
+  }
+
+  /** Answers with {@code queryResult} if the workflow task completion that holds it commits. */
+  void answerAfterCommit(WorkflowQueryResult queryResult, CompletableFuture<?> commit) {
+    phase = Phase.ANSWERED;
+    continueAfter(commit, committed -> answerQuery(queryResult));
+  }
+
+  void answerQuery(WorkflowQueryResult queryResult) {
+    if (queryResult.getResultType() == QueryResultType.QUERY_RESULT_TYPE_ANSWERED) {
+      result.complete(
+          QueryWorkflowResponse.newBuilder().setQueryResult(queryResult.getAnswer()).build());
+      return;
+    }
+    QueryFailedFailure.Builder detail = QueryFailedFailure.newBuilder();
+    if (queryResult.hasFailure()) {
+      detail.setFailure(queryResult.getFailure());
+    }
+    failQuery(
+        new ApiException(Code.INVALID_ARGUMENT, queryResult.getErrorMessage(), detail.build()));
+  }
+
+  void failQuery(Throwable failure) {
+    result.completeExceptionally(failure);
+  }
+
+  /** Builds the query's own task for {@code poller}, unless another worker has it. */
+  CompletableFuture<StartedTask> startTask(Poller poller, WorkerCachePolicy cachePolicy) {
+    return partition
+        .updateWorkflow(key, update -> decideTask(update, poller, cachePolicy))
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<StartedTask> decideTask(
+      WorkflowUpdate update, Poller poller, WorkerCachePolicy cachePolicy) {
+    if (phase != Phase.OFFERED) {
+      return completedFuture(StartedTask.getDefaultInstance());
+    }
+    boolean canUseCache = canUseCache(update.getDecision(), poller);
+    StartedTask evictionTask =
+        canUseCache ? null : cachePolicy.findEvictionTask(poller, update.getDecision(), run);
+    if (evictionTask != null) {
+      return completedFuture(evictionTask);
+    }
+    phase = Phase.DISPATCHED;
+    intervalCount = 0;
+    return update
+        .getCommit()
+        .thenCompose(snapshot -> readHistory(canUseCache))
+        .thenApply(history -> buildTask(poller, history));
+  }
+
+  private void readRun(String runId) {
+    phase = Phase.READING;
+    continueAfter(partition.readRun(key, runId), this::dispatchQuery);
+  }
+
+  private void dispatchQuery(RunState currentRun) {
+    run = currentRun;
+    if (QueryChecks.isRejected(run, request.getQueryRejectCondition())) {
+      QueryRejected rejection = QueryRejected.newBuilder().setStatus(run.getStatus()).build();
+      result.complete(QueryWorkflowResponse.newBuilder().setQueryRejected(rejection).build());
+      return;
+    }
+    QueryChecks.requireReady(run, clock.getWallClockMillis() + timeout.toMillis());
+    if (QueryChecks.needsWorkflowTask(run)) {
+      phase = Phase.AWAITING_WORKFLOW_TASK;
+      continueAfter(partition.awaitWorkflow(key, this::isWaitOver, timeout), this::endWait);
+    } else {
+      phase = Phase.OFFERED;
+      offerTask(run.getStickyQueue().getName());
+    }
+  }
+
+  private boolean isWaitOver(WorkflowSnapshot snapshot) {
+    RunState currentRun = snapshot.state().getRun();
+    return !awaitsWorkflowTask(currentRun.getRunId())
+        || !QueryChecks.needsWorkflowTask(currentRun)
+        || QueryChecks.isTaskFailing(currentRun);
+  }
+
+  private void endWait(WorkflowSnapshot snapshot) {
+    if (phase != Phase.AWAITING_WORKFLOW_TASK) {
+      return;
+    }
+    RunState currentRun = snapshot.state().getRun();
+    if (currentRun.getRunId().equals(run.getRunId())) {
+      dispatchQuery(currentRun);
+    } else {
+      readRun(run.getRunId());
+    }
+  }
+
+  private void offerTask(String stickyQueue) {
+    if (phase == Phase.OFFERED) {
+      String normalQueue = run.getStart().getTaskQueue().getName();
+      TaskHint hint =
+          TaskHint.newBuilder()
+              .setWorkflowId(key.workflowId())
+              .setQueryId(id)
+              .setNormalQueue(normalQueue)
+              .setStickyQueue(stickyQueue)
+              .build();
+      String queueName = stickyQueue.isEmpty() ? normalQueue : stickyQueue;
+      matcher.offerTask(QueueKey.forWorkflowTasks(key.namespaceId(), queueName), hint);
+    }
+    partition.getSession().getLoop().schedule(OFFER_INTERVAL, () -> repeatOffer(stickyQueue));
+  }
+
+  private void repeatOffer(String stickyQueue) {
+    if (result.isDone()) {
+      return;
+    }
+    if (++intervalCount < INTERVALS_PER_WORKER) {
+      offerTask(stickyQueue);
+    } else {
+      phase = Phase.OFFERED;
+      offerTask("");
+    }
+  }
+
+  /** Returns whether the poller ran the last workflow task, under the current failover version. */
+  private boolean canUseCache(Decision decision, Poller poller) {
+    String stickyQueue =
+        DispatchableTasks.getStickyQueue(decision.getState(), decision.getFailoverVersion());
+    return decision.hasOpenRun()
+        && decision.getRun().getRunId().equals(run.getRunId())
+        && stickyQueue.equals(poller.getQueue().getName());
+  }
+
+  private CompletableFuture<GetWorkflowExecutionHistoryResponse> readHistory(boolean canUseCache) {
+    if (canUseCache) {
+      return completedFuture(GetWorkflowExecutionHistoryResponse.getDefaultInstance());
+    }
+    var historyRequest =
+        GetWorkflowExecutionHistoryRequest.newBuilder().setExecution(getExecution());
+    return partition
+        .getHistoryReader()
+        .readHistory(key.namespaceId(), historyRequest.build(), Duration.ZERO);
+  }
+
+  private StartedTask buildTask(Poller poller, GetWorkflowExecutionHistoryResponse history) {
+    PollWorkflowTaskQueueResponse.Builder task =
+        PollWorkflowTaskQueueResponse.newBuilder()
+            .setTaskToken(QueryTokens.createToken(key, id))
+            .setWorkflowExecution(getExecution())
+            .setWorkflowType(run.getStart().getWorkflowType())
+            .setWorkflowExecutionTaskQueue(run.getStart().getTaskQueue())
+            .setPreviousStartedEventId(run.getPreviousStartedEventId())
+            .setAttempt(1)
+            .setHistory(history.getHistory())
+            .setNextPageToken(history.getNextPageToken())
+            .setQuery(request.getQuery());
+    return StartedTask.newBuilder().setClaimId(poller.getClaimId()).setWorkflowTask(task).build();
+  }
+
+  private WorkflowExecution getExecution() {
+    return Runs.toExecution(key.workflowId(), run.getRunId());
+  }
+
+  private void expireQuery() {
+    phase = Phase.ANSWERED;
+    failQuery(
+        new ApiException(
+            Code.DEADLINE_EXCEEDED,
+            "No worker on task queue '%s' answered the query within %d ms"
+                .formatted(run.getStart().getTaskQueue().getName(), timeout.toMillis())));
+  }
+
+  /** Runs {@code step} if the query is still open. A failure of either ends the query. */
+  private <T> void continueAfter(CompletableFuture<T> future, Consumer<T> step) {
+    future
+        .thenAccept(
+            value -> {
+              if (!result.isDone()) {
+                step.accept(value);
+              }
+            })
+        .exceptionally(
+            failure -> {
+              failQuery(failure);
+              return null;
+            });
+  }
+
+  private enum Phase {
+    READING,
+    AWAITING_WORKFLOW_TASK,
+    OFFERED,
+    DISPATCHED,
+    ANSWERED
+  }
+}

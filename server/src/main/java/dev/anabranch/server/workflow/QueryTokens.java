@@ -1,0 +1,36 @@
+package dev.anabranch.server.workflow;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.frontend.QueryToken;
+import dev.anabranch.server.partition.WorkflowKey;
+
+/** The tokens of query tasks, which any node can route to the partition that holds the query. */
+public final class QueryTokens {
+  private QueryTokens() {}
+
+  /** Throws {@code INVALID_ARGUMENT} unless {@code bytes} is a query token. */
+  public static QueryToken parseToken(ByteString bytes) {
+    try {
+      QueryToken token = QueryToken.parseFrom(bytes);
+      if (token.getNamespaceId().isEmpty() || token.getQueryId().isEmpty()) {
+        throw new ApiException(Code.INVALID_ARGUMENT, "The task token does not name a query");
+      }
+      return token;
+    } catch (InvalidProtocolBufferException failure) {
+      throw new ApiException(
+          Code.INVALID_ARGUMENT, "Malformed task token: " + failure.getMessage());
+    }
+  }
+
+  static ByteString createToken(WorkflowKey key, String queryId) {
+    return QueryToken.newBuilder()
+        .setNamespaceId(key.namespaceId())
+        .setWorkflowId(key.workflowId())
+        .setQueryId(queryId)
+        .build()
+        .toByteString();
+  }
+}

@@ -1,0 +1,214 @@
+package dev.anabranch.server.workflow;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.anabranch.engine.activity.ActivityPollResponses;
+import dev.anabranch.engine.activity.ActivityTaskHandler;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.DecisionContext;
+import dev.anabranch.engine.state.DispatchableTask;
+import dev.anabranch.engine.state.DispatchableTasks;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.task.StartedWorkflowTask;
+import dev.anabranch.engine.task.WorkflowTaskHandler;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.matching.Poller;
+import dev.anabranch.protocol.matching.QueueId;
+import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.protocol.matching.TaskHint;
+import dev.anabranch.protocol.state.PendingWorkflowTask;
+import dev.anabranch.server.matching.Matcher;
+import dev.anabranch.server.matching.PollClaim;
+import dev.anabranch.server.matching.QueueKey;
+import dev.anabranch.server.matching.TaskBacklog;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.partition.WorkflowUpdate;
+import io.temporal.api.enums.v1.TaskQueueType;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Starts tasks inside decisions and builds what their workers receive. Confined to the partition's
+ * loop.
+ *
+ * <p>Every future here follows {@link WorkflowUpdate#getCommit}, so no task leaves before its start
+ * has committed under the lease (R1, R4).
+ */
+final class TaskStarter {
+  private final Partition partition;
+  private final Matcher matcher;
+  private final QueryRegistry queries;
+  private final WorkerCachePolicy cachePolicy;
+
+  TaskStarter(
+      Partition partition, Matcher matcher, QueryRegistry queries, WorkerCachePolicy cachePolicy) {
+    this.partition = partition;
+    this.matcher = matcher;
+    this.queries = queries;
+    this.cachePolicy = cachePolicy;
+  }
+
+  /** Starts the decision's dispatchable tasks for polls that are idle on this node. */
+  void startTasksForLocalPolls(WorkflowUpdate update) {
+    WorkflowKey key = update.getKey();
+    QueueKey exhaustedQueue = null;
+    for (DispatchableTask task : listTasks(update)) {
+      QueueKey queue = QueueKey.forTask(key.namespaceId(), task);
+      PollClaim claim = queue.equals(exhaustedQueue) ? null : matcher.reservePoll(queue);
+      if (claim == null) {
+        exhaustedQueue = queue;
+        continue;
+      }
+      startTask(update, task, claim.getPoller())
+          .whenComplete(
+              (startedTask, failure) -> {
+                if (failure == null) {
+                  claim.deliverTask(startedTask);
+                } else {
+                  claim.recoverTask(key.workflowId());
+                }
+              });
+    }
+  }
+
+  /** Starts one dispatchable task for each of {@code pollers} whose queue has one. */
+  List<CompletableFuture<StartedTask>> startTasks(WorkflowUpdate update, List<Poller> pollers) {
+    update.salvageSteps();
+    List<CompletableFuture<StartedTask>> startedTasks = new ArrayList<>();
+    List<DispatchableTask> tasks = listTasks(update);
+    for (Poller poller : pollers) {
+      QueueKey queue = QueueKey.fromProto(poller.getQueue());
+      int index =
+          Runs.findIndex(tasks, task -> QueueKey.forTask(queue.namespaceId(), task).equals(queue));
+      if (index >= 0) {
+        startedTasks.add(startTask(update, tasks.remove(index), poller));
+      }
+    }
+    return startedTasks;
+  }
+
+  /** Starts the task that {@code hint} names, if it still waits for a poll of this queue. */
+  CompletableFuture<StartedTask> startHintedTask(
+      WorkflowUpdate update, TaskHint hint, Poller poller) {
+    QueueId queue = poller.getQueue();
+    DispatchableTask task =
+        Runs.findFirst(
+            listTasks(update),
+            candidate ->
+                candidate.type() == queue.getType()
+                    && candidate.scheduledEventId() == hint.getScheduledEventId()
+                    && candidate.taskQueue().equals(hint.getNormalQueue()));
+    return task == null
+        ? completedFuture(StartedTask.getDefaultInstance())
+        : startTask(update, task, poller);
+  }
+
+  /**
+   * Starts the scheduled workflow task. Only a worker that has the run cached is {@code isSticky}.
+   */
+  CompletableFuture<StartedTask> startWorkflowTask(
+      WorkflowUpdate update, String identity, String requestId, boolean isSticky) {
+    return WorkflowTaskHandler.start(update.getDecision(), identity, requestId, isSticky)
+        .map(task -> buildWorkflowTask(update, task, requestId))
+        .orElseGet(() -> completedFuture(StartedTask.getDefaultInstance()));
+  }
+
+  /** Returns the running workflow task again if it was started under {@code requestId}. */
+  CompletableFuture<StartedTask> findWorkflowTask(WorkflowUpdate update, String requestId) {
+    Decision decision = update.getDecision();
+    if (!hasWorkflowTask(decision, requestId)) {
+      return completedFuture(StartedTask.getDefaultInstance());
+    }
+    String namespaceId = update.getKey().namespaceId();
+    return buildWorkflowTask(
+        update, StartedWorkflowTask.fromState(namespaceId, decision.getState()), requestId);
+  }
+
+  static boolean hasWorkflowTask(Decision decision, String requestId) {
+    PendingWorkflowTask task = decision.getRun().getWorkflowTask();
+    return task.getRequestId().equals(requestId)
+        && isCurrentVersion(decision, task.getStartTransitionId());
+  }
+
+  /** Returns the running activities that were started under {@code requestId}. */
+  static List<PollActivityTaskQueueResponse> findActivities(Decision decision, String requestId) {
+    DecisionContext context = decision.getContext();
+    return decision.getRun().getActivitiesList().stream()
+        .filter(activity -> activity.getRequestId().equals(requestId))
+        .filter(activity -> isCurrentVersion(decision, activity.getStartTransitionId()))
+        .map(
+            activity ->
+                ActivityPollResponses.buildResponse(
+                    context.namespaceId(),
+                    context.namespaceName(),
+                    decision.getState(),
+                    activity.getScheduledEventId()))
+        .toList();
+  }
+
+  /** A start under an earlier version can be on a branch that loses later (R4). */
+  private static boolean isCurrentVersion(Decision decision, TransitionId startId) {
+    return startId.getFailoverVersion() == decision.getFailoverVersion();
+  }
+
+  private static List<DispatchableTask> listTasks(WorkflowUpdate update) {
+    Decision decision = update.getDecision();
+    List<DispatchableTask> tasks =
+        new ArrayList<>(
+            DispatchableTasks.getTasks(decision.getState(), decision.getFailoverVersion()));
+    tasks.sort(Comparator.comparingInt(TaskBacklog::getPriority));
+    return tasks;
+  }
+
+  private CompletableFuture<StartedTask> startTask(
+      WorkflowUpdate update, DispatchableTask task, Poller poller) {
+    if (task.type() == TaskQueueType.TASK_QUEUE_TYPE_WORKFLOW) {
+      boolean isSticky = task.stickyQueue().equals(poller.getQueue().getName());
+      Decision decision = update.getDecision();
+      StartedTask evictionTask =
+          isSticky ? null : cachePolicy.findEvictionTask(poller, decision, decision.getRun());
+      return evictionTask != null
+          ? completedFuture(evictionTask)
+          : startWorkflowTask(update, poller.getIdentity(), poller.getClaimId(), isSticky);
+    }
+    StartedTask.Builder startedTask = StartedTask.newBuilder().setClaimId(poller.getClaimId());
+    ActivityTaskHandler.start(
+            update.getDecision(),
+            task.scheduledEventId(),
+            poller.getIdentity(),
+            poller.getClaimId())
+        .ifPresent(startedTask::setActivityTask);
+    return update.getCommit().thenApply(snapshot -> startedTask.build());
+  }
+
+  private CompletableFuture<StartedTask> buildWorkflowTask(
+      WorkflowUpdate update, StartedWorkflowTask task, String requestId) {
+    PollWorkflowTaskQueueResponse.Builder response =
+        task.response().toBuilder()
+            .putAllQueries(queries.listWaitingQueries(update.getKey(), task.runId()));
+    return update
+        .getCommit()
+        .thenCompose(
+            snapshot ->
+                partition
+                    .getHistoryReader()
+                    .readTaskHistory(
+                        snapshot,
+                        task.firstEventId(),
+                        task.lastStoredEventId(),
+                        task.transientEvents()))
+        .thenApply(
+            page -> {
+              response.setHistory(page.history()).setNextPageToken(page.nextPageToken());
+              return StartedTask.newBuilder()
+                  .setClaimId(requestId)
+                  .setWorkflowTask(response)
+                  .build();
+            });
+  }
+}

@@ -1,0 +1,79 @@
+package dev.anabranch.server.workflow;
+
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.protocol.matching.Poller;
+import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.protocol.namespace.FailoverKind;
+import dev.anabranch.protocol.namespace.FailoverRecord;
+import dev.anabranch.protocol.namespace.FailoverState;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import io.temporal.api.history.v1.History;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a worker must drop its cached copy of a run before it gets a task of that run.
+ *
+ * <p>SDKs that are built on Temporal's Core library keep a cached run even when they receive its
+ * full history, and skip the event IDs that they have seen. After a rollback they would mix two
+ * branches. A site cannot know what a worker saw at another site, so every run that predates a
+ * failover with possible loss is suspect.
+ *
+ * <p>One eviction per worker, run and failover version is enough: while a site writes under one
+ * version it only extends the history that it has handed out, and no other site hands out tasks. A
+ * sticky task needs none, because its worker completed the previous task under the same version.
+ */
+final class WorkerCachePolicy {
+  private final NamespaceDirectory directory;
+
+  WorkerCachePolicy(NamespaceDirectory directory) {
+    this.directory = directory;
+  }
+
+  /** Returns the eviction task that must precede a full history of {@code run}, if one must. */
+  @Nullable StartedTask findEvictionTask(Poller poller, Decision decision, RunState run) {
+    if (poller.getCacheKey().isEmpty()) {
+      return null;
+    }
+    String stamp = run.getRunId() + "@" + decision.getFailoverVersion();
+    NamespaceRecord namespace = directory.findById(decision.getContext().namespaceId());
+    List<FailoverRecord> failovers = namespace == null ? List.of() : namespace.getFailoversList();
+    long firstVersion = run.getFirstTransitionId().getFailoverVersion();
+    if (stamp.equals(poller.getEvictionStamp())
+        || isLossless(failovers, firstVersion, decision.getFailoverVersion())) {
+      return null;
+    }
+    // Core evicts the run and fails the task when it has neither events nor a query. It does so
+    // before it runs any workflow code.
+    PollWorkflowTaskQueueResponse.Builder task =
+        PollWorkflowTaskQueueResponse.newBuilder()
+            .setWorkflowExecution(Runs.toExecution(decision.getWorkflowId(), run.getRunId()))
+            .setWorkflowType(run.getStart().getWorkflowType())
+            .setWorkflowExecutionTaskQueue(run.getStart().getTaskQueue())
+            .setAttempt(1)
+            .setHistory(History.getDefaultInstance());
+    return StartedTask.newBuilder()
+        .setClaimId(poller.getClaimId())
+        .setEvictionStamp(stamp)
+        .setWorkflowTask(task)
+        .build();
+  }
+
+  /** Returns whether only graceful failovers lead from {@code firstVersion} to the current one. */
+  static boolean isLossless(
+      List<FailoverRecord> failovers, long firstVersion, long currentVersion) {
+    long version = firstVersion;
+    for (FailoverRecord failover : failovers) {
+      if (failover.getSourceVersion() == version
+          && failover.getKind() == FailoverKind.FAILOVER_KIND_GRACEFUL
+          && failover.getState() == FailoverState.FAILOVER_STATE_COMPLETED) {
+        version = failover.getTargetVersion();
+      }
+    }
+    return version == currentVersion;
+  }
+}

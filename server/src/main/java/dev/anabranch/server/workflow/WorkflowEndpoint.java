@@ -1,0 +1,50 @@
+package dev.anabranch.server.workflow;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.Message;
+import dev.anabranch.cluster.membership.LeaderEndpoint;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.server.matching.Matcher;
+import dev.anabranch.server.matching.MatchingMethods;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.partition.PartitionHost;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** Serves workflow calls and task starts on every partition that this node leads. */
+public final class WorkflowEndpoint {
+  private final LeaderEndpoint<WorkflowLeader> endpoint;
+
+  public WorkflowEndpoint(
+      PartitionHost partitionHost,
+      Matcher matcher,
+      NamespaceDirectory directory,
+      NodeRuntime runtime) {
+    WorkerCachePolicy cachePolicy = new WorkerCachePolicy(directory);
+    endpoint =
+        partitionHost.attachService(
+            partition -> WorkflowLeader.attachTo(partition, matcher, cachePolicy, runtime));
+    endpoint.register(MatchingMethods.START_TASK, MatchingHandlers::startTask);
+    endpoint.register(MatchingMethods.FIND_TASK, MatchingHandlers::findTask);
+    endpoint.register(MatchingMethods.RELEASE_TASK, MatchingHandlers::releaseTask);
+    ExecutionHandlers.registerHandlers(this);
+    WorkflowTaskHandlers.registerHandlers(this);
+    ActivityHandlers.registerHandlers(this);
+    register(WorkflowMethods.QUERY, (call, request) -> call.getQueries().runQuery(call, request));
+    register(
+        WorkflowMethods.COMPLETE_QUERY,
+        (call, request) -> completedFuture(call.getQueries().completeQueryTask(call, request)));
+  }
+
+  /** Serves {@code method}. The handler runs on the partition's loop. Call it before the start. */
+  public <Q extends Message, R extends Message> void register(
+      WorkflowMethod<Q, R> method, BiFunction<LeaderCall, Q, CompletableFuture<R>> handler) {
+    endpoint.register(
+        method.peerMethod(),
+        (leader, envelope) -> {
+          LeaderCall call = new LeaderCall(leader, envelope);
+          return handler.apply(call, method.parseRequest(envelope)).thenCompose(call::buildReply);
+        });
+  }
+}

@@ -1,0 +1,29 @@
+package dev.anabranch.server.workflow;
+
+import dev.anabranch.cluster.membership.GroupLeader;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.server.matching.Matcher;
+import dev.anabranch.server.matching.TaskBacklog;
+import dev.anabranch.server.partition.Partition;
+
+/** The services that serve one partition's workflow calls during one leader session. */
+record WorkflowLeader(
+    Partition partition, TaskBacklog backlog, TaskStarter taskStarter, QueryRegistry queries)
+    implements GroupLeader {
+
+  static WorkflowLeader attachTo(
+      Partition partition, Matcher matcher, WorkerCachePolicy cachePolicy, NodeRuntime runtime) {
+    TaskBacklog backlog =
+        new TaskBacklog(matcher, partition.getSession(), partition.getWriteGate());
+    QueryRegistry queries = new QueryRegistry(matcher, cachePolicy, runtime.getClock());
+    TaskStarter taskStarter = new TaskStarter(partition, matcher, queries, cachePolicy);
+    partition.addStateListener(backlog);
+    partition.addDecisionHook(taskStarter::startTasksForLocalPolls);
+    return new WorkflowLeader(partition, backlog, taskStarter, queries);
+  }
+
+  @Override
+  public void close() {
+    queries.failAllQueries();
+  }
+}

@@ -1,0 +1,79 @@
+package dev.anabranch.server.workflow;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.transport.PeerMethod;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.frontend.WorkflowCall;
+import dev.anabranch.protocol.frontend.WorkflowReply;
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+
+/**
+ * A call that the leader of one workflow's partition serves. A node repeats it after an unknown
+ * outcome, so its handler must not apply the same request twice.
+ *
+ * @param maxWait how long the handler can wait for something to happen; zero unless a long poll
+ */
+public record WorkflowMethod<Q extends Message, R extends Message>(
+    PeerMethod<WorkflowCall, WorkflowReply> peerMethod,
+    CallKind kind,
+    Duration maxWait,
+    Parser<Q> requestParser,
+    Parser<R> responseParser) {
+
+  /** Declares the partition-side counterpart of a gRPC method, with the same message types. */
+  public static <Q extends Message, R extends Message> WorkflowMethod<Q, R> forGrpcMethod(
+      MethodDescriptor<Q, R> grpcMethod, CallKind kind) {
+    PeerMethod<WorkflowCall, WorkflowReply> peerMethod =
+        new PeerMethod<>(
+            "workflow." + grpcMethod.getBareMethodName(),
+            TrafficClass.DATA,
+            WorkflowCall.parser(),
+            WorkflowReply.parser());
+    return new WorkflowMethod<>(
+        peerMethod,
+        kind,
+        Duration.ZERO,
+        getParser(grpcMethod.getRequestMarshaller()),
+        getParser(grpcMethod.getResponseMarshaller()));
+  }
+
+  public WorkflowMethod<Q, R> withMaxWait(Duration newMaxWait) {
+    return new WorkflowMethod<>(peerMethod, kind, newMaxWait, requestParser, responseParser);
+  }
+
+  public boolean isLongPoll() {
+    return !maxWait.isZero();
+  }
+
+  /** Returns the parser of a generated method's request or response type. */
+  @SuppressWarnings("unchecked") // A generated message's parser returns that message's type.
+  public static <M extends Message> Parser<M> getParser(MethodDescriptor.Marshaller<M> marshaller) {
+    M prototype = ((MethodDescriptor.PrototypeMarshaller<M>) marshaller).getMessagePrototype();
+    return (Parser<M>) requireNonNull(prototype).getParserForType();
+  }
+
+  public Q parseRequest(WorkflowCall call) {
+    return parseMessage(requestParser, call.getRequest());
+  }
+
+  public R parseResponse(WorkflowReply reply) {
+    return parseMessage(responseParser, reply.getResponse());
+  }
+
+  private <M> M parseMessage(Parser<M> parser, ByteString bytes) {
+    try {
+      return parser.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException failure) {
+      throw new ApiException(
+          Code.INTERNAL, "Malformed message in " + peerMethod.name() + ": " + failure.getMessage());
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package dev.anabranch.server.workflow;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.anabranch.engine.activity.ActivityTaskHandler;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.TaskTokens;
+import dev.anabranch.engine.task.WorkflowTaskCompletion;
+import dev.anabranch.engine.task.WorkflowTaskCompletionHandler;
+import dev.anabranch.engine.task.WorkflowTaskHandler;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.server.partition.WorkflowUpdate;
+import io.temporal.api.workflowservice.v1.ResetStickyTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.ResetStickyTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedResponse;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Serves workers' reports on workflow tasks. */
+final class WorkflowTaskHandlers {
+  /** The response must stay well below the 4 MB that SDKs accept by default. */
+  private static final int MAX_EAGER_ACTIVITY_BYTES = 2 << 20;
+
+  private WorkflowTaskHandlers() {}
+
+  static void registerHandlers(WorkflowEndpoint endpoint) {
+    endpoint.register(WorkflowMethods.COMPLETE_WORKFLOW_TASK, WorkflowTaskHandlers::completeTask);
+    endpoint.register(WorkflowMethods.FAIL_WORKFLOW_TASK, WorkflowTaskHandlers::failTask);
+    endpoint.register(WorkflowMethods.RESET_STICKY_QUEUE, WorkflowTaskHandlers::resetStickyQueue);
+  }
+
+  private static CompletableFuture<RespondWorkflowTaskCompletedResponse> completeTask(
+      LeaderCall call, RespondWorkflowTaskCompletedRequest request) {
+    TaskToken token = TaskTokens.parse(request.getTaskToken());
+    return call.updateWorkflow(
+            List.of(),
+            update ->
+                call.isRetry() && hasTasksOfCall(call, update.getDecision())
+                    ? repeatResponse(call, update)
+                    : decideCompletion(call, update, token, request))
+        .thenCompose(Function.identity());
+  }
+
+  private static CompletableFuture<RespondWorkflowTaskCompletedResponse> decideCompletion(
+      LeaderCall call,
+      WorkflowUpdate update,
+      TaskToken token,
+      RespondWorkflowTaskCompletedRequest request) {
+    // A worker at another site keeps the run only to finish a local activity.
+    boolean keepsRun = !call.isRelayed() || request.getForceCreateNewWorkflowTask();
+    WorkflowTaskCompletion completion =
+        WorkflowTaskCompletionHandler.complete(
+            update.getDecision(),
+            token,
+            keepsRun ? request : request.toBuilder().clearStickyAttributes().build());
+    ApiException rejection = completion.rejection();
+    if (rejection != null) {
+      call.ignorePollers();
+      return CompletableFuture.failedFuture(rejection);
+    }
+    call.getQueries().answerQueries(update, request.getQueryResultsMap());
+    var response =
+        RespondWorkflowTaskCompletedResponse.newBuilder()
+            .setResetHistoryEventId(completion.resetHistoryEventId());
+    if (!call.isRelayed() && request.getSerializedSize() <= MAX_EAGER_ACTIVITY_BYTES) {
+      update.salvageSteps();
+      for (long eventId : completion.eagerActivityEventIds()) {
+        ActivityTaskHandler.start(
+                update.getDecision(), eventId, request.getIdentity(), call.getCallId())
+            .ifPresent(response::addActivityTasks);
+      }
+    }
+    boolean isSameRun = update.getDecision().getRun().getRunId().equals(token.getRunId());
+    if (!keepsRun || !isSameRun || !request.getReturnNewWorkflowTask()) {
+      return completedFuture(response.build());
+    }
+    return call.getTaskStarter()
+        .startWorkflowTask(update, request.getIdentity(), call.getCallId(), /* isSticky= */ true)
+        .thenApply(task -> addWorkflowTask(response, task));
+  }
+
+  private static boolean hasTasksOfCall(LeaderCall call, Decision decision) {
+    return TaskStarter.hasWorkflowTask(decision, call.getCallId())
+        || !TaskStarter.findActivities(decision, call.getCallId()).isEmpty();
+  }
+
+  /** Rebuilds the lost response of an earlier attempt, whose tasks would otherwise time out. */
+  private static CompletableFuture<RespondWorkflowTaskCompletedResponse> repeatResponse(
+      LeaderCall call, WorkflowUpdate update) {
+    var response =
+        RespondWorkflowTaskCompletedResponse.newBuilder()
+            .addAllActivityTasks(
+                TaskStarter.findActivities(update.getDecision(), call.getCallId()));
+    return call.getTaskStarter()
+        .findWorkflowTask(update, call.getCallId())
+        .thenApply(task -> addWorkflowTask(response, task));
+  }
+
+  private static RespondWorkflowTaskCompletedResponse addWorkflowTask(
+      RespondWorkflowTaskCompletedResponse.Builder response, StartedTask task) {
+    if (task.hasWorkflowTask()) {
+      response.setWorkflowTask(task.getWorkflowTask());
+    }
+    return response.build();
+  }
+
+  private static CompletableFuture<RespondWorkflowTaskFailedResponse> failTask(
+      LeaderCall call, RespondWorkflowTaskFailedRequest request) {
+    TaskToken token = TaskTokens.parse(request.getTaskToken());
+    return call.makeDecision(
+        decision -> {
+          WorkflowTaskHandler.fail(decision, token, request);
+          return RespondWorkflowTaskFailedResponse.getDefaultInstance();
+        });
+  }
+
+  private static CompletableFuture<ResetStickyTaskQueueResponse> resetStickyQueue(
+      LeaderCall call, ResetStickyTaskQueueRequest request) {
+    return call.makeDecision(
+        decision -> {
+          WorkflowTaskHandler.resetStickyQueue(decision, request.getExecution().getRunId());
+          return ResetStickyTaskQueueResponse.getDefaultInstance();
+        });
+  }
+}

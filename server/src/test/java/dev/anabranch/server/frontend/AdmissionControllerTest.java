@@ -1,0 +1,118 @@
+package dev.anabranch.server.frontend;
+
+import static dev.anabranch.server.workflow.WorkflowMethods.COMPLETE_ACTIVITY;
+import static dev.anabranch.server.workflow.WorkflowMethods.SIGNAL;
+import static dev.anabranch.server.workflow.WorkflowMethods.START;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.workflow.WorkflowMethod;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AdmissionControllerTest {
+  private static final NamespaceRecord FREIGHT = createNamespace("freight").build();
+
+  private final ManualClock clock = new ManualClock();
+  private final AdmissionController admission = new AdmissionController(clock);
+  private final List<Runnable> callsInProgress = new ArrayList<>();
+
+  @Test
+  void refusesStartsFirstAndTaskResultsLast() {
+    int startCount = admitUntilRefused(FREIGHT, START);
+    int signalCount = admitUntilRefused(FREIGHT, SIGNAL);
+    int resultCount = admitUntilRefused(FREIGHT, COMPLETE_ACTIVITY);
+
+    assertThat(List.of(startCount, signalCount, resultCount)).allMatch(count -> count > 0);
+    assertThat(callsInProgress).hasSize(AdmissionController.MAX_CALL_COUNT / 2);
+  }
+
+  @Test
+  void endedCallsFreeTheirCapacity() {
+    int firstCount = admitUntilRefused(FREIGHT, START);
+    callsInProgress.forEach(Runnable::run);
+
+    assertThat(admitUntilRefused(FREIGHT, START)).isEqualTo(firstCount);
+  }
+
+  @Test
+  void busyNamespaceLeavesCapacityForAnother() {
+    admitUntilRefused(FREIGHT, SIGNAL);
+
+    assertThat(admitUntilRefused(createNamespace("billing").build(), SIGNAL)).isPositive();
+  }
+
+  @Test
+  void hotWorkflowLeavesCapacityForAnother() {
+    for (int index = 0; index < AdmissionController.MAX_CALLS_PER_WORKFLOW; index++) {
+      admitCall(FREIGHT, "hot", SIGNAL);
+    }
+
+    assertThatThrownBy(() -> admitCall(FREIGHT, "hot", SIGNAL))
+        .hasMessageContaining("calls to this workflow ID");
+    admitCall(FREIGHT, "hot", COMPLETE_ACTIVITY);
+    admitCall(FREIGHT, "other", SIGNAL);
+  }
+
+  @Test
+  void refusesStartsOnlyWhileMostTaskResultsAreSlow() {
+    recordInterval(/* slowPercent= */ 40);
+    admitCall(FREIGHT, "first", START);
+
+    recordInterval(/* slowPercent= */ 60);
+    assertThatThrownBy(() -> admitCall(FREIGHT, "second", START))
+        .hasMessageContaining("New workflows are refused");
+    admitCall(FREIGHT, "first", SIGNAL);
+
+    recordInterval(/* slowPercent= */ 0);
+    admitCall(FREIGHT, "second", START);
+  }
+
+  @Test
+  void appliesTheStartRateOfTheNamespace() {
+    NamespaceRecord.Builder builder = createNamespace("limited");
+    builder.getSettingsBuilder().putData(NamespaceLimits.START_RATE_KEY, "10");
+    NamespaceRecord namespace = builder.build();
+
+    assertThat(admitUntilRefused(namespace, START)).isEqualTo(10);
+    clock.advanceTime(Duration.ofMillis(500));
+    assertThat(admitUntilRefused(namespace, START)).isEqualTo(5);
+    admitCall(namespace, "any", SIGNAL);
+  }
+
+  private void recordInterval(int slowPercent) {
+    long slowNanos = OverloadDetector.SLOW_LATENCY.toNanos() + 1;
+    for (int index = 0; index < OverloadDetector.MIN_SAMPLE_COUNT; index++) {
+      long latencyNanos = index % 100 < slowPercent ? slowNanos : 0;
+      admission.recordSuccess(COMPLETE_ACTIVITY, clock.getMonotonicNanos() - latencyNanos);
+    }
+    clock.advanceTime(OverloadDetector.INTERVAL);
+  }
+
+  private int admitUntilRefused(NamespaceRecord namespace, WorkflowMethod<?, ?> method) {
+    for (int count = 0; ; count++) {
+      try {
+        admitCall(namespace, "workflow-" + count, method);
+      } catch (ApiException refusal) {
+        assertThat(refusal.getCode()).isEqualTo(Code.RESOURCE_EXHAUSTED);
+        return count;
+      }
+    }
+  }
+
+  private void admitCall(
+      NamespaceRecord namespace, String workflowId, WorkflowMethod<?, ?> method) {
+    WorkflowKey key = new WorkflowKey(namespace.getId(), workflowId);
+    callsInProgress.add(admission.admitCall(namespace, key, method, 100));
+  }
+
+  private static NamespaceRecord.Builder createNamespace(String name) {
+    return NamespaceRecord.newBuilder().setId(name + "-id").setName(name);
+  }
+}
