@@ -25,7 +25,6 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
-import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -46,7 +45,7 @@ public final class RocksStore implements KeyValueStore, MeterBinder {
           "actual-delayed-write-rate",
           "num-snapshots");
 
-  private final Path directory;
+  private final StoreDirectory directory;
   private final RocksTuning tuning;
   private final RocksDB database;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
@@ -57,25 +56,29 @@ public final class RocksStore implements KeyValueStore, MeterBinder {
 
   private boolean isClosed;
 
-  private RocksStore(Path directory, RocksTuning tuning, RocksDB database) {
+  private RocksStore(StoreDirectory directory, RocksTuning tuning, RocksDB database) {
     this.directory = directory;
     this.tuning = tuning;
     this.database = database;
   }
 
-  /** Opens or creates a store whose memtables and cache use at most {@code memoryBudgetBytes}. */
-  public static RocksStore open(Path directory, long memoryBudgetBytes) throws IOException {
-    FileDisk.createDirectories(directory);
+  /**
+   * Opens or creates a store whose memtables and cache use at most {@code memoryBudgetBytes}. A
+   * store that is corrupt, or has reported corruption, is moved aside and opens empty: its replicas
+   * then recover as from a lost disk.
+   */
+  public static RocksStore open(Path path, long memoryBudgetBytes) throws IOException {
+    StoreDirectory directory = new StoreDirectory(path);
+    FileDisk.createDirectories(path);
     // By default each process extracts 17 MB to a new temporary file, which SIGKILL leaves behind.
-    NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+    NativeLibraryLoader.getInstance().loadLibrary(path.toString());
     RocksDB.loadLibrary();
     RocksTuning tuning = new RocksTuning(memoryBudgetBytes);
     try {
-      RocksDB database = RocksDB.open(tuning.getOptions(), directory.toString());
-      return new RocksStore(directory, tuning, database);
+      return new RocksStore(directory, tuning, openDatabase(directory, tuning));
     } catch (RocksDBException exception) {
       tuning.close();
-      throw convertException(directory, exception);
+      throw directory.convertException(exception);
     }
   }
 
@@ -208,21 +211,31 @@ public final class RocksStore implements KeyValueStore, MeterBinder {
   private <T extends @Nullable Object> T callDatabase(DatabaseCall<T> call) {
     closeLock.readLock().lock();
     try {
-      checkState(!isClosed, "the store in %s is closed", directory);
+      checkState(!isClosed, "the store in %s is closed", directory.path());
       return call.call();
     } catch (RocksDBException exception) {
-      throw convertException(directory, exception);
+      throw directory.convertException(exception);
     } finally {
       closeLock.readLock().unlock();
     }
   }
 
-  private static RuntimeException convertException(Path directory, RocksDBException exception) {
-    String message = "store in " + directory + ": " + exception.getMessage();
-    Status status = exception.getStatus();
-    return status != null && status.getCode() == Status.Code.Corruption
-        ? new StorageCorruptionException(message, exception)
-        : new UncheckedIOException(message, new IOException(message, exception));
+  /** Opens the database before it trusts the marker, since only that proves the lock is free. */
+  private static RocksDB openDatabase(StoreDirectory directory, RocksTuning tuning)
+      throws IOException, RocksDBException {
+    try {
+      RocksDB database = RocksDB.open(tuning.getOptions(), directory.path().toString());
+      if (!directory.isMarkedCorrupt()) {
+        return database;
+      }
+      database.close();
+    } catch (RocksDBException exception) {
+      if (!StoreDirectory.isCorruption(exception)) {
+        throw exception;
+      }
+    }
+    directory.replaceWithEmpty();
+    return RocksDB.open(tuning.getOptions(), directory.path().toString());
   }
 
   private interface DatabaseCall<T extends @Nullable Object> {
@@ -261,7 +274,7 @@ public final class RocksStore implements KeyValueStore, MeterBinder {
       try {
         operation.run();
       } catch (RocksDBException exception) {
-        throw convertException(directory, exception);
+        throw directory.convertException(exception);
       }
     }
   }

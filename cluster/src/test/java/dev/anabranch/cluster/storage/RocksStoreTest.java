@@ -9,17 +9,25 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RocksStoreTest {
   private static final long MEMORY_BYTES = 8 << 20;
   private static final byte[] KEY = {1};
 
-  @TempDir private Path directory;
+  private Path directory;
+
+  @BeforeEach
+  void selectDirectory(@TempDir Path parentDirectory) {
+    directory = parentDirectory.resolve("store");
+  }
 
   @Test
-  void reportsChecksumFailureAsCorruption() throws IOException {
+  void reportsChecksumFailureAndThenOpensEmpty() throws IOException {
     try (RocksStore store = RocksStore.open(directory, MEMORY_BYTES)) {
       store.write(writer -> writer.put(KEY, new byte[] {1, 2, 3}));
     }
@@ -34,6 +42,28 @@ final class RocksStoreTest {
       assertThatThrownBy(() -> store.scan(KEY, new byte[] {2}, (_, _) -> true))
           .isInstanceOf(StorageCorruptionException.class);
     }
+    try (RocksStore store = RocksStore.open(directory, MEMORY_BYTES)) {
+      assertThat(store.get(KEY)).isNull();
+    }
+    assertThat(directory.resolveSibling("store.corrupt").resolve(tableName)).exists();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".sst", "MANIFEST"})
+  void opensEmptyIfFileIsMissing(String namePart) throws IOException {
+    try (RocksStore store = RocksStore.open(directory, MEMORY_BYTES)) {
+      store.write(writer -> writer.put(KEY, KEY));
+    }
+    Disk disk = new FileDisk(directory);
+    disk.deleteFile(
+        disk.listFiles("").stream()
+            .filter(name -> name.contains(namePart))
+            .findAny()
+            .orElseThrow());
+    try (RocksStore store = RocksStore.open(directory, MEMORY_BYTES)) {
+      assertThat(store.get(KEY)).isNull();
+    }
+    assertThat(directory.resolveSibling("store.corrupt")).isDirectory();
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.testkit.simulation.ledger.StoredTransition;
 import dev.anabranch.testkit.simulation.ledger.WorkflowTree;
+import dev.anabranch.testkit.simulation.scenario.SimulatedSite;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -43,6 +44,14 @@ public final class Coverage {
       boolean isAborted = failover.getState() == FailoverState.FAILOVER_STATE_ABORTED;
       addCount("failover." + kind + (isAborted ? "-aborted" : ""), 1);
     }
+  }
+
+  void countMeters(SimulatedSite site) {
+    addCount(
+        "history.parents-missing",
+        site.getCounterTotal("anabranch.reconciliation.parents.missing"));
+    addCount("history.rebuilds", site.getCounterTotal("anabranch.reconciliation.rebuilds"));
+    addCount("state-transfers", site.getCounterTotal("anabranch.consensus.transfers"));
   }
 
   void countHistory(WorkflowTree tree) {

@@ -1,15 +1,20 @@
 package dev.anabranch.testkit.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import dev.anabranch.cluster.storage.StorageCorruptionException;
+import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.testkit.simulation.environment.Scheduler;
 import dev.anabranch.testkit.simulation.environment.VirtualDisk;
 import dev.anabranch.testkit.simulation.scenario.Scenario;
 import dev.anabranch.testkit.simulation.scenario.SimulatedNode;
 import dev.anabranch.testkit.simulation.scenario.SimulatedSite;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
@@ -19,16 +24,19 @@ import java.util.function.BiConsumer;
  * only where partitions have other replicas.
  */
 final class DiskFaults {
-  /** Witnesses cannot recognize a copy that is younger than their last note. */
-  private static final Duration MIN_IMAGE_AGE = Duration.ofSeconds(3);
+  /** Witnesses recognize an old copy only if they have run for this long since it was taken. */
+  static final Duration WITNESS_PERIOD = Duration.ofSeconds(3);
 
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
 
+  private final Scenario scenario;
   private final Scheduler scheduler;
   private final BiConsumer<Duration, Runnable> scheduleAction;
   private final Coverage coverage;
   private final SplittableRandom random;
   private final Set<String> damagedSites = new HashSet<>();
+
+  private final Map<NodeId, VirtualDisk.Image> images = new HashMap<>();
 
   private enum Damage {
     WIPED,
@@ -39,12 +47,25 @@ final class DiskFaults {
   }
 
   DiskFaults(Scenario scenario, BiConsumer<Duration, Runnable> scheduleAction, Coverage coverage) {
+    this.scenario = scenario;
     this.scheduler = scenario.getScheduler();
     this.scheduleAction = scheduleAction;
     this.coverage = coverage;
     this.random = scheduler.splitRandom();
     scheduler.getLog().failOnErrors(this::isInjectedFault);
-    scenario.getNodes().forEach(node -> node.getMachine().expectHalts(this::isInjectedFault));
+    scenario.getNodes().forEach(this::expectHalts);
+  }
+
+  /**
+   * Lets {@code node} halt on an injected fault. It restarts a second later, as under a supervisor.
+   */
+  void expectHalts(SimulatedNode node) {
+    node.getMachine()
+        .expectHalts(
+            cause -> {
+              scheduler.schedule(RESTART_DELAY, node::start);
+              return isInjectedFault(cause);
+            });
   }
 
   void tearWrite(SimulatedNode node, Duration duration) {
@@ -68,30 +89,39 @@ final class DiskFaults {
     restartLater(node, duration, disk::healFaults);
   }
 
-  void damageDisk(SimulatedSite site, SimulatedNode node, Duration duration) {
+  /** Copies every disk. No fault may follow within {@link #WITNESS_PERIOD}. */
+  void copyImages() {
+    for (SimulatedNode node : scenario.getNodes()) {
+      if (scenario.getSite(node.getNodeId().site()).getNodes().stream()
+          .allMatch(SimulatedNode::isReady)) {
+        images.put(node.getNodeId(), node.getMachine().getDisk().copyImage());
+      }
+    }
+  }
+
+  void damageDisk(SimulatedSite site, SimulatedNode node) {
     if (site.getNodes().size() < 3 || !damagedSites.add(site.getName())) {
       return;
     }
     VirtualDisk disk = node.getMachine().getDisk();
-    VirtualDisk.Image image = disk.copyImage();
-    Damage damage = WeightedChoice.drawUniformly(random, List.of(Damage.values()));
-    scheduleAction.accept(
-        MIN_IMAGE_AGE.plus(duration),
-        () -> {
-          scheduler.getLog().logAction("the disk of " + node.getNodeId() + " is " + damage);
-          coverage.addCount("disk." + Coverage.formatName(damage), 1);
-          node.getMachine().killProcess();
-          switch (damage) {
-            case WIPED -> disk.wipe();
-            case OLD, DECLARED_OLD -> disk.restoreImage(image);
-            case CORRUPT_FILE -> corruptFile(disk);
-            case CORRUPT_STORE -> disk.corruptStore();
-          }
-          if (damage == Damage.DECLARED_OLD) {
-            node.startRestored();
-          }
-          scheduleAction.accept(RESTART_DELAY, node::start);
-        });
+    VirtualDisk.Image image = images.get(node.getNodeId());
+    Damage damage =
+        image == null
+            ? Damage.WIPED
+            : WeightedChoice.drawUniformly(random, List.of(Damage.values()));
+    scheduler.getLog().logAction("the disk of " + node.getNodeId() + " is " + damage);
+    coverage.addCount("disk." + Coverage.formatName(damage), 1);
+    node.getMachine().killProcess();
+    switch (damage) {
+      case WIPED -> disk.wipe();
+      case OLD, DECLARED_OLD -> disk.restoreImage(requireNonNull(image));
+      case CORRUPT_FILE -> corruptFile(disk);
+      case CORRUPT_STORE -> disk.corruptStore();
+    }
+    if (damage == Damage.DECLARED_OLD) {
+      node.startRestored();
+    }
+    scheduleAction.accept(RESTART_DELAY, node::start);
   }
 
   private void corruptFile(VirtualDisk disk) {

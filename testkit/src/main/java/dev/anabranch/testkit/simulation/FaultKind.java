@@ -28,6 +28,10 @@ enum FaultKind {
   FAIL_DISK(1),
   /** Wipes or corrupts a disk, or replaces it with an old copy. */
   DAMAGE_DISK(2),
+  /** Acts as SIGTERM, then restarts the node. */
+  STOP_NODE(2),
+  /** Adds, drains or removes a node. */
+  CHANGE_MEMBERS(3),
   KILL_WORKER(2),
   MOVE_WORKER(2);
 

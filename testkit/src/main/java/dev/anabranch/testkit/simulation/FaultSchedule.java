@@ -41,9 +41,11 @@ final class FaultSchedule {
   private final Coverage coverage;
   private final SplittableRandom random;
   private final DiskFaults diskFaults;
+  private final MemberChanges memberChanges;
   private final WeightedChoice<FaultKind> kinds;
   private final int meanIntervalMillis;
   private Duration maxClockShift = Duration.ZERO;
+  private long lastActionNanos;
   private boolean isStopped;
 
   FaultSchedule(Scenario scenario, List<String> namespaces, WorkerPool workers, Coverage coverage) {
@@ -55,6 +57,7 @@ final class FaultSchedule {
     this.coverage = coverage;
     this.random = scheduler.splitRandom();
     this.diskFaults = new DiskFaults(scenario, this::scheduleAction, coverage);
+    this.memberChanges = new MemberChanges(scheduler, diskFaults, coverage);
     double enabledFraction = random.nextDouble(0.2, 0.8);
     this.kinds =
         new WeightedChoice<>(
@@ -95,8 +98,13 @@ final class FaultSchedule {
   }
 
   private void scheduleNextFault() {
+    Duration delay = Duration.ofMillis(random.nextInt(2 * meanIntervalMillis));
+    Duration imageDelay = Duration.ofNanos(Math.max(0, lastActionNanos - scheduler.getNowNanos()));
+    if (imageDelay.plus(DiskFaults.WITNESS_PERIOD).compareTo(delay) < 0) {
+      scheduleAction(imageDelay, diskFaults::copyImages);
+    }
     scheduleAction(
-        Duration.ofMillis(random.nextInt(2 * meanIntervalMillis)),
+        delay,
         () -> {
           injectFault(kinds.drawItem(), drawSite(), drawDuration());
           scheduleNextFault();
@@ -143,7 +151,9 @@ final class FaultSchedule {
       case SHIFT_CLOCK -> shiftClocks(random.nextBoolean() ? List.of(node) : site.getNodes());
       case SLOW_DISK -> diskFaults.slowDisk(machine.getDisk(), duration);
       case FAIL_DISK -> diskFaults.failDisk(node, duration);
-      case DAMAGE_DISK -> diskFaults.damageDisk(site, node, duration);
+      case DAMAGE_DISK -> diskFaults.damageDisk(site, node);
+      case STOP_NODE -> node.stopGracefully(() -> scheduleAction(duration, node::start));
+      case CHANGE_MEMBERS -> memberChanges.changeMembers(site, node);
       case KILL_WORKER -> workers.replaceWorker();
       case MOVE_WORKER -> workers.moveWorker(site);
     }
@@ -207,6 +217,7 @@ final class FaultSchedule {
   }
 
   private void scheduleAction(Duration delay, Runnable action) {
+    lastActionNanos = Math.max(lastActionNanos, scheduler.getNowNanos() + delay.toNanos());
     scheduler.schedule(
         delay,
         () -> {

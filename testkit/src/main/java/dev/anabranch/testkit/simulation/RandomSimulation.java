@@ -78,6 +78,7 @@ public final class RandomSimulation {
     } while (!findOpenTrees(scenario).isEmpty());
 
     scenario.getLedger().getTrees().forEach(coverage::countHistory);
+    scenario.getSites().forEach(coverage::countMeters);
     for (String namespace : namespaces) {
       String site = scenario.getSites().getFirst().getName();
       coverage.countFailovers(
@@ -116,6 +117,7 @@ public final class RandomSimulation {
         .withConsensus(
             new ConsensusOptions(
                 segmentBytes, (long) segmentBytes * random.nextInt(2, 10), 1 << 20, false))
+        .withConfigValue("membership.dead-node-timeout", random.nextBoolean() ? "8s" : "5m")
         .withSettings(
             SettingsUpdate.newBuilder()
                 .setAutomaticFailover(random.nextInt(4) > 0)

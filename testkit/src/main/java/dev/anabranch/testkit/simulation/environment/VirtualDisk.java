@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** The files and key-value rows of a machine, and their faults. */
 public final class VirtualDisk {
@@ -28,11 +28,12 @@ public final class VirtualDisk {
 
   private FileTable fileTable = new FileTable();
   private long syncLatencyNanos = DEFAULT_SYNC_LATENCY.toNanos();
-  private BiConsumer<byte[], byte[]> putListener = (_, _) -> {};
+  private Consumer<List<Map.Entry<byte[], byte[]>>> putListener = _ -> {};
   private int syncCountUntilPowerCut;
   private boolean isFull;
   private boolean isSyncFailing;
   private boolean isStoreCorrupt;
+  private boolean isCorruptionReported;
 
   VirtualDisk(Scheduler scheduler, Runnable cutPower) {
     this.scheduler = scheduler;
@@ -85,7 +86,7 @@ public final class VirtualDisk {
     getFile(path).flipBit(position, random.nextInt(Byte.SIZE));
   }
 
-  /** Makes every store call fail its checksum, until the disk is wiped or restored. */
+  /** Makes store calls fail their checksum. Once one has, the next process gets an empty store. */
   public void corruptStore() {
     isStoreCorrupt = true;
   }
@@ -95,8 +96,8 @@ public final class VirtualDisk {
     return rowVersions.getLast();
   }
 
-  /** Calls {@code listener} with the key and value of each put, once its batch is applied. */
-  public void setPutListener(BiConsumer<byte[], byte[]> listener) {
+  /** Calls {@code listener} with the keys and values that each batch puts, once it is applied. */
+  public void setPutListener(Consumer<List<Map.Entry<byte[], byte[]>>> listener) {
     putListener = listener;
   }
 
@@ -110,6 +111,7 @@ public final class VirtualDisk {
     fileTable = image.fileTable.copyTable();
     resetRows(image.rows);
     isStoreCorrupt = false;
+    isCorruptionReported = false;
   }
 
   /** Deletes the content. Call it while no process runs. */
@@ -133,6 +135,7 @@ public final class VirtualDisk {
   RowTree readRows(VirtualProcess process) {
     process.requireAlive();
     if (isStoreCorrupt) {
+      isCorruptionReported = true;
       throw new StorageCorruptionException("injected block checksum mismatch");
     }
     return rowVersions.getLast();
@@ -144,7 +147,7 @@ public final class VirtualDisk {
       rowVersions.subList(0, MAX_UNFLUSHED_BATCH_COUNT / 2).clear();
     }
     rowVersions.add(rows);
-    puts.forEach(put -> putListener.accept(put.getKey(), put.getValue()));
+    putListener.accept(puts);
   }
 
   void flushRows(VirtualProcess process) {
@@ -181,6 +184,11 @@ public final class VirtualDisk {
   }
 
   void loseUnflushedBatches() {
+    if (isCorruptionReported) {
+      resetRows(RowTree.EMPTY);
+      isStoreCorrupt = false;
+      isCorruptionReported = false;
+    }
     resetRows(chooseRecoveredRows());
   }
 

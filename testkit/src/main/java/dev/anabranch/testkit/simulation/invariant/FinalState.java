@@ -5,9 +5,9 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.testkit.simulation.ledger.WorkflowTree;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * What a converged deployment reports about one namespace.
@@ -21,13 +21,13 @@ public record FinalState(List<WorkflowTree> trees, List<SiteState> sites) {
    *
    * @param description includes the status of every partition
    * @param histories by run ID, for every run of any branch that the site finds
-   * @param openRunIds the runs that the site describes as running
+   * @param descriptions by run ID, for the same runs
    * @param stores the rows of each node
    */
   public record SiteState(
       String name,
       DescribeNamespaceResponse description,
       Map<String, List<HistoryEvent>> histories,
-      Set<String> openRunIds,
+      Map<String, DescribeWorkflowExecutionResponse> descriptions,
       Map<NodeId, KeyValueReader> stores) {}
 }

@@ -11,6 +11,9 @@ interface Invariant {
   /** Receives every transition once, when its origin site has committed it. */
   default void observeTransition(StoredTransition transition) {}
 
+  /** Receives every row that a replica applies, after the transitions of the same batch. */
+  default void observeRow(String site, byte[] key, byte[] value) {}
+
   /** Runs when all faults have been healed and replication has drained. */
   default void checkFinalState(FinalState state) {}
 }

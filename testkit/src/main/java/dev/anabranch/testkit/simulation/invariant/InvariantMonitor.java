@@ -2,6 +2,8 @@ package dev.anabranch.testkit.simulation.invariant;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.VerifyException;
+import dev.anabranch.cluster.consensus.ReplicaStatus;
+import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.testkit.simulation.client.CallRecord;
 import dev.anabranch.testkit.simulation.environment.Scheduler;
 import dev.anabranch.testkit.simulation.ledger.StoredTransition;
@@ -12,6 +14,7 @@ import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -23,6 +26,7 @@ public final class InvariantMonitor implements WorkerListener {
   private final Scheduler scheduler;
   private final TransitionLedger ledger;
   private final WinningBranchDispatchInvariant dispatchInvariant;
+  private final ElectionSafetyInvariant electionInvariant = new ElectionSafetyInvariant();
   private final List<Invariant> invariants;
 
   public InvariantMonitor(Scheduler scheduler, List<String> sites) {
@@ -34,11 +38,13 @@ public final class InvariantMonitor implements WorkerListener {
             new SavedStepInvariant(),
             new SingleOpenRunInvariant(),
             new StableHistoryInvariant(ledger),
+            new RollbackReportInvariant(),
             new LagWindowInvariant(),
             new SignalDeliveryInvariant(),
             dispatchInvariant,
             new SingleActiveSiteInvariant(ledger, sites),
             new WellFormedHistoryInvariant(),
+            new StateFoldInvariant(ledger),
             new ExpectedErrorInvariant(),
             new ConvergenceInvariant(),
             new ReplicaAgreementInvariant());
@@ -55,9 +61,16 @@ public final class InvariantMonitor implements WorkerListener {
     checkAll(invariant -> invariant.observeCall(call));
   }
 
-  /** Receives every row that a replica at {@code site} applies. */
-  public void observePut(String site, byte[] key, byte[] value) {
-    runCheck(ledger, () -> recordPut(site, key, value));
+  /** Receives the keys and values of each batch that a replica at {@code site} applies. */
+  public void observePuts(String site, List<Map.Entry<byte[], byte[]>> puts) {
+    runCheck(ledger, () -> puts.forEach(put -> recordPut(site, put.getKey(), put.getValue())));
+    for (Map.Entry<byte[], byte[]> put : puts) {
+      checkAll(invariant -> invariant.observeRow(site, put.getKey(), put.getValue()));
+    }
+  }
+
+  public void observeStatus(NodeId node, ReplicaStatus status) {
+    runCheck(electionInvariant, () -> electionInvariant.observeStatus(node, status));
   }
 
   @Override

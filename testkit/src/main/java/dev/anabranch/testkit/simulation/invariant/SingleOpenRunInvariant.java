@@ -3,6 +3,7 @@ package dev.anabranch.testkit.simulation.invariant;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.anabranch.testkit.simulation.client.CallRecord;
 import dev.anabranch.testkit.simulation.ledger.RunEvent;
 import dev.anabranch.testkit.simulation.ledger.StoredTransition;
@@ -37,8 +38,7 @@ final class SingleOpenRunInvariant implements Invariant {
       for (WorkflowExecutionInfo run : page.getExecutionsList()) {
         String workflowId = run.getExecution().getWorkflowId();
         verify(
-            run.getStatus() != WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING
-                || openWorkflowIds.add(workflowId),
+            !isRunning(run) || openWorkflowIds.add(workflowId),
             "%s lists two open runs of %s",
             call.site(),
             workflowId);
@@ -55,12 +55,19 @@ final class SingleOpenRunInvariant implements Invariant {
       }
     }
     for (FinalState.SiteState site : state.sites()) {
+      Set<String> openRunIds =
+          Maps.filterValues(site.descriptions(), run -> isRunning(run.getWorkflowExecutionInfo()))
+              .keySet();
       verify(
-          site.openRunIds().equals(expectedRunIds),
+          openRunIds.equals(expectedRunIds),
           "%s describes the runs %s as open, expected %s",
           site.name(),
-          site.openRunIds(),
+          openRunIds,
           expectedRunIds);
     }
+  }
+
+  private static boolean isRunning(WorkflowExecutionInfo run) {
+    return run.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
   }
 }

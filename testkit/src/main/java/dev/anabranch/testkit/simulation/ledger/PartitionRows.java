@@ -1,6 +1,9 @@
 package dev.anabranch.testkit.simulation.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.VerifyException;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Shorts;
@@ -10,7 +13,10 @@ import com.google.protobuf.Parser;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.server.partition.PartitionTable;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +26,10 @@ public final class PartitionRows {
   private static final int PREFIX_BYTES = 2;
   private static final int FIRST_PARTITION_PREFIX = 3;
 
+  private static final Map<PartitionTable, Byte> TABLE_PREFIXES =
+      Maps.immutableEnumMap(
+          Maps.toMap(List.of(PartitionTable.values()), table -> table.startKey().build()[0]));
+
   private PartitionRows() {}
 
   /** Returns the partition of {@code storeKey}, or a negative number for any other row. */
@@ -27,10 +37,15 @@ public final class PartitionRows {
     return Short.toUnsignedInt(Shorts.fromByteArray(storeKey)) - FIRST_PARTITION_PREFIX;
   }
 
-  static boolean isInTable(byte[] storeKey, byte[] tablePrefix) {
+  public static boolean isInTable(byte[] storeKey, PartitionTable table) {
     return storeKey.length > PREFIX_BYTES
-        && storeKey[PREFIX_BYTES] == tablePrefix[0]
+        && storeKey[PREFIX_BYTES] == requireNonNull(TABLE_PREFIXES.get(table))
         && getPartitionIndex(storeKey) >= 0;
+  }
+
+  /** Returns whether the key continues after the byte that names its table. */
+  public static boolean hasKeyFields(byte[] storeKey) {
+    return storeKey.length > PREFIX_BYTES + 1;
   }
 
   /** Returns a parser that is positioned after the table's byte. */

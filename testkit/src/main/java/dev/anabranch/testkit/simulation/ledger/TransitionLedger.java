@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * there. Workflow IDs must be unique across the namespaces of a simulation.
  */
 public final class TransitionLedger {
-  private static final byte[] TABLE_PREFIX = PartitionTable.TRANSITION.startKey().build();
 
   private final Scheduler scheduler;
   private final Map<String, WorkflowTree> trees = new TreeMap<>();
@@ -55,7 +54,7 @@ public final class TransitionLedger {
    * @throws VerifyException if an ID is reused, or the site lacks the parent (R5)
    */
   public @Nullable StoredTransition recordPut(String site, byte[] key, byte[] value) {
-    if (!PartitionRows.isInTable(key, TABLE_PREFIX)) {
+    if (!PartitionRows.isInTable(key, PartitionTable.TRANSITION)) {
       return null;
     }
     ByteString content = ByteString.copyFrom(value);

@@ -8,13 +8,11 @@ import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.testkit.simulation.invariant.FinalState;
 import dev.anabranch.testkit.simulation.ledger.RunEvent;
 import dev.anabranch.testkit.simulation.ledger.WorkflowTree;
-import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /** Reads what each site reports about a namespace, through the same API as a user. */
 final class FinalStateReader {
@@ -44,14 +42,11 @@ final class FinalStateReader {
             client::describeNamespace,
             status -> status.getUnavailablePartitionsCount() == 0);
     Map<String, List<HistoryEvent>> histories = new TreeMap<>();
-    Set<String> openRunIds = new TreeSet<>();
+    Map<String, DescribeWorkflowExecutionResponse> descriptions = new TreeMap<>();
     for (WorkflowTree tree : trees) {
       for (String runId : getRunIds(tree)) {
         try {
-          if (client.describeRun(tree.getWorkflowId(), runId).getWorkflowExecutionInfo().getStatus()
-              == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING) {
-            openRunIds.add(runId);
-          }
+          descriptions.put(runId, client.describeRun(tree.getWorkflowId(), runId));
           histories.put(runId, client.getHistory(tree.getWorkflowId(), runId));
         } catch (ApiException error) {
           if (error.getCode() != Code.NOT_FOUND) {
@@ -64,7 +59,7 @@ final class FinalStateReader {
     site.getNodes().stream()
         .filter(SimulatedNode::isReady)
         .forEach(node -> stores.put(node.getNodeId(), node.getMachine().getDisk().getRows()));
-    return new FinalState.SiteState(site.getName(), description, histories, openRunIds, stores);
+    return new FinalState.SiteState(site.getName(), description, histories, descriptions, stores);
   }
 
   private static List<String> getRunIds(WorkflowTree tree) {

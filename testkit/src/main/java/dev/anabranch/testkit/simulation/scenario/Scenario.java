@@ -6,6 +6,7 @@ import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.server.frontend.CallHeaders;
+import dev.anabranch.server.node.Node;
 import dev.anabranch.testkit.simulation.client.RequestFactory;
 import dev.anabranch.testkit.simulation.environment.Scheduler;
 import dev.anabranch.testkit.simulation.environment.SimulationFailure;
@@ -48,6 +49,7 @@ public final class Scenario {
   public static final String NAMESPACE = "default";
 
   private static final Duration POLLING_INTERVAL = Duration.ofMillis(100);
+  private static final Duration STATUS_INTERVAL = Duration.ofMillis(250);
   private static final Duration RECONCILIATION_TIMEOUT = Duration.ofMinutes(1);
   private static final int MAX_FINAL_READ_COUNT = 50;
 
@@ -78,6 +80,7 @@ public final class Scenario {
     for (SimulatedSite site : scenario.getSites()) {
       IntStream.range(0, options.nodesPerSite()).forEach(_ -> site.addNode());
     }
+    scenario.sampleReplicaStatuses();
     scenario.waitUntil(
         "readiness of all nodes",
         () -> scenario.getNodes().stream().allMatch(SimulatedNode::isReady));
@@ -226,6 +229,20 @@ public final class Scenario {
     }
     throw createFailure(
         "workflows changed during each of " + MAX_FINAL_READ_COUNT + " final reads");
+  }
+
+  private void sampleReplicaStatuses() {
+    for (SimulatedSite site : sites.values()) {
+      for (SimulatedNode simulatedNode : site.getNodes()) {
+        Node node = simulatedNode.findNode();
+        if (node != null) {
+          node.getReplicaHost()
+              .getStatuses()
+              .forEach(status -> monitor.observeStatus(simulatedNode.getNodeId(), status));
+        }
+      }
+    }
+    getScheduler().schedule(STATUS_INTERVAL, this::sampleReplicaStatuses);
   }
 
   private Optional<String> findMissingTransition(List<String> siteNames) {

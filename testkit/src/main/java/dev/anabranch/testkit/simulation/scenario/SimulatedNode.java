@@ -23,7 +23,9 @@ public final class SimulatedNode {
   private final ConsensusOptions consensus;
   private final SiteBalancer balancer;
   private final List<MeterRegistry> meterRegistries = new ArrayList<>();
+  private @Nullable VirtualProcess process;
   private @Nullable Node node;
+  private boolean isDecommissioned;
 
   SimulatedNode(VirtualMachine machine, ScenarioOptions options, SiteBalancer balancer) {
     this.machine = machine;
@@ -59,6 +61,35 @@ public final class SimulatedNode {
     startProcess(consensus.withRestored(true));
   }
 
+  /** Acts as SIGTERM: the process hands over its work and exits. Then {@code listener} runs. */
+  public void stopGracefully(Runnable listener) {
+    Node runningNode = findNode();
+    if (runningNode != null && process != null) {
+      VirtualProcess stoppingProcess = process;
+      stoppingProcess.addTerminationListener(listener);
+      Runnable exit =
+          () -> {
+            if (stoppingProcess.isAlive()) {
+              machine.killProcess();
+            }
+          };
+      stoppingProcess.getControlLoop().schedule(config.membership().shutdownTimeout(), exit);
+      stoppingProcess
+          .getBackgroundExecutor()
+          .execute(
+              () ->
+                  runningNode
+                      .handOverWork()
+                      .whenComplete((_, _) -> stoppingProcess.getControlLoop().execute(exit)));
+    }
+  }
+
+  /** Powers the machine off for good: it ignores later calls of {@link #start}. */
+  public void decommission() {
+    isDecommissioned = true;
+    machine.cutPower();
+  }
+
   /** Returns the sum of the counters with {@code name}, over all processes so far. */
   public long getCounterTotal(String name) {
     return (long)
@@ -69,11 +100,12 @@ public final class SimulatedNode {
   }
 
   private void startProcess(ConsensusOptions options) {
-    if (machine.isRunning()) {
+    if (machine.isRunning() || isDecommissioned) {
       return;
     }
     node = null;
     VirtualProcess process = machine.startProcess();
+    this.process = process;
     meterRegistries.add(process.getMeterRegistry());
     NodeEnvironment environment =
         new NodeEnvironment(

@@ -62,7 +62,7 @@ public final class SimulatedSite {
   public SimulatedNode addNode() {
     VirtualMachine machine =
         environment.getMachine(new NodeId(name, name + "-" + (nodes.size() + 1)));
-    machine.getDisk().setPutListener((key, value) -> monitor.observePut(name, key, value));
+    machine.getDisk().setPutListener(puts -> monitor.observePuts(name, puts));
     SimulatedNode node = new SimulatedNode(machine, options, balancer);
     nodes.add(node);
     node.start();
