@@ -87,6 +87,14 @@ final class ReplicaCluster {
     return List.copyOf(ledgers.values());
   }
 
+  List<Long> getAcknowledgedCounts() {
+    return ledgers.values().stream().map(Ledger::getAcknowledgedCount).toList();
+  }
+
+  void flushStore(NodeId node) {
+    processes.get(node).getStore().flush();
+  }
+
   /** Returns the value of a counter in the node's current process. */
   double getCounter(NodeId node, String name) {
     return processes.get(node).getMeterRegistry().counter(name).count();
@@ -136,7 +144,7 @@ final class ReplicaCluster {
 
   /** Runs until every group has acknowledged {@code writeCount} more writes. */
   void waitForWrites(int writeCount) {
-    List<Long> initialCounts = getLedgers().stream().map(Ledger::getAcknowledgedCount).toList();
+    List<Long> initialCounts = getAcknowledgedCounts();
     for (int index = 0; index < initialCounts.size(); index++) {
       Ledger ledger = getLedgers().get(index);
       long expectedCount = initialCounts.get(index) + writeCount;

@@ -1,0 +1,178 @@
+package dev.anabranch.testkit.consensus;
+
+import static dev.anabranch.testkit.consensus.ReplicaCluster.SMALL_LOG;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.testkit.simulation.environment.Route;
+import dev.anabranch.testkit.simulation.environment.VirtualDisk;
+import dev.anabranch.testkit.simulation.environment.VirtualMachine;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class OldDiskTest {
+  private static final List<NodeId> NODES = ReplicaCluster.createNodeIds("east", 3);
+  private static final NodeId FORGETFUL = NODES.get(0);
+  private static final NodeId INTACT = NODES.get(1);
+  private static final NodeId BYSTANDER = NODES.get(2);
+  private static final Duration WITNESS_WINDOW = Duration.ofSeconds(2);
+
+  enum Absence {
+    CUT_OFF,
+    PAUSED,
+    KILLED
+  }
+
+  enum DiskLoss {
+    EMPTY,
+    COPIED_WHILE_RUNNING,
+    COPIED_WHILE_STOPPED,
+    COPIED_DURING_ABSENCE
+  }
+
+  private ReplicaCluster cluster;
+
+  static Stream<Arguments> getHardCases() {
+    return Stream.of(Absence.values())
+        .flatMap(absence -> Stream.of(DiskLoss.values()).map(loss -> Arguments.of(absence, loss)));
+  }
+
+  @BeforeEach
+  void startCluster() {
+    cluster = ReplicaCluster.startCluster(1, SMALL_LOG, NODES, 3);
+    cluster.waitUntilCaughtUp();
+  }
+
+  @ParameterizedTest
+  @MethodSource("getHardCases")
+  void waitsForOnlyReplicaThatStillHasWrite(Absence absence, DiskLoss loss) {
+    VirtualMachine forgetful = cluster.getMachine(FORGETFUL);
+    if (loss == DiskLoss.COPIED_WHILE_STOPPED) {
+      forgetful.killProcess();
+    }
+    VirtualDisk.Image image = forgetful.getDisk().copyImage();
+    if (loss == DiskLoss.COPIED_WHILE_STOPPED) {
+      cluster.startNode(FORGETFUL);
+      cluster.waitUntilCaughtUp();
+    } else if (absence == Absence.KILLED) {
+      cluster.getScheduler().runFor(WITNESS_WINDOW);
+    }
+    Runnable bystanderReturn = removeBystander(absence);
+    if (loss == DiskLoss.COPIED_DURING_ABSENCE) {
+      cluster.getScheduler().runFor(absence == Absence.KILLED ? WITNESS_WINDOW : Duration.ZERO);
+      image = forgetful.getDisk().copyImage();
+    }
+    cluster.waitForWrites(50);
+    cluster.getMachine(INTACT).killProcess();
+    forgetful.killProcess();
+    cluster.getScheduler().runFor(Duration.ofMillis(10));
+    if (loss == DiskLoss.EMPTY) {
+      forgetful.getDisk().wipe();
+    } else {
+      forgetful.getDisk().restoreImage(image);
+    }
+    cluster.startNode(FORGETFUL);
+    bystanderReturn.run();
+
+    assertNoWritesFor(Duration.ofSeconds(30));
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void resumesAfterPowerCutThatOneNodeDoesNotSurvive() {
+    for (int round = 0; round < 3; round++) {
+      cluster.getScheduler().runFor(WITNESS_WINDOW);
+      NODES.stream()
+          .map(cluster::getMachine)
+          .filter(VirtualMachine::isRunning)
+          .forEach(VirtualMachine::cutPower);
+      cluster.startNode(FORGETFUL);
+      cluster.startNode(BYSTANDER);
+      cluster.waitForWrites(20);
+    }
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void resumesAfterRestartWhileAnotherNodeIsDead() {
+    cluster.getMachine(INTACT).cutPower();
+    cluster.waitForWrites(100);
+    cluster.getMachine(FORGETFUL).killProcess();
+    cluster.startNode(FORGETFUL);
+    cluster.waitForWrites(100);
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void neverVouchesForDiskThatWasDeclaredRestored() {
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+    NODES.forEach(node -> cluster.getMachine(node).cutPower());
+    cluster.startNode(FORGETFUL, SMALL_LOG.withRestored(true));
+    cluster.startNode(BYSTANDER);
+    assertNoWritesFor(Duration.ofSeconds(15));
+
+    cluster.getMachine(FORGETFUL).killProcess();
+    cluster.startNode(FORGETFUL);
+    assertNoWritesFor(Duration.ofSeconds(15));
+
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void refusesOldDiskThatOnlyWitnessAtAnotherSiteHasSeenRunOn() {
+    var observer = new NodeId("west", "west-1");
+    cluster.declareGroup(GroupId.GLOBAL_METADATA, List.of(FORGETFUL, INTACT, observer));
+    NODES.forEach(node -> cluster.getMachine(node).killProcess());
+    NODES.forEach(cluster::startNode);
+    cluster.startNode(observer);
+    cluster.waitUntilCaughtUp();
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+
+    VirtualDisk.Image image = cluster.getMachine(FORGETFUL).getDisk().copyImage();
+    cluster.getMachine(BYSTANDER).killProcess();
+    cluster.waitForWrites(50);
+    cluster.getMachine(INTACT).killProcess();
+    cluster.getMachine(FORGETFUL).killProcess();
+    cluster.getScheduler().runFor(Duration.ofSeconds(1));
+    cluster.getMachine(FORGETFUL).getDisk().restoreImage(image);
+    cluster.startNode(FORGETFUL);
+    cluster.startNode(BYSTANDER);
+
+    assertNoWritesFor(Duration.ofSeconds(30));
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  /** Returns the action that brings it back. */
+  private Runnable removeBystander(Absence absence) {
+    VirtualMachine bystander = cluster.getMachine(BYSTANDER);
+    return switch (absence) {
+      case CUT_OFF -> cluster.getNetwork().cutRoutes(Route.matchNode(BYSTANDER))::heal;
+      case PAUSED -> {
+        bystander.pauseProcess();
+        yield bystander::resumeProcess;
+      }
+      case KILLED -> {
+        bystander.killProcess();
+        yield () -> cluster.startNode(BYSTANDER);
+      }
+    };
+  }
+
+  private void assertNoWritesFor(Duration duration) {
+    List<Long> initialCounts = cluster.getAcknowledgedCounts();
+    cluster.getScheduler().runFor(duration);
+    assertThat(cluster.getAcknowledgedCounts()).isEqualTo(initialCounts);
+  }
+}
