@@ -19,6 +19,7 @@ import io.temporal.api.enums.v1.TimeoutType;
 import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.failure.v1.TimeoutFailureInfo;
 import io.temporal.api.history.v1.ActivityTaskTimedOutEventAttributes;
+import java.util.function.Predicate;
 
 /** The deadlines of an activity: its four timeouts and its retry backoff. */
 public final class ActivityTimeouts {
@@ -60,10 +61,17 @@ public final class ActivityTimeouts {
    * and that its retry policy allows to run again. Returns how many there were.
    */
   public static int retryAttemptsOfEarlierVersions(Decision decision) {
+    return retryAttemptsOfEarlierVersions(decision, _ -> true);
+  }
+
+  /** Like the other overload, for the activities that match {@code filter}. */
+  public static int retryAttemptsOfEarlierVersions(
+      Decision decision, Predicate<PendingActivity> filter) {
     int retryCount = 0;
     for (PendingActivity activity : decision.getRun().getActivitiesList()) {
       if (Activities.isRunning(activity)
           && activity.getStartTransitionId().getFailoverVersion() < decision.getFailoverVersion()
+          && filter.test(activity)
           && ActivityRetries.retryAttempt(
                   decision, activity, createFailure(TIMEOUT_TYPE_START_TO_CLOSE).build())
               == RETRY_STATE_IN_PROGRESS) {

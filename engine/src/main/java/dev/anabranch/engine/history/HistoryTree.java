@@ -3,11 +3,15 @@ package dev.anabranch.engine.history;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,6 +113,31 @@ public final class HistoryTree {
       updated.set(segments.indexOf(segment), extended);
     }
     return new HistoryTree(updated);
+  }
+
+  /** Returns the tree of the transitions up to {@code id}, which must be stored. */
+  public HistoryTree truncateAfter(TransitionId id) {
+    List<HistorySegment> kept = new ArrayList<>();
+    for (HistorySegment segment : segments) {
+      if (segment.getFailoverVersion() < id.getFailoverVersion()) {
+        kept.add(segment);
+      } else if (segment.getFailoverVersion() == id.getFailoverVersion()) {
+        kept.add(segment.toBuilder().setLastSequence(id.getOriginSequence()).build());
+      }
+    }
+    return new HistoryTree(kept);
+  }
+
+  /** Returns the union with another site's tree of the same workflow ID. */
+  public HistoryTree merge(HistoryTree other) {
+    Map<Long, HistorySegment> longest = new TreeMap<>();
+    for (HistorySegment segment : Iterables.concat(segments, other.segments)) {
+      longest.merge(
+          segment.getFailoverVersion(),
+          segment,
+          BinaryOperator.maxBy(Comparator.comparingLong(HistorySegment::getLastSequence)));
+    }
+    return new HistoryTree(List.copyOf(longest.values()));
   }
 
   public Branch getWinningBranch() {

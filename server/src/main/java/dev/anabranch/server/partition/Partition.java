@@ -50,7 +50,10 @@ public interface Partition {
    */
   CompletableFuture<RunState> readRun(WorkflowKey key, String runId);
 
-  /** Deletes a closed run, current or not. Use it instead of the engine's deletion handler. */
+  /**
+   * Deletes any run, and terminates it if it is open. Use it instead of the engine's deletion
+   * handler.
+   */
   CompletableFuture<Void> deleteRun(WorkflowKey key, String runId);
 
   /**

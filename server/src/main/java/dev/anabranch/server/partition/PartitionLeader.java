@@ -5,6 +5,7 @@ import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.server.reconciliation.PartitionReconciliation;
 import dev.anabranch.server.replication.PartitionReplication;
 import dev.anabranch.server.replication.ReplicationContext;
+import dev.anabranch.server.retention.PartitionRetention;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ public final class PartitionLeader implements GroupLeader {
   private final PartitionReplication replication;
   private final WorkflowStore store;
   private final PartitionReconciliation reconciliation;
+  private final PartitionRetention retention;
   private final List<GroupLeader> services = new ArrayList<>();
 
   private record StoredState(Map<String, Long> timerWatermarks, long lastRollbackSequence) {}
@@ -32,6 +34,7 @@ public final class PartitionLeader implements GroupLeader {
     store =
         new WorkflowStore(session, context, replication.getWriteGate(), stored.timerWatermarks());
     reconciliation = new PartitionReconciliation(store, stored.lastRollbackSequence());
+    retention = new PartitionRetention(store, replication::getSettlement);
   }
 
   static CompletableFuture<PartitionLeader> open(
@@ -78,6 +81,7 @@ public final class PartitionLeader implements GroupLeader {
   private PartitionLeader start(List<Function<Partition, ? extends GroupLeader>> serviceFactories) {
     serviceFactories.forEach(factory -> services.add(factory.apply(store)));
     store.start();
+    retention.start();
     reconciliation.start();
     replication.start(reconciliation.getTransitionSink());
     return this;

@@ -30,7 +30,7 @@ public enum PartitionTable {
   LATE_SIGNAL(0x14),
   /** (namespace ID, close time, workflow ID, run ID): a closed run that is not deleted. */
   RETENTION(0x18),
-  /** (namespace ID, workflow ID): a workflow with a deleted run whose history is still stored. */
+  /** (namespace ID, transition ID, workflow ID): a deletion whose history is still stored. */
   PURGE(0x19),
   /** Origin logs. The replication package defines the keys. */
   REPLICATION_LOG(0x20),

@@ -1,6 +1,7 @@
 package dev.anabranch.server.partition;
 
 import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.RunFate;
 import dev.anabranch.protocol.partition.RunRecord;
@@ -34,7 +35,8 @@ public final class RunRecords {
   }
 
   /** Returns the superseded or lost run that the rows of one run ID describe on {@code branch}. */
-  public static @Nullable RunRecord selectRecord(List<RunRecord> records, Branch branch) {
+  public static @Nullable RunRecord selectRecord(
+      List<RunRecord> records, Branch branch, TransitionId purgeBoundaryId) {
     RunRecord selected = null;
     for (RunRecord record : records) {
       boolean isOnBranch = branch.contains(record.getTransitionId());
@@ -42,7 +44,7 @@ public final class RunRecords {
         return null;
       }
       if (record.getFate() == RunFate.RUN_FATE_SUPERSEDED && isOnBranch) {
-        selected = record;
+        selected = isPurged(record, branch, purgeBoundaryId) ? null : record;
       }
       if (record.getFate() == RunFate.RUN_FATE_LOST && !isOnBranch) {
         selected = record;
@@ -52,10 +54,13 @@ public final class RunRecords {
   }
 
   /** Returns the runs that {@code branch} has superseded and not deleted, by run ID. */
-  public static Map<String, RunState> selectSupersededRuns(List<RunRecord> records, Branch branch) {
+  public static Map<String, RunState> selectSupersededRuns(
+      List<RunRecord> records, Branch branch, TransitionId purgeBoundaryId) {
     Map<String, RunState> runs = new TreeMap<>();
     for (RunRecord record : filterRecords(records, RunFate.RUN_FATE_SUPERSEDED, branch)) {
-      runs.put(record.getRun().getRunId(), record.getRun());
+      if (!isPurged(record, branch, purgeBoundaryId)) {
+        runs.put(record.getRun().getRunId(), record.getRun());
+      }
     }
     for (RunRecord record : filterRecords(records, RunFate.RUN_FATE_DELETED, branch)) {
       runs.remove(record.getRun().getRunId());
@@ -69,5 +74,11 @@ public final class RunRecords {
     return records.stream()
         .filter(record -> record.getFate() == fate && branch.contains(record.getTransitionId()))
         .toList();
+  }
+
+  /** A site that received a purged history can have a run's row without that of its deletion. */
+  private static boolean isPurged(RunRecord record, Branch branch, TransitionId boundaryId) {
+    return branch.contains(boundaryId)
+        && TransitionIds.ORDER.compare(record.getTransitionId(), boundaryId) <= 0;
   }
 }

@@ -11,10 +11,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Builds a workflow's cache entry from its head row and the transitions after it. Blocking. */
-final class WorkflowLoader {
+public final class WorkflowLoader {
   private static final Logger LOG = LoggerFactory.getLogger(WorkflowLoader.class);
 
   private WorkflowLoader() {}
+
+  /** Returns the committed state, for a scan that must not fill the cache. */
+  public static WorkflowState loadState(WorkflowRows rows) {
+    return loadEntry(rows).getState();
+  }
 
   static WorkflowEntry loadEntry(WorkflowRows rows) {
     WorkflowHead head = rows.findHead();

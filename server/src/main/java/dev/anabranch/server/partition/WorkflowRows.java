@@ -5,19 +5,24 @@ import static com.google.common.base.Verify.verify;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.history.TransitionRange;
 import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.partition.PurgedInput;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.WorkflowInput;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +72,10 @@ public final class WorkflowRows {
         .startKey(key)
         .addString(Long.toHexString(stepKey))
         .build();
+  }
+
+  public static byte[] getLateSignalKey(WorkflowKey key, String inputId) {
+    return PartitionTable.LATE_SIGNAL.startKey(key).addString(inputId).build();
   }
 
   public static <M> M parseRow(Parser<M> parser, byte[] value) {
@@ -174,6 +183,34 @@ public final class WorkflowRows {
   public List<InputOccurrence> readInputOccurrences(String inputId) {
     return readRows(
         reader, PartitionTable.INPUT.startKey(key).addString(inputId), InputOccurrence.parser());
+  }
+
+  /** Returns the occurrences of all inputs in transitions before {@code id}. */
+  public List<PurgedInput> readInputsBefore(TransitionId id) {
+    List<PurgedInput> inputs = new ArrayList<>();
+    KeyBuilder prefix = PartitionTable.INPUT.startKey(key);
+    byte[] startKey = prefix.build();
+    reader.scan(
+        startKey,
+        prefix.buildPrefixEnd(),
+        (rowKey, value) -> {
+          InputOccurrence occurrence = parseRow(InputOccurrence.parser(), value);
+          if (TransitionIds.ORDER.compare(occurrence.getTransitionId(), id) < 0) {
+            byte[] suffix = Arrays.copyOfRange(rowKey, startKey.length, rowKey.length);
+            inputs.add(
+                PurgedInput.newBuilder()
+                    .setInputId(new KeyParser(suffix).readString())
+                    .setOccurrence(occurrence)
+                    .build());
+          }
+          return true;
+        });
+    return inputs;
+  }
+
+  public @Nullable WorkflowInput findLateSignal(String inputId) {
+    byte[] value = reader.get(getLateSignalKey(key, inputId));
+    return value == null ? null : parseRow(WorkflowInput.parser(), value);
   }
 
   public List<RunRecord> readRunRecords(String runId) {

@@ -141,7 +141,9 @@ public final class WorkflowStore implements Partition {
     return readRows(snapshot.key(), rows -> rows.readRunRecords(runId))
         .thenApply(
             records -> {
-              RunRecord record = RunRecords.selectRecord(records, snapshot.getBranch());
+              RunRecord record =
+                  RunRecords.selectRecord(
+                      records, snapshot.getBranch(), snapshot.purgeBoundaryId());
               if (record == null) {
                 throw Failures.createNotFoundError(snapshot.key(), runId);
               }
@@ -151,27 +153,43 @@ public final class WorkflowStore implements Partition {
 
   @Override
   public CompletableFuture<Void> deleteRun(WorkflowKey key, String runId) {
+    return deleteRun(key, runId, _ -> true);
+  }
+
+  /** Deletes the run if it satisfies {@code condition} when the deletion is decided. */
+  public CompletableFuture<Void> deleteRun(
+      WorkflowKey key, String runId, Predicate<RunState> condition) {
     return readWorkflow(key)
         .thenCompose(
             snapshot ->
                 resolveRun(snapshot, runId)
                     .thenCompose(
-                        record -> updateWorkflow(key, u -> deleteRun(u, snapshot, record))))
+                        record ->
+                            updateWorkflow(
+                                key,
+                                update -> decideDeletion(update, snapshot, record, condition))))
         .thenCompose(
-            isDeleted ->
-                isDeleted ? CompletableFuture.completedFuture(null) : deleteRun(key, runId));
+            isDecided ->
+                isDecided
+                    ? CompletableFuture.completedFuture(null)
+                    : deleteRun(key, runId, condition));
   }
 
   /** Returns false if the workflow has changed so that {@code record} must be read again. */
-  private static boolean deleteRun(
-      WorkflowUpdate update, WorkflowSnapshot snapshot, RunRecord record) {
-    String currentRunId = update.getDecision().getState().getRun().getRunId();
+  private static boolean decideDeletion(
+      WorkflowUpdate update,
+      WorkflowSnapshot snapshot,
+      RunRecord record,
+      Predicate<RunState> condition) {
     boolean wasCurrent = record.getFate() == RunFate.RUN_FATE_UNSPECIFIED;
+    RunState run = wasCurrent ? update.getDecision().getRun() : record.getRun();
     if (!update.isOnWinningBranch(snapshot.state().getTipId())
-        || (wasCurrent && !currentRunId.equals(record.getRun().getRunId()))) {
+        || !run.getRunId().equals(record.getRun().getRunId())) {
       return false;
     }
-    update.deleteRun(record.getRun());
+    if (condition.test(run)) {
+      update.deleteRun(run);
+    }
     return true;
   }
 

@@ -77,7 +77,7 @@ public final class WorkflowUpdate {
     return commit;
   }
 
-  /** Deletes {@code run}, which is closed and on the winning branch. */
+  /** Deletes {@code run}, current or not. */
   void deleteRun(RunState run) {
     if (!run.getRunId().equals(decision.getState().getRun().getRunId())) {
       deletedRuns = List.of(run);

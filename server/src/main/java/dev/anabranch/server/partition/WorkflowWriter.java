@@ -4,6 +4,7 @@ import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.partition.RunFate;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /**
  * Stages the rows of a workflow and keeps its cache entry equal to them.
@@ -39,6 +41,7 @@ public final class WorkflowWriter {
   private final TimerIndex timers;
   private final List<StateListener> listeners = new ArrayList<>();
   private final Map<WorkflowKey, WorkflowEntry> changedHeads = new LinkedHashMap<>();
+  private BiConsumer<WorkflowKey, TransitionId> purgeRequestHandler = (_, _) -> {};
   private boolean notifying;
 
   WorkflowWriter(
@@ -56,6 +59,15 @@ public final class WorkflowWriter {
 
   void addListener(StateListener listener) {
     listeners.add(listener);
+  }
+
+  public void setPurgeRequestHandler(BiConsumer<WorkflowKey, TransitionId> handler) {
+    purgeRequestHandler = handler;
+  }
+
+  /** Notes that rows of the workflow can be freed once no fork before {@code id} can arrive. */
+  public void requestPurge(WorkflowKey key, TransitionId id) {
+    purgeRequestHandler.accept(key, id);
   }
 
   boolean isNotifying() {
@@ -118,6 +130,9 @@ public final class WorkflowWriter {
   public void writeRunRecords(WorkflowEntry entry, List<RunRecord> records) {
     for (RunRecord record : records) {
       session.put(WorkflowRows.getRunKey(entry.getKey(), record), record.toByteArray());
+      if (record.getFate() == RunFate.RUN_FATE_DELETED) {
+        requestPurge(entry.getKey(), record.getTransitionId());
+      }
     }
   }
 
@@ -169,11 +184,7 @@ public final class WorkflowWriter {
             .build());
     if (receipt.getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE) {
       session.put(
-          PartitionTable.LATE_SIGNAL
-              .startKey(entry.getKey())
-              .addString(receipt.getInputId())
-              .build(),
-          input.toByteArray());
+          WorkflowRows.getLateSignalKey(entry.getKey(), receipt.getInputId()), input.toByteArray());
     }
   }
 

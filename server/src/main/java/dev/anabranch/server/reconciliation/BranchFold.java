@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Applies a bounded number of consecutive transitions to a state. It stops at the first failure.
  */
-final class BranchFold {
+public final class BranchFold {
   private static final Logger LOG = LoggerFactory.getLogger(BranchFold.class);
   private static final int MAX_SLICE_TRANSITIONS = 256;
   private static final int MAX_SLICE_BYTES = 4 << 20;
@@ -29,12 +29,12 @@ final class BranchFold {
   private long byteCount;
   private String failure = "";
 
-  BranchFold(WorkflowState baseState) {
+  public BranchFold(WorkflowState baseState) {
     this.state = baseState;
   }
 
   /** Reads and applies the next transitions of {@code branch}. Blocking. */
-  BranchFold foldSlice(WorkflowRows rows, Branch branch) {
+  public BranchFold foldSlice(WorkflowRows rows, Branch branch) {
     rows.scanTransitions(
         branch.getRangesAfter(state.getTipId()),
         transition -> addTransition(transition) && !isFull());
@@ -69,11 +69,11 @@ final class BranchFold {
     return true;
   }
 
-  boolean hasReached(Branch branch) {
+  public boolean hasReached(Branch branch) {
     return TransitionIds.isSame(state.getTipId(), branch.getTipId());
   }
 
-  WorkflowState getState() {
+  public WorkflowState getState() {
     return state;
   }
 
@@ -82,7 +82,7 @@ final class BranchFold {
     return runRecords;
   }
 
-  int getTransitionCount() {
+  public int getTransitionCount() {
     return transitionCount;
   }
 
@@ -91,7 +91,7 @@ final class BranchFold {
   }
 
   /** Returns why the fold cannot continue, or an empty string. */
-  String getFailure() {
+  public String getFailure() {
     return failure;
   }
 

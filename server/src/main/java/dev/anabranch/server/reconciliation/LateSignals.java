@@ -1,8 +1,14 @@
 package dev.anabranch.server.reconciliation;
 
 import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.engine.reconciliation.ReinjectionHandler;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.reconciliation.DeliverLateSignalRequest;
+import dev.anabranch.protocol.reconciliation.DeliverLateSignalResponse;
 import dev.anabranch.protocol.reconciliation.LateSignal;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsRequest;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
@@ -10,12 +16,17 @@ import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.partition.PartitionTable;
+import dev.anabranch.server.partition.RunHistory;
 import dev.anabranch.server.partition.WorkflowRows;
+import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.partition.WorkflowUpdate;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists the signals that no run received. A row counts while the last record of its input on the
- * winning branch says that it is late.
+ * Lists and delivers the signals that no run received. A row counts while the last record of its
+ * input on the winning branch says that it is late.
  */
 final class LateSignals {
   private static final int PAGE_SIZE = 256;
@@ -37,6 +48,56 @@ final class LateSignals {
                   }
                 });
     return response.setNextPageToken(nextPageToken).build();
+  }
+
+  static CompletableFuture<DeliverLateSignalResponse> deliverSignal(
+      WorkflowStore store, DeliverLateSignalRequest request) {
+    WorkflowKey key = new WorkflowKey(request.getNamespaceId(), request.getWorkflowId());
+    String inputId = request.getInputId();
+    return store
+        .getWriteGate()
+        .awaitWritable(key.namespaceId())
+        .thenCompose(_ -> store.getHistoryReader().readRunEvents(key, ""))
+        .thenCompose(
+            history ->
+                store
+                    .readRows(key, rows -> requireLateSignal(rows, inputId))
+                    .thenCompose(
+                        input ->
+                            store.updateWorkflow(
+                                key,
+                                List.of(inputId),
+                                update -> deliverSignal(update, input, history))))
+        .thenApply(runId -> DeliverLateSignalResponse.newBuilder().setRunId(runId).build());
+  }
+
+  private static WorkflowInput requireLateSignal(WorkflowRows rows, String inputId) {
+    WorkflowInput input = rows.findLateSignal(inputId);
+    if (input == null) {
+      throw createNotLateError(rows.getKey(), inputId);
+    }
+    return input;
+  }
+
+  private static String deliverSignal(
+      WorkflowUpdate update, WorkflowInput input, RunHistory history) {
+    String inputId = input.getReceipt().getInputId();
+    if (!isLate(update.findInput(inputId))) {
+      throw createNotLateError(update.getKey(), inputId);
+    }
+    Decision decision = update.getDecision();
+    if (!decision.hasOpenRun() && !history.isCurrent(update)) {
+      throw new ApiException(Code.ABORTED, "The workflow changed during the request. Repeat it.");
+    }
+    ReinjectionHandler.deliverLateSignal(decision, input, history.events());
+    return decision.getRun().getRunId();
+  }
+
+  private static ApiException createNotLateError(WorkflowKey key, String inputId) {
+    return new ApiException(
+        Code.NOT_FOUND,
+        "Workflow ID \"%s\" has no undelivered late signal with the input ID \"%s\"."
+            .formatted(key.workflowId(), inputId));
   }
 
   static boolean isLate(WorkflowRows rows, WorkflowInput input) {

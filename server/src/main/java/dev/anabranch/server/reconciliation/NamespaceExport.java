@@ -2,38 +2,83 @@ package dev.anabranch.server.reconciliation;
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.PurgedHistory;
+import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.PartitionTable;
+import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowRows;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.replication.TransitionSink.ExportPage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads all transitions of a namespace in key order, in which parents precede children. */
+/**
+ * Reads one page of a namespace's transitions in key order, in which parents precede children. The
+ * transition at a purge boundary carries what remains of its ancestors.
+ */
 final class NamespaceExport {
   private static final int PAGE_SIZE = 2048;
   private static final int PAGE_COST = 256;
 
-  private NamespaceExport() {}
+  private final KeyValueReader reader;
+  private final List<Transition> transitions = new ArrayList<>();
+  private String workflowId = "";
+  private WorkflowHead head = WorkflowHead.getDefaultInstance();
+
+  private NamespaceExport(KeyValueReader reader) {
+    this.reader = reader;
+  }
 
   static CompletableFuture<ExportPage> readPage(
       WorkflowStore store, String namespaceId, ByteString cursor) {
     return store
         .getPacer()
         .acquire(PAGE_COST)
-        .thenCompose(_ -> store.getSession().read(reader -> scanRows(reader, namespaceId, cursor)));
+        // A purge boundary that was staged before the copy began must be visible to all its pages.
+        .thenCompose(_ -> store.getSession().awaitCommit())
+        .thenCompose(
+            _ ->
+                store
+                    .getSession()
+                    .read(reader -> new NamespaceExport(reader).scanRows(namespaceId, cursor)));
   }
 
-  private static ExportPage scanRows(KeyValueReader reader, String namespaceId, ByteString cursor) {
-    List<Transition> transitions = new ArrayList<>();
+  private ExportPage scanRows(String namespaceId, ByteString cursor) {
     ByteString nextCursor =
         new NamespaceScan(reader, PartitionTable.TRANSITION, namespaceId)
-            .scanPage(
-                cursor,
-                PAGE_SIZE,
-                (_, value) -> transitions.add(WorkflowRows.parseRow(Transition.parser(), value)));
+            .scanPage(cursor, PAGE_SIZE, this::addRow);
     return new ExportPage(transitions, nextCursor);
+  }
+
+  private void addRow(WorkflowKey key, byte[] value) {
+    WorkflowRows rows = new WorkflowRows(reader, key);
+    if (!key.workflowId().equals(workflowId)) {
+      workflowId = key.workflowId();
+      head = Objects.requireNonNull(rows.findHead(), "a stored transition has no head row");
+    }
+    Transition transition = WorkflowRows.parseRow(Transition.parser(), value);
+    int order = TransitionIds.ORDER.compare(transition.getId(), head.getPurgeBoundaryId());
+    if (order > 0) {
+      transitions.add(transition);
+    } else if (order == 0) {
+      transitions.add(
+          transition.toBuilder().setPurgedHistory(readPurgedHistory(rows).toByteString()).build());
+    }
+  }
+
+  private PurgedHistory readPurgedHistory(WorkflowRows rows) {
+    TransitionId boundaryId = head.getPurgeBoundaryId();
+    HistoryTree tree = new HistoryTree(head.getSegmentsList()).truncateAfter(boundaryId);
+    return PurgedHistory.newBuilder()
+        .addAllSegments(tree.getSegments())
+        .setState(rows.readLatestCheckpoint(tree.getWinningBranch()))
+        .addAllInputs(rows.readInputsBefore(boundaryId))
+        .build();
   }
 }

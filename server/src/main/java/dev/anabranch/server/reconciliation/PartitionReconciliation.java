@@ -1,6 +1,8 @@
 package dev.anabranch.server.reconciliation;
 
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.protocol.reconciliation.DeliverLateSignalRequest;
+import dev.anabranch.protocol.reconciliation.DeliverLateSignalResponse;
 import dev.anabranch.protocol.reconciliation.DescribeBranchesRequest;
 import dev.anabranch.protocol.reconciliation.DescribeBranchesResponse;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsRequest;
@@ -11,6 +13,8 @@ import dev.anabranch.protocol.reconciliation.ReadBranchRequest;
 import dev.anabranch.protocol.reconciliation.ReadBranchResponse;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatusRequest;
+import dev.anabranch.protocol.reconciliation.RetryStepsRequest;
+import dev.anabranch.protocol.reconciliation.RetryStepsResponse;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowRows;
 import dev.anabranch.server.partition.WorkflowStore;
@@ -69,6 +73,15 @@ public final class PartitionReconciliation {
   public CompletableFuture<ListLateSignalsResponse> listLateSignals(
       ListLateSignalsRequest request) {
     return readReport(reader -> LateSignals.readPage(reader, request));
+  }
+
+  public CompletableFuture<DeliverLateSignalResponse> deliverLateSignal(
+      DeliverLateSignalRequest request) {
+    return LateSignals.deliverSignal(store, request);
+  }
+
+  public CompletableFuture<RetryStepsResponse> retrySteps(RetryStepsRequest request) {
+    return new StepRetries(store, request).retryPage();
   }
 
   private <T> CompletableFuture<T> readReport(Function<KeyValueReader, T> query) {

@@ -1,6 +1,7 @@
 package dev.anabranch.server.reconciliation;
 
 import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
@@ -77,11 +78,9 @@ final class Rebuild {
   private void runSlice() {
     Branch winner = entry.getTree().getWinningBranch();
     WorkflowState oldState = entry.getState();
-    if (state != null && !winner.contains(state.getTipId())) {
-      state = null;
-    }
-    WorkflowState partialState = state;
     TransitionId boundaryId = entry.getHead().getPurgeBoundaryId();
+    WorkflowState partialState =
+        state != null && canContinue(state, winner, boundaryId) ? state : null;
     arrivals.clear();
     CompletableFuture<SliceResult> slice =
         entry
@@ -111,7 +110,14 @@ final class Rebuild {
     if (!store.getContext().getOptions().rebuildFromCheckpoints()) {
       return rows.readLatestCheckpoint(winner.truncateAfter(boundaryId));
     }
-    return winner.contains(oldState.getTipId()) ? oldState : rows.readLatestCheckpoint(winner);
+    return canContinue(oldState, winner, boundaryId) ? oldState : rows.readLatestCheckpoint(winner);
+  }
+
+  /** Returns whether {@code winner} passes through {@code base} and is stored from there on. */
+  private static boolean canContinue(WorkflowState base, Branch winner, TransitionId boundaryId) {
+    return winner.contains(base.getTipId())
+        && (!winner.contains(boundaryId)
+            || TransitionIds.ORDER.compare(base.getTipId(), boundaryId) >= 0);
   }
 
   private void finishSlice(SliceResult slice, Branch foldedBranch) {
@@ -182,7 +188,8 @@ final class Rebuild {
 
   private Map<String, RunState> getVisibleRuns(List<RunRecord> records, WorkflowState folded) {
     Branch branch = entry.getTree().getBranch(folded.getTipId());
-    Map<String, RunState> runs = RunRecords.selectSupersededRuns(records, branch);
+    Map<String, RunState> runs =
+        RunRecords.selectSupersededRuns(records, branch, entry.getHead().getPurgeBoundaryId());
     if (folded.hasRun()) {
       runs.put(folded.getRun().getRunId(), folded.getRun());
     }

@@ -9,6 +9,8 @@ import dev.anabranch.cluster.membership.LeaderEndpoint;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.reconciliation.DeliverLateSignalRequest;
+import dev.anabranch.protocol.reconciliation.DeliverLateSignalResponse;
 import dev.anabranch.protocol.reconciliation.DescribeBranchesRequest;
 import dev.anabranch.protocol.reconciliation.DescribeBranchesResponse;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsRequest;
@@ -19,6 +21,8 @@ import dev.anabranch.protocol.reconciliation.ReadBranchRequest;
 import dev.anabranch.protocol.reconciliation.ReadBranchResponse;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatusRequest;
+import dev.anabranch.protocol.reconciliation.RetryStepsRequest;
+import dev.anabranch.protocol.reconciliation.RetryStepsResponse;
 import dev.anabranch.server.partition.WorkflowKey;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +48,15 @@ public final class ReconciliationControl {
           createMethod(
               "listLateSignals", ListLateSignalsRequest.parser(), ListLateSignalsResponse.parser());
 
+  private static final PeerMethod<DeliverLateSignalRequest, DeliverLateSignalResponse>
+      DELIVER_LATE_SIGNAL =
+          createMethod(
+              "deliverLateSignal",
+              DeliverLateSignalRequest.parser(),
+              DeliverLateSignalResponse.parser());
+  private static final PeerMethod<RetryStepsRequest, RetryStepsResponse> RETRY_STEPS =
+      createMethod("retrySteps", RetryStepsRequest.parser(), RetryStepsResponse.parser());
+
   private final GroupRouter router;
   private final Topology topology;
 
@@ -63,6 +76,10 @@ public final class ReconciliationControl {
     endpoint.register(GET_STATUS, (leader, request) -> accessor.apply(leader).getStatus(request));
     endpoint.register(
         LIST_LATE_SIGNALS, (leader, request) -> accessor.apply(leader).listLateSignals(request));
+    endpoint.register(
+        DELIVER_LATE_SIGNAL,
+        (leader, request) -> accessor.apply(leader).deliverLateSignal(request));
+    endpoint.register(RETRY_STEPS, (leader, request) -> accessor.apply(leader).retrySteps(request));
   }
 
   /** Returns the next rollback records of one partition, with their present outcomes. */
@@ -98,6 +115,22 @@ public final class ReconciliationControl {
       String site, int partitionIndex, ListLateSignalsRequest request, Duration timeout) {
     GroupId group = GroupId.forPartition(partitionIndex);
     return router.callLeader(site, group, LIST_LATE_SIGNALS, request, timeout);
+  }
+
+  /** Delivers a late signal, by a reset if no run is open. {@code site} must be active. */
+  public CompletableFuture<DeliverLateSignalResponse> deliverLateSignal(
+      String site, DeliverLateSignalRequest request, Duration timeout) {
+    GroupId group = getGroupId(request.getNamespaceId(), request.getWorkflowId());
+    return router.callLeader(site, group, DELIVER_LATE_SIGNAL, request, timeout);
+  }
+
+  /**
+   * Retries running attempts in one page of a partition's workflows. {@code site} must be active.
+   */
+  public CompletableFuture<RetryStepsResponse> retrySteps(
+      String site, int partitionIndex, RetryStepsRequest request, Duration timeout) {
+    GroupId group = GroupId.forPartition(partitionIndex);
+    return router.callLeader(site, group, RETRY_STEPS, request, timeout);
   }
 
   private GroupId getGroupId(String namespaceId, String workflowId) {

@@ -123,9 +123,7 @@ final class Reinjection {
       }
       List<HistoryEvent> events = List.of();
       if (ReinjectionHandler.requiresHistory(decision.getState(), input)) {
-        if (history == null
-            || !update.isOnWinningBranch(history.tipId())
-            || !isSameRun(history, decision)) {
+        if (history == null || !history.isCurrent(update)) {
           return true;
         }
         events = history.events();
@@ -134,11 +132,6 @@ final class Reinjection {
       update.getCommit().thenRun(() -> countDisposition(disposition));
     }
     return false;
-  }
-
-  private static boolean isSameRun(RunHistory history, Decision decision) {
-    return history.run().getRunId().equals(decision.getRun().getRunId())
-        && history.run().getNextEventId() == decision.getRun().getNextEventId();
   }
 
   private void countDisposition(InputDisposition disposition) {

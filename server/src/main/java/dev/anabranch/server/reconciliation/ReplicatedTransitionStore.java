@@ -2,11 +2,13 @@ package dev.anabranch.server.reconciliation;
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.HistoryTree.Placement;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.TransitionApplier;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.PurgedHistory;
 import dev.anabranch.protocol.partition.RunFate;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
@@ -66,6 +68,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
     for (int index = 0; index < keys.size(); index++) {
       Transition transition = transitions.get(index);
       if (transition.hasParentId()
+          && transition.getPurgedHistory().isEmpty()
           && transition.getId().getFailoverVersion()
               != transition.getParentId().getFailoverVersion()) {
         // A failure repeats when the transition is stored, and is reported then.
@@ -89,7 +92,10 @@ final class ReplicatedTransitionStore implements TransitionSink {
       return new StoreResult.Deferred(
           store.getCache().useEntry(key, _ -> CompletableFuture.completedFuture(null)));
     }
-    StoreResult result = storeInTree(entry, transition);
+    StoreResult result =
+        transition.getPurgedHistory().isEmpty()
+            ? storeInTree(entry, transition)
+            : storePurgeBoundary(entry, transition);
     if (result instanceof StoreResult.Stored) {
       metrics.replicatedTransitions().increment();
       long ageMillis = store.getContext().getWallClockMillis() - transition.getTimestampMillis();
@@ -156,17 +162,52 @@ final class ReplicatedTransitionStore implements TransitionSink {
   }
 
   private StoreResult replaceWinner(WorkflowEntry entry, Transition transition) {
-    CompletableFuture<LostWork> read = readLostWork(entry, transition);
+    CompletableFuture<LostWork> read =
+        readLostWork(entry, transition, entry.getTree().getBranch(transition.getParentId()));
     if (read.state() != CompletableFuture.State.SUCCESS) {
       return new StoreResult.Deferred(read);
     }
     preparedReads.removeRead(entry, transition);
     TransitionId oldTipId = entry.getTree().getWinningTipId();
     writer.storeTransition(entry, transition);
-    carryOver(entry, read.resultNow());
-    rollbackLog.recordSwitch(entry, oldTipId, read.resultNow());
+    switchBranch(entry, oldTipId, read.resultNow());
+    return STORED;
+  }
+
+  private void switchBranch(WorkflowEntry entry, TransitionId oldTipId, LostWork work) {
+    if (work.getSummary().getTransitionCount() > 0) {
+      carryOver(entry, work);
+      rollbackLog.recordSwitch(entry, oldTipId, work);
+      metrics.branchSwitches().increment();
+    }
     reconciler.requireRebuild(entry);
-    metrics.branchSwitches().increment();
+  }
+
+  /** Stores a transition of a namespace copy whose sender has freed its ancestors. */
+  private StoreResult storePurgeBoundary(WorkflowEntry entry, Transition transition) {
+    TransitionId id = transition.getId();
+    if (entry.getTree().contains(id)) {
+      return STORED;
+    }
+    PurgedHistory purged =
+        WorkflowRows.parseRow(PurgedHistory.parser(), transition.getPurgedHistory().toByteArray());
+    HistoryTree tree = entry.getTree().merge(new HistoryTree(purged.getSegmentsList()));
+    CompletableFuture<LostWork> read = readLostWork(entry, transition, tree.getWinningBranch());
+    if (read.state() != CompletableFuture.State.SUCCESS) {
+      return new StoreResult.Deferred(read);
+    }
+    preparedReads.removeRead(entry, transition);
+    TransitionId oldTipId = entry.getTree().getWinningTipId();
+    entry.setTree(tree);
+    entry.getHead().setPurgeBoundaryId(id);
+    purged
+        .getInputsList()
+        .forEach(
+            input -> writer.writeInputOccurrence(entry, input.getInputId(), input.getOccurrence()));
+    writer.writeTransitionRows(entry, transition.toBuilder().clearPurgedHistory().build());
+    writer.writeCheckpoint(entry.getKey(), purged.getState());
+    writer.requestPurge(entry.getKey(), id);
+    switchBranch(entry, oldTipId, read.resultNow());
     return STORED;
   }
 
@@ -178,6 +219,9 @@ final class ReplicatedTransitionStore implements TransitionSink {
     rollbackLog.recordStrandedTransition(entry, transition);
     if (!work.getInputs().isEmpty() || !work.getSteps().isEmpty()) {
       reconciler.markWorkflow(entry);
+    }
+    if (TransitionIds.ORDER.compare(transition.getId(), entry.getHead().getPurgeBoundaryId()) < 0) {
+      writer.requestPurge(entry.getKey(), entry.getTree().getWinningTipId());
     }
     metrics.strandedTransitions().increment();
     return STORED;
@@ -208,14 +252,14 @@ final class ReplicatedTransitionStore implements TransitionSink {
     Placement placement =
         entry.getTree().getPlacement(transition.getId(), transition.getParentId());
     return placement == Placement.REPLACES_WINNER
-        ? readLostWork(entry, transition)
+        ? readLostWork(entry, transition, entry.getTree().getBranch(transition.getParentId()))
         : CompletableFuture.completedFuture(new LostWork());
   }
 
-  private CompletableFuture<LostWork> readLostWork(WorkflowEntry entry, Transition transition) {
+  private CompletableFuture<LostWork> readLostWork(
+      WorkflowEntry entry, Transition transition, Branch newBranch) {
     Branch oldBranch = entry.getTree().getWinningBranch();
-    TransitionId forkId =
-        oldBranch.findForkPoint(entry.getTree().getBranch(transition.getParentId()));
+    TransitionId forkId = oldBranch.findForkPoint(newBranch);
     return preparedReads.prepareRead(
         entry,
         transition,
@@ -237,7 +281,8 @@ final class ReplicatedTransitionStore implements TransitionSink {
       WorkflowRows rows, Branch branch, List<String> runIds) {
     List<RunState> runs = new ArrayList<>();
     for (String runId : runIds) {
-      RunRecord record = RunRecords.selectRecord(rows.readRunRecords(runId), branch);
+      RunRecord record =
+          RunRecords.selectRecord(rows.readRunRecords(runId), branch, TransitionIds.NONE);
       if (record != null && record.getFate() == RunFate.RUN_FATE_SUPERSEDED) {
         runs.add(record.getRun());
       }

@@ -1,0 +1,228 @@
+package dev.anabranch.server.retention;
+
+import static com.google.common.base.Verify.verify;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.partition.PartitionTable;
+import dev.anabranch.server.partition.WorkflowEntry;
+import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.partition.WorkflowRows;
+import dev.anabranch.server.partition.WorkflowSnapshot;
+import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.reconciliation.BranchFold;
+import dev.anabranch.server.replication.Settlement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Frees the rows of one workflow's deleted runs at this site.
+ *
+ * <p>A deletion is a transition, and can lose like any other. So its rows stay until a transition
+ * of the winning segment, at or after the deletion, has settled: then every transition that can
+ * still arrive and win descends from it. The head row, with the version history, stays as the
+ * parent of the next start. Input IDs stay too if a site that has fallen behind can still deliver a
+ * losing tail, so that only its unmatched inputs are re-injected (R7).
+ *
+ * <p>The boundary and its checkpoint commit first. Nothing reads a row before the boundary, so the
+ * rows are then deleted in paced slices, and a repeated purge finishes an interrupted one. Each row
+ * is deleted by itself, because thousands of range tombstones slow every read of the store.
+ */
+final class HistoryPurge {
+  private static final int SLICE_SIZE = 256;
+  private static final int START_COST = 8;
+
+  private final WorkflowStore store;
+  private final LeaderSession session;
+  private final WorkflowKey key;
+  private final Function<TransitionId, Settlement> settlements;
+  private TransitionId settledId = TransitionIds.NONE;
+  private boolean freesInputs;
+
+  enum Outcome {
+    FINISHED,
+    /** The purge will soon be possible. */
+    RETRY,
+    /** The purge depends on an operator, or on a site's return. */
+    SKIPPED
+  }
+
+  HistoryPurge(
+      WorkflowStore store, WorkflowKey key, Function<TransitionId, Settlement> settlements) {
+    this.store = store;
+    this.session = store.getSession();
+    this.key = key;
+    this.settlements = settlements;
+  }
+
+  /** {@code requestId} is the transition that made the purge necessary. */
+  CompletableFuture<Outcome> purgeHistory(TransitionId requestId) {
+    return store
+        .getPacer()
+        .acquire(START_COST)
+        .thenCompose(_ -> store.getCache().useEntry(key, entry -> planPurge(entry, requestId)));
+  }
+
+  private CompletableFuture<Outcome> planPurge(WorkflowEntry entry, TransitionId requestId) {
+    if (entry.getTree().isEmpty()) {
+      return completedFuture(Outcome.FINISHED);
+    }
+    TransitionId segmentStartId =
+        entry.getTree().getWinningBranch().ranges().getLast().getFirstId();
+    settledId = Collections.max(List.of(requestId, segmentStartId), TransitionIds.ORDER);
+    Outcome obstacle = findObstacle(entry);
+    if (obstacle != null) {
+      return completedFuture(obstacle);
+    }
+    WorkflowSnapshot snapshot = entry.createSnapshot();
+    return entry
+        .awaitCommit()
+        .thenCompose(
+            _ ->
+                store.readRows(
+                    key,
+                    rows -> PurgePlan.createPlan(snapshot, rows.readAllRunRecords(), settledId)))
+        .thenCompose(
+            plan ->
+                foldBranch(snapshot.getBranch().truncateAfter(plan.boundaryId()), null)
+                    .thenCompose(
+                        state -> store.getCache().useEntry(key, e -> applyPlan(e, plan, state))));
+  }
+
+  private @Nullable Outcome findObstacle(WorkflowEntry entry) {
+    Branch winner = entry.getTree().getWinningBranch();
+    if (entry.isQuarantined() || !winner.contains(entry.getHead().getPurgeBoundaryId())) {
+      return Outcome.SKIPPED;
+    }
+    Settlement settlement = settlements.apply(settledId);
+    if (settlement == Settlement.PENDING
+        || entry.isRebuilding()
+        || entry.getHead().getReconciling()
+        || winner.getTipId().getFailoverVersion() != settledId.getFailoverVersion()) {
+      return Outcome.RETRY;
+    }
+    // A site that has fallen behind can hold a winning tail of any version since the settled one.
+    NamespaceRecord namespace = store.getContext().getDirectory().findById(key.namespaceId());
+    boolean isCurrentVersion =
+        namespace != null && namespace.getFailoverVersion() == settledId.getFailoverVersion();
+    return settlement == Settlement.ALL_SITES || isCurrentVersion ? null : Outcome.SKIPPED;
+  }
+
+  private CompletableFuture<WorkflowState> foldBranch(Branch branch, @Nullable WorkflowState base) {
+    return store
+        .readRows(
+            key,
+            rows ->
+                new BranchFold(base != null ? base : rows.readLatestCheckpoint(branch))
+                    .foldSlice(rows, branch))
+        .thenCompose(
+            fold -> {
+              verify(fold.getFailure().isEmpty(), "cannot purge %s: %s", key, fold.getFailure());
+              return store
+                  .getPacer()
+                  .acquire(fold.getTransitionCount())
+                  .thenCompose(
+                      _ ->
+                          fold.hasReached(branch)
+                              ? completedFuture(fold.getState())
+                              : foldBranch(branch, fold.getState()));
+            });
+  }
+
+  private CompletableFuture<Outcome> applyPlan(
+      WorkflowEntry entry, PurgePlan plan, WorkflowState boundaryState) {
+    Outcome obstacle = findObstacle(entry);
+    TransitionId boundaryId = plan.boundaryId();
+    if (obstacle != null) {
+      return completedFuture(obstacle);
+    }
+    if (TransitionIds.ORDER.compare(boundaryId, entry.getHead().getPurgeBoundaryId()) > 0) {
+      entry.getHead().setPurgeBoundaryId(boundaryId);
+      store.getWriter().writeCheckpoint(key, boundaryState);
+      store.getWriter().writeHead(entry);
+    }
+    plan.obsoleteRuns().forEach(record -> session.delete(WorkflowRows.getRunKey(key, record)));
+    freesInputs =
+        settlements.apply(settledId) == Settlement.ALL_SITES
+            && !hasSurvivingEarlyFork(entry.getTree(), boundaryId);
+    store.getContext().getMetrics().purges().increment();
+    Branch winner = entry.getTree().getWinningBranch();
+    return deleteSlices(winner, boundaryId).thenApply(_ -> Outcome.FINISHED);
+  }
+
+  /**
+   * A site that copies such a branch must still find its inputs on the purged part of the winner.
+   */
+  private static boolean hasSurvivingEarlyFork(HistoryTree tree, TransitionId boundaryId) {
+    return tree.getLosingBranches().stream()
+        .anyMatch(
+            branch ->
+                !branch.contains(boundaryId)
+                    && TransitionIds.ORDER.compare(branch.getTipId(), boundaryId) > 0);
+  }
+
+  private CompletableFuture<Void> deleteSlices(Branch winner, TransitionId boundaryId) {
+    return session
+        .awaitCommit()
+        .thenCompose(_ -> session.read(reader -> readSlice(reader, winner, boundaryId)))
+        .thenCompose(
+            rowKeys -> {
+              rowKeys.forEach(session::delete);
+              return rowKeys.size() < SLICE_SIZE
+                  ? completedFuture(null)
+                  : store
+                      .getPacer()
+                      .acquire(SLICE_SIZE / 4)
+                      .thenCompose(_ -> deleteSlices(winner, boundaryId));
+            });
+  }
+
+  /** Returns keys to delete: at least {@code SLICE_SIZE}, unless these are the last. */
+  private List<byte[]> readSlice(KeyValueReader reader, Branch winner, TransitionId boundaryId) {
+    List<byte[]> rowKeys =
+        new ArrayList<>(
+            RowSweep.readKeys(
+                reader,
+                PartitionTable.CHECKPOINT.startKey(key).build(),
+                WorkflowRows.getCheckpointKey(key, boundaryId),
+                SLICE_SIZE));
+    reader.scan(
+        PartitionTable.TRANSITION.startKey(key).build(),
+        WorkflowRows.getTransitionKey(key, boundaryId),
+        (rowKey, value) -> {
+          rowKeys.add(rowKey);
+          addInputKeys(WorkflowRows.parseRow(Transition.parser(), value), winner, rowKeys);
+          return rowKeys.size() < SLICE_SIZE;
+        });
+    return rowKeys;
+  }
+
+  private void addInputKeys(Transition transition, Branch winner, List<byte[]> rowKeys) {
+    boolean isWinning = winner.contains(transition.getId());
+    for (WorkflowInput input : Transitions.getInputs(transition)) {
+      String inputId = input.getReceipt().getInputId();
+      if (freesInputs || !isWinning) {
+        rowKeys.add(WorkflowRows.getInputKey(key, inputId, transition.getId()));
+      }
+      if (isWinning
+          && input.getReceipt().getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE) {
+        rowKeys.add(WorkflowRows.getLateSignalKey(key, inputId));
+      }
+    }
+  }
+}

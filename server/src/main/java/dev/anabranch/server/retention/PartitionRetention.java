@@ -1,0 +1,79 @@
+package dev.anabranch.server.retention;
+
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.partition.Failures;
+import dev.anabranch.server.partition.Futures;
+import dev.anabranch.server.partition.PartitionTable;
+import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.replication.Settlement;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BiFunction;
+
+/** The retention of one partition during one leader session. Confined to its loop. */
+public final class PartitionRetention {
+  private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(5);
+  private static final Set<PartitionTable> REPLICATION_TABLES =
+      EnumSet.range(PartitionTable.REPLICATION_LOG, PartitionTable.REPLICATION_FENCE);
+
+  private final WorkflowStore store;
+  private final LeaderSession session;
+  private final RunExpiry expiry;
+  private final PurgeQueue purges;
+  private final Set<String> droppedNamespaceIds = new HashSet<>();
+
+  /** {@code settlements} takes a namespace ID and a committed transition. */
+  public PartitionRetention(
+      WorkflowStore store, BiFunction<String, TransitionId, Settlement> settlements) {
+    this.store = store;
+    this.session = store.getSession();
+    this.expiry = new RunExpiry(store);
+    this.purges = new PurgeQueue(store, settlements);
+  }
+
+  /** Call it before the partition stores a transition. */
+  public void start() {
+    store.addStateListener(expiry::handleStateChange);
+    store.getWriter().setPurgeRequestHandler(purges::addRequest);
+    session.getLoop().schedule(SWEEP_INTERVAL, this::sweepNamespaces);
+  }
+
+  private void sweepNamespaces() {
+    for (NamespaceRecord namespace : store.getContext().getDirectory().listNamespaces()) {
+      if (!namespace.getDeleted()) {
+        expiry.sweepNamespace(namespace.getId());
+        purges.sweepNamespace(namespace.getId());
+      } else if (droppedNamespaceIds.add(namespace.getId())) {
+        dropNamespace(namespace.getId());
+      }
+    }
+    session.getLoop().schedule(SWEEP_INTERVAL, this::sweepNamespaces);
+  }
+
+  private void dropNamespace(String namespaceId) {
+    KeyBuilder heads = PartitionTable.WORKFLOW_HEAD.startKey().addString(namespaceId);
+    Futures.handleOrHalt(
+        store.getContext().getRuntime(),
+        session.read(reader -> RowSweep.readKeys(reader, heads.build(), heads.buildPrefixEnd(), 1)),
+        firstKeys -> {
+          if (!firstKeys.isEmpty()) {
+            deleteRows(namespaceId);
+          }
+        },
+        failure -> Failures.reportFailure("the deleted namespace " + namespaceId, failure));
+  }
+
+  private void deleteRows(String namespaceId) {
+    for (PartitionTable table : PartitionTable.values()) {
+      if (!REPLICATION_TABLES.contains(table)) {
+        KeyBuilder prefix = table.startKey().addString(namespaceId);
+        session.deleteRange(prefix.build(), prefix.buildPrefixEnd());
+      }
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package dev.anabranch.server.retention;
+
+import dev.anabranch.cluster.storage.KeyParser;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.server.partition.PartitionTable;
+import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.partition.WorkflowRows;
+import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.replication.Settlement;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** The deletions whose rows this site still stores, in the order in which they settle. */
+final class PurgeQueue implements RowSweep.RowHandler {
+  private final WorkflowStore store;
+  private final BiFunction<String, TransitionId, Settlement> settlements;
+  private final RowSweep sweep;
+
+  PurgeQueue(WorkflowStore store, BiFunction<String, TransitionId, Settlement> settlements) {
+    this.store = store;
+    this.settlements = settlements;
+    this.sweep = new RowSweep(store, PartitionTable.PURGE, this);
+  }
+
+  void addRequest(WorkflowKey key, TransitionId id) {
+    sweep.addRow(key.namespaceId(), getRowKey(key, id));
+  }
+
+  void sweepNamespace(String namespaceId) {
+    sweep.sweepNamespace(namespaceId);
+  }
+
+  @Override
+  public boolean isDue(String namespaceId, KeyParser fields) {
+    return settlements.apply(namespaceId, readId(fields)) != Settlement.PENDING;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> processRow(String namespaceId, KeyParser fields) {
+    TransitionId id = readId(fields);
+    WorkflowKey key = new WorkflowKey(namespaceId, fields.readString());
+    return new HistoryPurge(store, key, settled -> settlements.apply(namespaceId, settled))
+        .purgeHistory(id)
+        .thenApply(
+            outcome -> {
+              if (outcome == HistoryPurge.Outcome.FINISHED) {
+                store.getSession().delete(getRowKey(key, id));
+              }
+              return outcome != HistoryPurge.Outcome.RETRY;
+            });
+  }
+
+  private static TransitionId readId(KeyParser fields) {
+    return TransitionIds.createId(fields.readLong(), fields.readLong());
+  }
+
+  private static byte[] getRowKey(WorkflowKey key, TransitionId id) {
+    return WorkflowRows.addId(PartitionTable.PURGE.startKey().addString(key.namespaceId()), id)
+        .addString(key.workflowId())
+        .build();
+  }
+}
