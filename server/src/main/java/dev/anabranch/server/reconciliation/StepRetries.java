@@ -88,7 +88,7 @@ final class StepRetries {
                       ? ActivityTimeouts.retryAttemptsOfEarlierVersions(
                           update.getDecision(), this::isSelected)
                       : 0);
-      total = total.thenCombine(retried, Long::sum);
+      total = total.thenCombine(retried, (sum, count) -> sum + count);
     }
     return total;
   }
