@@ -1,6 +1,8 @@
 package dev.anabranch.cli;
 
 import dev.anabranch.cli.admin.NamespaceCommand;
+import dev.anabranch.cli.admin.RollbackCommand;
+import dev.anabranch.cli.admin.WorkflowCommand;
 import dev.anabranch.cli.server.DevCommand;
 import dev.anabranch.cli.server.NodeCommand;
 import dev.anabranch.cli.server.ServerCommand;
@@ -28,6 +30,8 @@ import picocli.CommandLine.ScopeType;
       ServerCommand.class,
       NodeCommand.class,
       NamespaceCommand.class,
+      RollbackCommand.class,
+      WorkflowCommand.class,
       ClusterCommand.class,
       BenchCommand.class,
       SimulateCommand.class,

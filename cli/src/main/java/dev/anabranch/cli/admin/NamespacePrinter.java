@@ -15,6 +15,8 @@ import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
+import dev.anabranch.protocol.reconciliation.QuarantinedWorkflow;
+import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.PeerLag;
 import java.io.PrintWriter;
@@ -82,6 +84,9 @@ final class NamespacePrinter {
     printField(output, "Reported by", response.getSite() + ", " + formatEnum(response.getRole()));
     printField(output, "Site lease", describeLease(response));
     printField(output, "Partitions", describePartitions(response));
+    if (response.hasReconciliation()) {
+      printReconciliation(response.getReconciliation(), output);
+    }
     if (response.getLagsCount() > 0) {
       TextTable table = new TextTable("PEER", "LAG (EVENTS)", "LAG (TIME)", "STATE");
       for (PeerLag lag : response.getLagsList()) {
@@ -124,6 +129,21 @@ final class NamespacePrinter {
     return response.getUnavailablePartitionsCount() == 0
         ? summary
         : summary + "; unavailable: " + response.getUnavailablePartitionsList();
+  }
+
+  private static void printReconciliation(ReconciliationStatus status, PrintWriter output) {
+    printField(
+        output,
+        "Reconciliation",
+        "%d rebuilds, %d pending inputs, %d late signals, %d quarantined workflows"
+            .formatted(
+                status.getRebuildingCount(),
+                status.getPendingInputCount(),
+                status.getLateSignalCount(),
+                status.getQuarantinedCount()));
+    for (QuarantinedWorkflow workflow : status.getQuarantinedWorkflowsList()) {
+      printField(output, "  Quarantined", workflow.getWorkflowId() + ": " + workflow.getReason());
+    }
   }
 
   private static void printAttempt(

@@ -3,6 +3,7 @@ package dev.anabranch.cli.admin;
 import com.google.protobuf.Timestamp;
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
@@ -40,6 +41,11 @@ final class TextFormats {
       return duration.toHours() + "h";
     }
     return BigDecimal.valueOf(millis, 3).stripTrailingZeros().toPlainString() + "s";
+  }
+
+  /** Returns the failover version and the origin sequence, as in {@code 11:204}. */
+  static String formatTransitionId(TransitionId id) {
+    return id.getFailoverVersion() + ":" + id.getOriginSequence();
   }
 
   /** Returns {@code FAILOVER_KIND_FORCED} of the enum {@code FailoverKind} as {@code forced}. */

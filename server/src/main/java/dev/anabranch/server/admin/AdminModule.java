@@ -8,6 +8,7 @@ import dev.anabranch.protocol.admin.ListNamespacesResponse;
 import dev.anabranch.server.failover.FailoverClient;
 import dev.anabranch.server.failover.FailoverModule;
 import dev.anabranch.server.frontend.ApiDispatcher;
+import dev.anabranch.server.reconciliation.ReconciliationControl;
 import dev.anabranch.server.replication.ReplicationControl;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,6 +19,7 @@ public final class AdminModule {
   private final FailoverClient failoverClient;
   private final NamespaceOperations operations;
   private final NamespaceReporter reporter;
+  private final ReconciliationCalls reconciliationCalls;
 
   public AdminModule(
       NodeRuntime runtime,
@@ -34,9 +36,16 @@ public final class AdminModule {
             failover.getDirectoryClient(),
             runtime.getRandom(),
             topology.getLocalNode().site());
+    ReconciliationControl reconciliation = new ReconciliationControl(router, topology);
     reporter =
         new NamespaceReporter(
-            topology, failover.getAuthority(), failoverClient, new ReplicationControl(router));
+            topology,
+            failover.getAuthority(),
+            failoverClient,
+            new ReplicationControl(router),
+            reconciliation);
+    reconciliationCalls =
+        new ReconciliationCalls(topology, failover.getDirectory(), reconciliation);
   }
 
   public void registerCalls(ApiDispatcher api) {
@@ -44,6 +53,8 @@ public final class AdminModule {
         .registerCalls(api);
     new ClusterCalls(topology, deploymentName).registerCalls(api);
     registerNamespaceAdministration(api);
+    reconciliationCalls.registerCalls(api);
+    new SearchAttributeCalls(operations).registerCalls(api);
   }
 
   private void registerNamespaceAdministration(ApiDispatcher api) {
@@ -77,9 +88,7 @@ public final class AdminModule {
             operations
                 .resolveNamespace(request.getNamespace())
                 .thenCompose(
-                    _ ->
-                        failoverClient.failOverNamespace(
-                            request, NamespaceOperations.getTimeBudget(context))));
+                    _ -> failoverClient.failOverNamespace(request, context::getReplyTime)));
     api.register(
         AdminServiceGrpc.getRetireSiteMethod(),
         (request, context) -> operations.retireSite(request.getSite(), context));

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.server.frontend.ApiDispatcher;
+import dev.anabranch.server.frontend.SystemInfo;
 import dev.anabranch.server.namespace.FailoverVersions;
 import io.temporal.api.operatorservice.v1.ClusterMetadata;
 import io.temporal.api.operatorservice.v1.ListClustersResponse;
@@ -15,9 +16,6 @@ import java.util.UUID;
 
 /** Temporal's calls that describe clusters. A cluster is a site, and a shard is a partition. */
 final class ClusterCalls {
-  /** The Temporal release whose features the server has. Temporal's Web UI depends on it. */
-  private static final String COMPATIBLE_SERVER_VERSION = "1.29.0";
-
   private static final String STORE_NAME = "anabranch";
 
   private final Topology topology;
@@ -38,7 +36,7 @@ final class ClusterCalls {
   private GetClusterInfoResponse getClusterInfo() {
     ClusterMetadata cluster = describeSite(topology.getLocalNode().site());
     return GetClusterInfoResponse.newBuilder()
-        .setServerVersion(COMPATIBLE_SERVER_VERSION)
+        .setServerVersion(SystemInfo.SERVER_VERSION)
         .setClusterId(cluster.getClusterId())
         .setClusterName(cluster.getClusterName())
         .setHistoryShardCount(cluster.getHistoryShardCount())

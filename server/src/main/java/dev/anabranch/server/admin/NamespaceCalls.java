@@ -146,7 +146,7 @@ final class NamespaceCalls {
             .setReason("UpdateNamespace set the active cluster")
             .build();
     return failoverClient
-        .failOverNamespace(failover, NamespaceOperations.getTimeBudget(context))
+        .failOverNamespace(failover, context::getReplyTime)
         .thenApply(FailoverNamespaceResponse::getNamespace);
   }
 

@@ -20,13 +20,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** The directory operations that Temporal's calls and the admin service share. Thread-safe. */
 final class NamespaceOperations {
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration RESPONSE_MARGIN = Duration.ofMillis(200);
 
   private final NamespaceDirectory directory;
   private final DirectoryClient client;
@@ -42,14 +40,6 @@ final class NamespaceOperations {
     this.client = client;
     this.random = random;
     this.localSite = localSite;
-  }
-
-  /** Returns the call's remaining time, less what an error needs to reach the client. */
-  static Supplier<Duration> getTimeBudget(CallContext context) {
-    return () -> {
-      Duration budget = context.getRemainingTime().minus(RESPONSE_MARGIN);
-      return budget.isNegative() ? Duration.ZERO : budget;
-    };
   }
 
   /**
@@ -118,14 +108,14 @@ final class NamespaceOperations {
     DirectoryCommand.Builder command =
         DirectoryCommand.newBuilder().setRetireSite(RetireSiteCommand.newBuilder().setSite(site));
     return client
-        .executeCommand(command, getTimeBudget(context))
+        .executeCommand(command, context::getReplyTime)
         .thenApply(snapshot -> snapshot.getSite(site));
   }
 
   private CompletableFuture<NamespaceRecord> changeNamespace(
       String namespaceId, DirectoryCommand.Builder command, CallContext context) {
     return client
-        .executeCommand(command, getTimeBudget(context))
+        .executeCommand(command, context::getReplyTime)
         .thenApply(snapshot -> Objects.requireNonNull(snapshot.findById(namespaceId)));
   }
 }

@@ -1,15 +1,19 @@
 package dev.anabranch.server.admin;
 
+import com.google.common.collect.Iterables;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.admin.SiteRole;
 import dev.anabranch.protocol.lease.LeaseStatus;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
+import dev.anabranch.protocol.reconciliation.ReconciliationStatusRequest;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.server.failover.Authority;
 import dev.anabranch.server.failover.FailoverClient;
 import dev.anabranch.server.failover.NamespaceAuthority;
+import dev.anabranch.server.reconciliation.ReconciliationControl;
 import dev.anabranch.server.replication.ReplicationControl;
 import java.time.Duration;
 import java.util.List;
@@ -20,21 +24,25 @@ import java.util.stream.IntStream;
 /** Describes a namespace from the local site alone. What does not answer is reported as missing. */
 final class NamespaceReporter {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final int MAX_QUARANTINED_WORKFLOW_COUNT = 100;
 
   private final Topology topology;
   private final NamespaceAuthority authority;
   private final FailoverClient failoverClient;
   private final ReplicationControl replication;
+  private final ReconciliationControl reconciliation;
 
   NamespaceReporter(
       Topology topology,
       NamespaceAuthority authority,
       FailoverClient failoverClient,
-      ReplicationControl replication) {
+      ReplicationControl replication,
+      ReconciliationControl reconciliation) {
     this.topology = topology;
     this.authority = authority;
     this.failoverClient = failoverClient;
     this.replication = replication;
+    this.reconciliation = reconciliation;
   }
 
   CompletableFuture<DescribeNamespaceResponse> describeNamespace(
@@ -62,8 +70,44 @@ final class NamespaceReporter {
             (partitions, leaseStatus) -> {
               leaseStatus.ifPresent(response::setLease);
               addPartitions(response, partitions);
-              return (includePartitions ? response : response.clearPartitions()).build();
+              return includePartitions ? response : response.clearPartitions();
+            })
+        .thenCombine(
+            ignoreFailure(getReconciliationStatus(site, namespace)),
+            (description, status) -> {
+              status.ifPresent(description::setReconciliation);
+              return description.build();
             });
+  }
+
+  private CompletableFuture<ReconciliationStatus> getReconciliationStatus(
+      String site, NamespaceRecord namespace) {
+    ReconciliationStatusRequest request =
+        ReconciliationStatusRequest.newBuilder().setNamespaceId(namespace.getId()).build();
+    return Futures.collectAll(
+            IntStream.range(0, topology.getPartitionCount())
+                .mapToObj(index -> reconciliation.getStatus(site, index, request, CALL_TIMEOUT))
+                .toList())
+        .thenApply(
+            statuses ->
+                statuses.stream()
+                    .reduce(
+                        ReconciliationStatus.getDefaultInstance(), NamespaceReporter::addStatuses));
+  }
+
+  private static ReconciliationStatus addStatuses(
+      ReconciliationStatus total, ReconciliationStatus part) {
+    return total.toBuilder()
+        .setReconcilingCount(total.getReconcilingCount() + part.getReconcilingCount())
+        .setRebuildingCount(total.getRebuildingCount() + part.getRebuildingCount())
+        .setPendingInputCount(total.getPendingInputCount() + part.getPendingInputCount())
+        .setLateSignalCount(total.getLateSignalCount() + part.getLateSignalCount())
+        .setQuarantinedCount(total.getQuarantinedCount() + part.getQuarantinedCount())
+        .addAllQuarantinedWorkflows(
+            Iterables.limit(
+                part.getQuarantinedWorkflowsList(),
+                MAX_QUARANTINED_WORKFLOW_COUNT - total.getQuarantinedWorkflowsCount()))
+        .build();
   }
 
   private static void addPartitions(

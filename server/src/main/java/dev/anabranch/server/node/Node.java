@@ -17,6 +17,7 @@ import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.partition.PartitionHost;
 import dev.anabranch.server.partition.PartitionOptions;
 import dev.anabranch.server.replication.ReplicationContext;
+import dev.anabranch.server.visibility.VisibilityCalls;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,6 +74,8 @@ public final class Node implements AutoCloseable {
             failover.getAuthority(),
             partitionHost,
             api);
+    new VisibilityCalls(runtime, topology, router, failover.getDirectory(), partitionHost)
+        .registerCalls(api);
     new AdminModule(runtime, router, topology, failover, config.deployment()).registerCalls(api);
     new NodeApi(membership).registerHandlers(api);
   }

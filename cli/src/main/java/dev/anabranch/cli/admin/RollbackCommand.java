@@ -1,0 +1,147 @@
+package dev.anabranch.cli.admin;
+
+import static dev.anabranch.cli.admin.AdminOptions.CALL_TIMEOUT;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.admin.AdminServiceGrpc.AdminServiceBlockingStub;
+import dev.anabranch.protocol.admin.DeliverLateSignalRequest;
+import dev.anabranch.protocol.admin.ListLateSignalsRequest;
+import dev.anabranch.protocol.admin.ListRollbacksRequest;
+import dev.anabranch.protocol.admin.ListRollbacksResponse;
+import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
+import java.time.Duration;
+import java.util.Base64;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code rollback} commands. */
+@Command(
+    name = "rollback",
+    description = "Show what failovers rolled back, and deliver late signals.",
+    subcommands = {
+      RollbackCommand.ListCommand.class,
+      RollbackCommand.LateSignalsCommand.class,
+      RollbackCommand.DeliverSignalCommand.class,
+    })
+public final class RollbackCommand {
+  private RollbackCommand() {}
+
+  @Command(
+      name = "list",
+      description = "List a site's rollbacks, with the steps and inputs that each one affected.",
+      footer = {
+        "",
+        "Examples:",
+        "  anabranch rollback list --workflow-id shipment-17",
+        "  anabranch rollback list --follow --json"
+      })
+  static final class ListCommand implements Runnable {
+    private static final Duration FOLLOW_INTERVAL = Duration.ofSeconds(1);
+
+    @Option(names = "--workflow-id", paramLabel = "ID", description = "Only this workflow.")
+    private String workflowId = "";
+
+    @Option(
+        names = "--follow",
+        description = "Keep printing new rollbacks. With --json, one page per line.")
+    private boolean follow;
+
+    @Option(
+        names = "--cursor",
+        paramLabel = "CURSOR",
+        description = "Continue after the cursor in an earlier --json result.")
+    private String cursor = "";
+
+    @Mixin private NamespaceOption namespace;
+    @Mixin private AdminOptions admin;
+
+    @Override
+    public void run() {
+      admin.printResult(admin.openStub(this::readPages), RollbackPrinter::printRollbacks);
+    }
+
+    /** Returns all pages as one. With {@code --follow} it prints each page and never returns. */
+    private ListRollbacksResponse readPages(AdminServiceBlockingStub stub) {
+      ListRollbacksRequest.Builder request =
+          ListRollbacksRequest.newBuilder()
+              .setNamespace(namespace.getName())
+              .setWorkflowId(workflowId)
+              .setCursor(ByteString.copyFrom(Base64.getDecoder().decode(cursor)));
+      ListRollbacksResponse.Builder allPages = ListRollbacksResponse.newBuilder();
+      while (true) {
+        ListRollbacksResponse page =
+            stub.withDeadlineAfter(CALL_TIMEOUT).listRollbacks(request.build());
+        request.setCursor(page.getCursor());
+        if (!follow) {
+          allPages.addAllRollbacks(page.getRollbacksList()).setCursor(page.getCursor());
+          if (!page.getHasMore()) {
+            return allPages.build();
+          }
+        } else if (page.getRollbacksCount() > 0) {
+          admin.printResult(page, RollbackPrinter::printRollbacks);
+        } else if (!page.getHasMore()) {
+          Uninterruptibles.sleepUninterruptibly(FOLLOW_INTERVAL);
+        }
+      }
+    }
+  }
+
+  @Command(
+      name = "late-signals",
+      description = "List the re-injected signals that found their workflow closed.")
+  static final class LateSignalsCommand implements Runnable {
+    @Mixin private NamespaceOption namespace;
+    @Mixin private AdminOptions admin;
+
+    @Override
+    public void run() {
+      admin.printResult(admin.openStub(this::readPages), RollbackPrinter::printLateSignals);
+    }
+
+    private ListLateSignalsResponse readPages(AdminServiceBlockingStub stub) {
+      ListLateSignalsRequest.Builder request =
+          ListLateSignalsRequest.newBuilder().setNamespace(namespace.getName());
+      ListLateSignalsResponse.Builder allPages = ListLateSignalsResponse.newBuilder();
+      do {
+        ListLateSignalsResponse page =
+            stub.withDeadlineAfter(CALL_TIMEOUT).listLateSignals(request.build());
+        allPages.addAllSignals(page.getSignalsList());
+        request.setPageToken(page.getNextPageToken());
+      } while (!request.getPageToken().isEmpty());
+      return allPages.build();
+    }
+  }
+
+  @Command(
+      name = "deliver-signal",
+      description = {
+        "Reset a closed workflow and deliver a late signal to it.",
+        "The commands of the run's last workflow task run again. Call the active site."
+      })
+  static final class DeliverSignalCommand implements Runnable {
+    @Parameters(index = "0", paramLabel = "WORKFLOW_ID", description = "The workflow.")
+    private String workflowId;
+
+    @Parameters(index = "1", paramLabel = "INPUT_ID", description = "From late-signals.")
+    private String inputId;
+
+    @Mixin private NamespaceOption namespace;
+    @Mixin private AdminOptions admin;
+
+    @Override
+    public void run() {
+      DeliverLateSignalRequest request =
+          DeliverLateSignalRequest.newBuilder()
+              .setNamespace(namespace.getName())
+              .setWorkflowId(workflowId)
+              .setInputId(inputId)
+              .build();
+      admin.callAndPrint(
+          stub -> stub.deliverLateSignal(request),
+          (response, output) -> output.println("Delivered to run " + response.getRunId() + "."));
+    }
+  }
+}

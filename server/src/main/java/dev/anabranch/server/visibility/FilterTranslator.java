@@ -1,0 +1,169 @@
+package dev.anabranch.server.visibility;
+
+import static dev.anabranch.server.visibility.QueryParser.createQueryError;
+
+import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.visibility.Filter;
+import dev.anabranch.protocol.visibility.TextMatch;
+import io.temporal.api.enums.v1.IndexedValueType;
+import java.util.ArrayList;
+import java.util.List;
+import net.sf.jsqlparser.expression.BinaryExpression;
+import net.sf.jsqlparser.expression.BooleanValue;
+import net.sf.jsqlparser.expression.DoubleValue;
+import net.sf.jsqlparser.expression.Expression;
+import net.sf.jsqlparser.expression.JdbcParameter;
+import net.sf.jsqlparser.expression.LongValue;
+import net.sf.jsqlparser.expression.NotExpression;
+import net.sf.jsqlparser.expression.SignedExpression;
+import net.sf.jsqlparser.expression.operators.conditional.AndExpression;
+import net.sf.jsqlparser.expression.operators.conditional.OrExpression;
+import net.sf.jsqlparser.expression.operators.relational.Between;
+import net.sf.jsqlparser.expression.operators.relational.ComparisonOperator;
+import net.sf.jsqlparser.expression.operators.relational.InExpression;
+import net.sf.jsqlparser.expression.operators.relational.IsNullExpression;
+import net.sf.jsqlparser.expression.operators.relational.LikeExpression;
+import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
+import net.sf.jsqlparser.schema.Column;
+
+/** Translates the syntax tree of a query's condition into a filter on terms. */
+final class FilterTranslator {
+  private final NamespaceRecord namespace;
+  private final List<String> strings;
+  private String division = "";
+
+  /** {@code strings} holds the value of each numbered parameter. */
+  FilterTranslator(NamespaceRecord namespace, List<String> strings) {
+    this.namespace = namespace;
+    this.strings = strings;
+  }
+
+  /** Returns the division that the translated condition compares with, or the empty string. */
+  String getDivision() {
+    return division;
+  }
+
+  Filter translateCondition(Expression expression) {
+    return switch (expression) {
+      case AndExpression and -> Filters.matchAllOf(translateOperands(and));
+      case OrExpression or -> Filters.matchAnyOf(translateOperands(or));
+      case NotExpression not -> Filters.negateFilter(translateCondition(not.getExpression()));
+      case ParenthesedExpressionList<?> group when group.size() == 1 ->
+          translateCondition(group.getFirst());
+      case ComparisonOperator comparison -> translateComparison(comparison);
+      case InExpression in -> translateMembership(in);
+      case Between between -> translateBetween(between);
+      case LikeExpression startsWith -> translateStartsWith(startsWith);
+      case IsNullExpression isNull -> {
+        Filter presence = Filters.matchPresence(getAttribute(isNull.getLeftExpression()).name());
+        yield isNull.isNot() ? presence : Filters.negateFilter(presence);
+      }
+      default -> throw createQueryError(expression + " is not a supported condition");
+    };
+  }
+
+  /** Flattens a chain of one operator, whose depth would exceed protobuf's recursion limit. */
+  private List<Filter> translateOperands(BinaryExpression chain) {
+    List<Filter> operands = new ArrayList<>();
+    for (Expression operand : List.of(chain.getLeftExpression(), chain.getRightExpression())) {
+      if (chain.getClass().isInstance(operand)) {
+        operands.addAll(translateOperands((BinaryExpression) operand));
+      } else {
+        operands.add(translateCondition(operand));
+      }
+    }
+    return operands;
+  }
+
+  private Filter translateComparison(ComparisonOperator comparison) {
+    QueryAttribute attribute = getAttribute(comparison.getLeftExpression());
+    String literal = getLiteral(comparison.getRightExpression());
+    String operator = comparison.getStringExpression();
+    if (operator.equals("=") && attribute.name().equals(SearchAttributeTypes.DIVISION)) {
+      division = literal;
+    }
+    if (operator.equals("=") || operator.equals("!=") || operator.equals("<>")) {
+      return applyNegation(attribute, matchValue(attribute, literal), !operator.equals("="));
+    }
+    ByteString term = attribute.encodeOrderedTerm(literal);
+    ByteString typeStart = Terms.getTypePrefix(term);
+    ByteString typeEnd = Terms.getPrefixEnd(typeStart);
+    return switch (operator) {
+      case "<" -> Filters.matchRange(attribute.name(), typeStart, term);
+      case "<=" -> Filters.matchRange(attribute.name(), typeStart, Terms.getPrefixEnd(term));
+      case ">" -> Filters.matchRange(attribute.name(), Terms.getPrefixEnd(term), typeEnd);
+      case ">=" -> Filters.matchRange(attribute.name(), term, typeEnd);
+      default -> throw createQueryError("the operator " + operator + " is not supported");
+    };
+  }
+
+  private Filter translateMembership(InExpression in) {
+    QueryAttribute attribute = getAttribute(in.getLeftExpression());
+    if (!(in.getRightExpression() instanceof ParenthesedExpressionList<?> values)) {
+      throw createQueryError("IN needs a list of values in parentheses");
+    }
+    List<Filter> alternatives =
+        values.stream().map(value -> matchValue(attribute, getLiteral(value))).toList();
+    return applyNegation(attribute, Filters.matchAnyOf(alternatives), in.isNot());
+  }
+
+  private Filter translateBetween(Between between) {
+    QueryAttribute attribute = getAttribute(between.getLeftExpression());
+    ByteString first = attribute.encodeOrderedTerm(getLiteral(between.getBetweenExpressionStart()));
+    ByteString last = attribute.encodeOrderedTerm(getLiteral(between.getBetweenExpressionEnd()));
+    Filter range = Filters.matchRange(attribute.name(), first, Terms.getPrefixEnd(last));
+    return applyNegation(attribute, range, between.isNot());
+  }
+
+  private Filter translateStartsWith(LikeExpression startsWith) {
+    QueryAttribute attribute = getAttribute(startsWith.getLeftExpression());
+    if (attribute.type() != IndexedValueType.INDEXED_VALUE_TYPE_KEYWORD) {
+      throw createQueryError("STARTS_WITH needs a Keyword attribute, not " + attribute.name());
+    }
+    ByteString prefix = Terms.encodeStringPrefix(getLiteral(startsWith.getRightExpression()));
+    return applyNegation(
+        attribute, Filters.matchPrefix(attribute.name(), prefix), startsWith.isNot());
+  }
+
+  private static Filter matchValue(QueryAttribute attribute, String literal) {
+    if (attribute.type() != IndexedValueType.INDEXED_VALUE_TYPE_TEXT) {
+      return Filters.matchPrefix(attribute.name(), attribute.encodeTerm(literal));
+    }
+    return Filter.newBuilder()
+        .setText(
+            TextMatch.newBuilder()
+                .setAttribute(attribute.name())
+                .addAllWords(AttributeValues.splitWords(literal)))
+        .build();
+  }
+
+  /** As in SQL, a negated comparison does not match a run that lacks the attribute. */
+  private static Filter applyNegation(QueryAttribute attribute, Filter filter, boolean isNegated) {
+    return isNegated
+        ? Filters.matchAllOf(
+            List.of(Filters.matchPresence(attribute.name()), Filters.negateFilter(filter)))
+        : filter;
+  }
+
+  private QueryAttribute getAttribute(Expression expression) {
+    if (!(expression instanceof Column column)) {
+      throw createQueryError("a comparison must start with the name of a search attribute");
+    }
+    String name = column.getFullyQualifiedName().replace("`", "");
+    IndexedValueType type = SearchAttributeTypes.findType(namespace, name);
+    if (type == null) {
+      throw createQueryError("column name '" + name + "' is not a valid search attribute");
+    }
+    return new QueryAttribute(name, type);
+  }
+
+  private String getLiteral(Expression expression) {
+    return switch (expression) {
+      case JdbcParameter parameter when parameter.getIndex() <= strings.size() ->
+          strings.get(parameter.getIndex() - 1);
+      case LongValue _, DoubleValue _, BooleanValue _, SignedExpression _ -> expression.toString();
+      default -> throw createQueryError(expression + " is not a value; a string must be in quotes");
+    };
+  }
+}

@@ -1,0 +1,127 @@
+package dev.anabranch.server.visibility;
+
+import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.visibility.Filter;
+import dev.anabranch.protocol.visibility.FilterList;
+import dev.anabranch.protocol.visibility.TermRange;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Builds, evaluates and analyzes filters. */
+final class Filters {
+  /** Above every term. */
+  static final ByteString END_OF_TERMS = ByteString.copyFrom(new byte[] {Byte.MAX_VALUE});
+
+  private Filters() {}
+
+  static Filter matchAllOf(List<Filter> filters) {
+    return Filter.newBuilder().setAllOf(FilterList.newBuilder().addAllFilters(filters)).build();
+  }
+
+  static Filter matchAnyOf(List<Filter> filters) {
+    return Filter.newBuilder().setAnyOf(FilterList.newBuilder().addAllFilters(filters)).build();
+  }
+
+  static Filter negateFilter(Filter filter) {
+    return Filter.newBuilder().setNegation(filter).build();
+  }
+
+  static Filter matchRange(String attribute, ByteString start, ByteString end) {
+    return Filter.newBuilder()
+        .setRange(TermRange.newBuilder().setAttribute(attribute).setStart(start).setEnd(end))
+        .build();
+  }
+
+  /** Matches the terms that start with {@code prefix}, which can be a whole term. */
+  static Filter matchPrefix(String attribute, ByteString prefix) {
+    return matchRange(attribute, prefix, Terms.getPrefixEnd(prefix));
+  }
+
+  static Filter matchPresence(String attribute) {
+    return matchRange(attribute, ByteString.EMPTY, END_OF_TERMS);
+  }
+
+  static boolean matchesRun(Filter filter, WorkflowExecutionInfo info) {
+    return switch (filter.getKindCase()) {
+      case ALL_OF ->
+          filter.getAllOf().getFiltersList().stream().allMatch(part -> matchesRun(part, info));
+      case ANY_OF ->
+          filter.getAnyOf().getFiltersList().stream().anyMatch(part -> matchesRun(part, info));
+      case NEGATION -> !matchesRun(filter.getNegation(), info);
+      case RANGE ->
+          AttributeValues.listTerms(info, filter.getRange().getAttribute()).stream()
+              .anyMatch(term -> containsTerm(filter.getRange(), term));
+      case TEXT ->
+          AttributeValues.listElements(info, filter.getText().getAttribute()).stream()
+              .flatMap(value -> AttributeValues.splitWords(value.asText()).stream())
+              .anyMatch(filter.getText().getWordsList()::contains);
+      case KIND_NOT_SET -> true;
+    };
+  }
+
+  /** Returns whether {@code filter} reads no attribute but the execution status. */
+  static boolean dependsOnlyOnStatus(Filter filter) {
+    return switch (filter.getKindCase()) {
+      case ALL_OF ->
+          filter.getAllOf().getFiltersList().stream().allMatch(Filters::dependsOnlyOnStatus);
+      case ANY_OF ->
+          filter.getAnyOf().getFiltersList().stream().allMatch(Filters::dependsOnlyOnStatus);
+      case NEGATION -> dependsOnlyOnStatus(filter.getNegation());
+      case RANGE ->
+          filter.getRange().getAttribute().equals(RunField.EXECUTION_STATUS.getAttributeName());
+      case TEXT -> false;
+      case KIND_NOT_SET -> true;
+    };
+  }
+
+  /** Returns the parts of {@code filter} that a run must all match. */
+  static List<Filter> listConjuncts(Filter filter) {
+    return filter.hasAllOf()
+        ? filter.getAllOf().getFiltersList().stream()
+            .flatMap(part -> listConjuncts(part).stream())
+            .toList()
+        : List.of(filter);
+  }
+
+  /** Returns index ranges that together contain every match of {@code filter}, if there are any. */
+  static Optional<List<TermRange>> findCoveringRanges(Filter filter) {
+    return switch (filter.getKindCase()) {
+      case RANGE ->
+          Optional.of(List.of(filter.getRange()))
+              .filter(_ -> RunField.hasIndex(filter.getRange().getAttribute()));
+      case ALL_OF ->
+          filter.getAllOf().getFiltersList().stream()
+              .flatMap(part -> findCoveringRanges(part).stream())
+              .findFirst();
+      case ANY_OF -> findCoveringUnion(filter.getAnyOf().getFiltersList());
+      case NEGATION, TEXT, KIND_NOT_SET -> Optional.empty();
+    };
+  }
+
+  /** Returns whether {@code range} contains exactly one term. */
+  static boolean isEquality(TermRange range) {
+    ByteString start = range.getStart();
+    return !start.isEmpty()
+        && Terms.getTermLength(start) == start.size()
+        && range.getEnd().equals(Terms.getPrefixEnd(start));
+  }
+
+  private static Optional<List<TermRange>> findCoveringUnion(List<Filter> alternatives) {
+    List<TermRange> union = new ArrayList<>();
+    for (Filter alternative : alternatives) {
+      Optional<List<TermRange>> ranges = findCoveringRanges(alternative);
+      if (ranges.isEmpty()) {
+        return ranges;
+      }
+      union.addAll(ranges.get());
+    }
+    return Optional.of(union);
+  }
+
+  private static boolean containsTerm(TermRange range, ByteString term) {
+    return Terms.ORDER.compare(range.getStart(), term) <= 0
+        && Terms.ORDER.compare(term, range.getEnd()) < 0;
+  }
+}

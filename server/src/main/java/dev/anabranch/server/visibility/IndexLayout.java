@@ -1,0 +1,78 @@
+package dev.anabranch.server.visibility;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import dev.anabranch.server.partition.PartitionTable;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+
+/**
+ * The keys of one division of a namespace in the visibility table. They are part of the disk
+ * format. A run key is the term of the run's start time, then its run ID. It never changes.
+ *
+ * <pre>
+ * (namespace ID, division, "StartTime", run key)      -> WorkflowExecutionInfo
+ * (namespace ID, division, attribute, term, run key)  -> empty; a posting
+ * (namespace ID, division, "", status, session epoch) -> a part of the count of runs
+ * </pre>
+ */
+record IndexLayout(String namespaceId, String division) {
+  static IndexLayout forRun(String namespaceId, WorkflowExecutionInfo info) {
+    List<JsonNode> values = AttributeValues.listElements(info, SearchAttributeTypes.DIVISION);
+    return new IndexLayout(namespaceId, values.isEmpty() ? "" : values.getFirst().asText());
+  }
+
+  static ByteString getRunKey(WorkflowExecutionInfo info) {
+    return RunField.encodeTimestamp(info.getStartTime())
+        .concat(info.getExecution().getRunIdBytes());
+  }
+
+  /** Returns what follows the attribute in the run's posting of its close time. */
+  static ByteString getCloseTimeKey(WorkflowExecutionInfo info) {
+    return Objects.requireNonNullElse(RunField.CLOSE_TIME.findTerm(info), Terms.OPEN_CLOSE_TIME)
+        .concat(getRunKey(info));
+  }
+
+  ByteString getPrefix(String attribute) {
+    return ByteString.copyFrom(
+        PartitionTable.VISIBILITY
+            .startKey()
+            .addString(namespaceId)
+            .addString(division)
+            .addString(attribute)
+            .build());
+  }
+
+  ByteString getRunPrefix() {
+    return getPrefix(RunField.START_TIME.getAttributeName());
+  }
+
+  ByteString getCountPrefix() {
+    return getPrefix("");
+  }
+
+  NavigableSet<ByteString> listPostingKeys(WorkflowExecutionInfo info) {
+    List<String> attributes =
+        new ArrayList<>(info.getSearchAttributes().getIndexedFieldsMap().keySet());
+    for (RunField field : RunField.values()) {
+      attributes.add(field.getAttributeName());
+    }
+    ByteString runKey = getRunKey(info);
+    NavigableSet<ByteString> keys = new TreeSet<>(Terms.ORDER);
+    keys.add(getPrefix(RunField.CLOSE_TIME.getAttributeName()).concat(getCloseTimeKey(info)));
+    for (String attribute : attributes) {
+      if (RunField.hasIndex(attribute)
+          && !attribute.isEmpty()
+          && RunField.findByName(attribute) != RunField.START_TIME) {
+        for (ByteString term : AttributeValues.listTerms(info, attribute)) {
+          keys.add(getPrefix(attribute).concat(term).concat(runKey));
+        }
+      }
+    }
+    return keys;
+  }
+}

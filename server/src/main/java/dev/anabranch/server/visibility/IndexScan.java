@@ -1,0 +1,225 @@
+package dev.anabranch.server.visibility;
+
+import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.protocol.visibility.Filter;
+import dev.anabranch.protocol.visibility.ListedRun;
+import dev.anabranch.protocol.visibility.ScanRequest;
+import dev.anabranch.protocol.visibility.SortOrder;
+import dev.anabranch.protocol.visibility.TermRange;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Visits the runs of one partition that match a request, in its order, in slices of bounded work.
+ *
+ * <p>There are no statistics. The first slice probes the index ranges of each conjunct, and if one
+ * has few postings, reads only those runs. Otherwise matches are frequent, and it reads in sort
+ * order: the postings of an equality if there is one, and only within the query's time bounds.
+ */
+final class IndexScan {
+  static final int MAX_CANDIDATE_COUNT = 256;
+  private static final int MAX_PROBE_COUNT = 4;
+  private static final int SLICE_ROW_COUNT = 1_000;
+
+  private final IndexLayout layout;
+  private final ByteString runPrefix;
+  private final Filter filter;
+  private final List<Filter> conjuncts;
+  private final SortOrder order;
+  private final Predicate<ListedRun> visitor;
+  private ByteString cursor;
+  private boolean probed;
+  private int remainingRowCount;
+  private boolean stopped;
+
+  /** {@code visitor} returns whether the scan continues. */
+  IndexScan(ScanRequest request, Predicate<ListedRun> visitor) {
+    this.layout = new IndexLayout(request.getNamespaceId(), request.getDivision());
+    this.runPrefix = layout.getRunPrefix();
+    this.filter = request.getFilter();
+    this.conjuncts = Filters.listConjuncts(filter);
+    this.order = request.getOrder();
+    this.cursor = request.getCursor();
+    this.visitor = visitor;
+  }
+
+  /** Returns the order of the sort keys of a list in {@code order}. */
+  static Comparator<ByteString> getKeyOrder(SortOrder order) {
+    return order.getAscending() ? Terms.ORDER : Terms.ORDER.reversed();
+  }
+
+  /** Runs the next slice, and returns whether the scan has ended. */
+  boolean runSlice(KeyValueReader reader) {
+    if (!probed) {
+      probed = true;
+      Optional<NavigableSet<ByteString>> candidates = findCandidates(reader);
+      if (candidates.isPresent()) {
+        visitCandidates(reader, candidates.get());
+        return true;
+      }
+    }
+    scanInOrder(reader);
+    return stopped || remainingRowCount > 0;
+  }
+
+  private Optional<NavigableSet<ByteString>> findCandidates(KeyValueReader reader) {
+    List<List<TermRange>> alternatives =
+        conjuncts.stream()
+            .flatMap(conjunct -> Filters.findCoveringRanges(conjunct).stream())
+            .sorted(
+                Comparator.comparing(ranges -> !ranges.stream().allMatch(IndexScan::isSelective)))
+            .limit(MAX_PROBE_COUNT)
+            .toList();
+    if (alternatives.size() == 1
+        && findOrderedEquality().map(List::of).equals(Optional.of(alternatives.getFirst()))) {
+      return Optional.empty();
+    }
+    for (List<TermRange> ranges : alternatives) {
+      NavigableSet<ByteString> runKeys = new TreeSet<>(getKeyOrder(order));
+      if (ranges.stream().allMatch(range -> collectRunKeys(reader, range, runKeys))) {
+        return Optional.of(runKeys);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Adds the run keys in {@code range}. Returns false as soon as there are too many. */
+  private boolean collectRunKeys(
+      KeyValueReader reader, TermRange range, NavigableSet<ByteString> runKeys) {
+    if (Terms.ORDER.compare(range.getStart(), range.getEnd()) >= 0) {
+      return true;
+    }
+    ByteString prefix = layout.getPrefix(range.getAttribute());
+    boolean isRunRow = prefix.equals(runPrefix);
+    reader.scan(
+        prefix.concat(range.getStart()).toByteArray(),
+        prefix.concat(range.getEnd()).toByteArray(),
+        (key, _) -> {
+          ByteString suffix = getSuffix(key, prefix);
+          runKeys.add(isRunRow ? suffix : removeTerm(suffix));
+          return runKeys.size() <= MAX_CANDIDATE_COUNT;
+        });
+    return runKeys.size() <= MAX_CANDIDATE_COUNT;
+  }
+
+  private void visitCandidates(KeyValueReader reader, NavigableSet<ByteString> runKeys) {
+    Comparator<ByteString> keyOrder = getKeyOrder(order);
+    Stream<WorkflowExecutionInfo> runs =
+        runKeys.stream().map(runKey -> findRun(reader, runKey)).filter(Objects::nonNull);
+    if (order.getByCloseTime()) {
+      runs = runs.sorted(Comparator.comparing(IndexLayout::getCloseTimeKey, keyOrder));
+    }
+    stopped =
+        !runs.filter(info -> cursor.isEmpty() || keyOrder.compare(getSortKey(info), cursor) > 0)
+            .allMatch(this::visitRun);
+  }
+
+  private void scanInOrder(KeyValueReader reader) {
+    RunField sortField = order.getByCloseTime() ? RunField.CLOSE_TIME : RunField.START_TIME;
+    ByteString prefix =
+        findOrderedEquality()
+            .map(equality -> layout.getPrefix(equality.getAttribute()).concat(equality.getStart()))
+            .orElse(layout.getPrefix(sortField.getAttributeName()));
+    TermRange bounds = getRemainingBounds(sortField);
+    remainingRowCount = SLICE_ROW_COUNT;
+    if (Terms.ORDER.compare(bounds.getStart(), bounds.getEnd()) >= 0) {
+      return;
+    }
+    boolean isRunRow = prefix.equals(runPrefix);
+    KeyValueReader.RowVisitor rowVisitor =
+        (key, value) -> {
+          cursor = getSuffix(key, prefix);
+          WorkflowExecutionInfo info =
+              isRunRow
+                  ? parseRun(value)
+                  : findRun(reader, order.getByCloseTime() ? removeTerm(cursor) : cursor);
+          stopped = info != null && !visitRun(info);
+          return !stopped && --remainingRowCount > 0;
+        };
+    byte[] startKey = prefix.concat(bounds.getStart()).toByteArray();
+    byte[] endKey = prefix.concat(bounds.getEnd()).toByteArray();
+    if (order.getAscending()) {
+      reader.scan(startKey, endKey, rowVisitor);
+    } else {
+      reader.scanReverse(startKey, endKey, rowVisitor);
+    }
+  }
+
+  /** Returns the sort keys that are after the cursor and within the bounds on {@code sortField}. */
+  private TermRange getRemainingBounds(RunField sortField) {
+    ByteString start = ByteString.EMPTY;
+    ByteString end = Filters.END_OF_TERMS;
+    if (!cursor.isEmpty() && order.getAscending()) {
+      start = cursor.concat(ByteString.copyFrom(new byte[1]));
+    } else if (!cursor.isEmpty()) {
+      end = cursor;
+    }
+    for (Filter conjunct : conjuncts) {
+      if (conjunct.getRange().getAttribute().equals(sortField.getAttributeName())) {
+        start = Comparators.max(start, conjunct.getRange().getStart(), Terms.ORDER);
+        end = Comparators.min(end, conjunct.getRange().getEnd(), Terms.ORDER);
+      }
+    }
+    return TermRange.newBuilder().setStart(start).setEnd(end).build();
+  }
+
+  /** Returns an equality whose postings are in the requested order. */
+  private Optional<TermRange> findOrderedEquality() {
+    return conjuncts.stream()
+        .filter(conjunct -> conjunct.hasRange() && !order.getByCloseTime())
+        .map(Filter::getRange)
+        .filter(range -> Filters.isEquality(range) && RunField.hasIndex(range.getAttribute()))
+        .filter(range -> RunField.findByName(range.getAttribute()) != RunField.START_TIME)
+        .min(Comparator.comparing(range -> !isSelective(range)));
+  }
+
+  /** Guesses whether few runs are in {@code range}. The guess only orders the alternatives. */
+  private static boolean isSelective(TermRange range) {
+    RunField field = RunField.findByName(range.getAttribute());
+    return Filters.isEquality(range)
+        && field != RunField.EXECUTION_STATUS
+        && field != RunField.WORKFLOW_TYPE
+        && field != RunField.TASK_QUEUE;
+  }
+
+  private boolean visitRun(WorkflowExecutionInfo info) {
+    return !Filters.matchesRun(filter, info)
+        || visitor.test(ListedRun.newBuilder().setSortKey(getSortKey(info)).setInfo(info).build());
+  }
+
+  private ByteString getSortKey(WorkflowExecutionInfo info) {
+    return order.getByCloseTime() ? IndexLayout.getCloseTimeKey(info) : IndexLayout.getRunKey(info);
+  }
+
+  private @Nullable WorkflowExecutionInfo findRun(KeyValueReader reader, ByteString runKey) {
+    byte[] row = reader.get(runPrefix.concat(runKey).toByteArray());
+    return row == null ? null : parseRun(row);
+  }
+
+  private static WorkflowExecutionInfo parseRun(byte[] row) {
+    try {
+      return WorkflowExecutionInfo.parseFrom(row);
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalStateException("A row of the visibility table is corrupt", exception);
+    }
+  }
+
+  private static ByteString getSuffix(byte[] key, ByteString prefix) {
+    return ByteString.copyFrom(key, prefix.size(), key.length - prefix.size());
+  }
+
+  private static ByteString removeTerm(ByteString termAndRunKey) {
+    return termAndRunKey.substring(Terms.getTermLength(termAndRunKey));
+  }
+}

@@ -1,0 +1,172 @@
+package dev.anabranch.server.visibility;
+
+import com.google.rpc.Code;
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.membership.GroupLeader;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.engine.run.RunDescriptions;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.visibility.RunCounts;
+import dev.anabranch.protocol.visibility.RunList;
+import dev.anabranch.protocol.visibility.ScanRequest;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.StateChange;
+import dev.anabranch.server.partition.StateChange.RunChange;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maintains and queries the index of one partition during a leader session.
+ *
+ * <p>The rows of a run are a pure function of its state, and change in the commit that changes the
+ * state. The index is therefore right after a rollback, a rebuild or a deletion, at every site.
+ */
+final class PartitionVisibility implements GroupLeader {
+  /** A list stops after the run that takes it past this size. */
+  static final int MAX_LIST_BYTES = 1024 * 1024;
+
+  private final LeaderSession session;
+  private final NodeClock clock;
+  private final RunCounters counters;
+
+  PartitionVisibility(Partition partition, NodeClock clock) {
+    this.session = partition.getSession();
+    this.clock = clock;
+    this.counters = new RunCounters(session);
+    partition.addStateListener(this::indexChange);
+  }
+
+  CompletableFuture<RunList> listRuns(ScanRequest request) {
+    RunList.Builder list = RunList.newBuilder();
+    int[] byteCount = {0};
+    IndexScan scan =
+        new IndexScan(
+            request,
+            run -> {
+              byteCount[0] += run.getSerializedSize();
+              list.addRuns(run);
+              list.setTruncated(
+                  list.getRunsCount() >= request.getLimit() || byteCount[0] >= MAX_LIST_BYTES);
+              return !list.getTruncated();
+            });
+    return runScan(scan, request).thenApply(_ -> list.build());
+  }
+
+  CompletableFuture<RunCounts> countRuns(ScanRequest request) {
+    if (Filters.dependsOnlyOnStatus(request.getFilter())) {
+      return session
+          .confirmLeadership()
+          .thenCompose(_ -> session.read(reader -> readCounters(reader, request)));
+    }
+    Map<Integer, Long> counts = new TreeMap<>();
+    IndexScan scan =
+        new IndexScan(
+            request,
+            run -> {
+              counts.merge(run.getInfo().getStatusValue(), 1L, Long::sum);
+              return true;
+            });
+    return runScan(scan, request)
+        .thenApply(_ -> RunCounts.newBuilder().putAllCountsByStatus(counts).build());
+  }
+
+  @Override
+  public void close() {
+    // A query waits only for the session's futures, which fail when it closes.
+  }
+
+  private static RunCounts readCounters(KeyValueReader reader, ScanRequest request) {
+    Map<Integer, Long> counts =
+        RunCounters.readCounts(
+            reader, new IndexLayout(request.getNamespaceId(), request.getDivision()));
+    counts.keySet().removeIf(status -> !Filters.matchesRun(request.getFilter(), createRun(status)));
+    return RunCounts.newBuilder().putAllCountsByStatus(counts).build();
+  }
+
+  private static WorkflowExecutionInfo createRun(int status) {
+    return WorkflowExecutionInfo.newBuilder().setStatusValue(status).build();
+  }
+
+  private CompletableFuture<Boolean> runScan(IndexScan scan, ScanRequest request) {
+    long deadlineNanos =
+        clock.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(request.getTimeoutMillis());
+    return session.confirmLeadership().thenCompose(_ -> runSlices(scan, deadlineNanos));
+  }
+
+  /** Each slice queues behind the reads that live traffic has started since the last one. */
+  private CompletableFuture<Boolean> runSlices(IndexScan scan, long deadlineNanos) {
+    if (clock.getMonotonicNanos() - deadlineNanos > 0) {
+      throw new ApiException(
+          Code.DEADLINE_EXCEEDED,
+          "The query timed out. Add a condition on an indexed attribute or on StartTime.");
+    }
+    return session
+        .read(scan::runSlice)
+        .thenCompose(
+            ended ->
+                ended ? CompletableFuture.completedFuture(true) : runSlices(scan, deadlineNanos));
+  }
+
+  private void indexChange(StateChange change, KeyValueWriter writer) {
+    for (RunChange run : change.runChanges()) {
+      if (change.cause() != StateChange.Cause.REBUILD && isUnindexedChange(run)) {
+        continue;
+      }
+      String namespaceId = change.key().namespaceId();
+      WorkflowExecutionInfo before = summarizeRun(change, run.before());
+      WorkflowExecutionInfo after = summarizeRun(change, run.after());
+      if (before != null && before.equals(after)) {
+        continue;
+      }
+      IndexWriter.replaceRows(writer, namespaceId, before, after);
+      updateCount(writer, namespaceId, before, -1);
+      updateCount(writer, namespaceId, after, 1);
+    }
+  }
+
+  /** The path of every step: an open run's row changes only with its memo and search attributes. */
+  private static boolean isUnindexedChange(RunChange run) {
+    RunState before = run.before();
+    RunState after = run.after();
+    return before != null
+        && after != null
+        && Runs.isOpen(before)
+        && Runs.isOpen(after)
+        && before.getMemo().equals(after.getMemo())
+        && before.getSearchAttributes().equals(after.getSearchAttributes());
+  }
+
+  private static @Nullable WorkflowExecutionInfo summarizeRun(
+      StateChange change, @Nullable RunState run) {
+    if (run == null) {
+      return null;
+    }
+    WorkflowExecutionInfo info = RunDescriptions.buildExecutionInfo(change.key().workflowId(), run);
+    return Runs.isOpen(run)
+        ? info.toBuilder()
+            .clearHistoryLength()
+            .clearHistorySizeBytes()
+            .clearStateTransitionCount()
+            .build()
+        : info;
+  }
+
+  private void updateCount(
+      KeyValueWriter writer,
+      String namespaceId,
+      @Nullable WorkflowExecutionInfo run,
+      long increment) {
+    if (run != null) {
+      counters.addCount(
+          writer, IndexLayout.forRun(namespaceId, run), run.getStatusValue(), increment);
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package dev.anabranch.server.visibility;
+
+import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_BOOL;
+import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_DATETIME;
+import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_KEYWORD;
+import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_KEYWORD_LIST;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableMap;
+import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import io.temporal.api.common.v1.Payload;
+import io.temporal.api.common.v1.SearchAttributes;
+import io.temporal.api.enums.v1.IndexedValueType;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The names and types of a namespace's search attributes. */
+public final class SearchAttributeTypes {
+  /** A run that has this attribute appears only in queries that name its value. */
+  public static final String DIVISION = "TemporalNamespaceDivision";
+
+  /** The attributes that SDKs and the server set without registration. */
+  private static final ImmutableMap<String, IndexedValueType> PREDEFINED_TYPES =
+      ImmutableMap.<String, IndexedValueType>builder()
+          .put(DIVISION, INDEXED_VALUE_TYPE_KEYWORD)
+          .put("BatcherNamespace", INDEXED_VALUE_TYPE_KEYWORD)
+          .put("BatcherUser", INDEXED_VALUE_TYPE_KEYWORD)
+          .put("BinaryChecksums", INDEXED_VALUE_TYPE_KEYWORD_LIST)
+          .put("BuildIds", INDEXED_VALUE_TYPE_KEYWORD_LIST)
+          .put("TemporalChangeVersion", INDEXED_VALUE_TYPE_KEYWORD_LIST)
+          .put("TemporalPauseInfo", INDEXED_VALUE_TYPE_KEYWORD_LIST)
+          .put("TemporalReportedProblems", INDEXED_VALUE_TYPE_KEYWORD_LIST)
+          .put("TemporalSchedulePaused", INDEXED_VALUE_TYPE_BOOL)
+          .put("TemporalScheduledById", INDEXED_VALUE_TYPE_KEYWORD)
+          .put("TemporalScheduledStartTime", INDEXED_VALUE_TYPE_DATETIME)
+          .put("TemporalWorkerDeployment", INDEXED_VALUE_TYPE_KEYWORD)
+          .put("TemporalWorkerDeploymentVersion", INDEXED_VALUE_TYPE_KEYWORD)
+          .put("TemporalWorkflowVersioningBehavior", INDEXED_VALUE_TYPE_KEYWORD)
+          .buildOrThrow();
+
+  private SearchAttributeTypes() {}
+
+  /** Returns the attributes that every namespace has, sorted by name. */
+  public static Map<String, IndexedValueType> listSystemTypes() {
+    Map<String, IndexedValueType> types = new TreeMap<>(PREDEFINED_TYPES);
+    for (RunField field : RunField.values()) {
+      types.put(field.getAttributeName(), field.getType());
+    }
+    return types;
+  }
+
+  /**
+   * Returns {@code attributes} with the registered type in each payload's metadata, which SDKs need
+   * to decode typed search attributes.
+   *
+   * @throws ApiException {@code INVALID_ARGUMENT} for an unregistered name or a mistyped value
+   */
+  public static SearchAttributes validateAttributes(
+      NamespaceRecord namespace, SearchAttributes attributes) {
+    SearchAttributes.Builder validated = SearchAttributes.newBuilder();
+    attributes
+        .getIndexedFieldsMap()
+        .forEach(
+            (name, payload) ->
+                validated.putIndexedFields(name, validateAttribute(namespace, name, payload)));
+    return validated.build();
+  }
+
+  /** Returns a payload that holds {@code value} as JSON. */
+  public static Payload createPayload(IndexedValueType type, Object value) {
+    return addTypeMetadata(
+        Payload.newBuilder()
+            .putMetadata("encoding", ByteString.copyFromUtf8("json/plain"))
+            .setData(AttributeValues.formatJson(value))
+            .build(),
+        type);
+  }
+
+  static @Nullable IndexedValueType findType(NamespaceRecord namespace, String name) {
+    RunField field = RunField.findByName(name);
+    if (field != null) {
+      return field.getType();
+    }
+    return PREDEFINED_TYPES.getOrDefault(
+        name, namespace.getSettings().getCustomSearchAttributesMap().get(name));
+  }
+
+  /** Returns the name that Temporal's tools show, such as {@code KeywordList}. */
+  static String formatType(IndexedValueType type) {
+    return AttributeValues.formatEnumName(type.name().replace("INDEXED_VALUE_TYPE_", ""));
+  }
+
+  private static Payload validateAttribute(
+      NamespaceRecord namespace, String name, Payload payload) {
+    if (RunField.findByName(name) != null) {
+      throw new ApiException(
+          Code.INVALID_ARGUMENT, name + " attribute can't be set in SearchAttributes");
+    }
+    IndexedValueType type = findType(namespace, name);
+    if (type == null) {
+      throw new ApiException(
+          Code.INVALID_ARGUMENT,
+          "Namespace %s has no mapping defined for search attribute %s"
+              .formatted(namespace.getName(), name));
+    }
+    if (!AttributeValues.parseElements(payload).stream().allMatch(value -> hasType(value, type))) {
+      throw new ApiException(
+          Code.INVALID_ARGUMENT,
+          "invalid value for search attribute %s of type %s".formatted(name, formatType(type)));
+    }
+    return addTypeMetadata(payload, type);
+  }
+
+  private static boolean hasType(JsonNode value, IndexedValueType type) {
+    return switch (type) {
+      case INDEXED_VALUE_TYPE_INT -> value.canConvertToExactIntegral() && value.canConvertToLong();
+      case INDEXED_VALUE_TYPE_DOUBLE -> value.isNumber();
+      case INDEXED_VALUE_TYPE_BOOL -> value.isBoolean();
+      case INDEXED_VALUE_TYPE_DATETIME -> AttributeValues.parseTime(value.asText()) != null;
+      default -> value.isTextual();
+    };
+  }
+
+  private static Payload addTypeMetadata(Payload payload, IndexedValueType type) {
+    return payload.toBuilder()
+        .putMetadata("type", ByteString.copyFromUtf8(formatType(type)))
+        .build();
+  }
+}
