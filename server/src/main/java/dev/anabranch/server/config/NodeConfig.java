@@ -24,6 +24,7 @@ public record NodeConfig(
     List<InitialNamespace> namespaces,
     List<Site> sites,
     Membership membership,
+    Replication replication,
     Resources resources,
     SecurityConfig security,
     Log log) {
@@ -49,6 +50,9 @@ public record NodeConfig(
   public record SiteNode(String name, Address peerAddress, @Nullable String zone) {}
 
   public record Membership(Duration deadNodeTimeout, Duration shutdownTimeout) {}
+
+  /** Log shipping between sites. {@code logLimit} applies per partition and namespace. */
+  public record Replication(ByteSize logLimit) {}
 
   /** Threads and memory. A thread count of 0 is derived from the processor count. */
   public record Resources(

@@ -62,7 +62,7 @@ public final class Node implements AutoCloseable {
             router,
             failover.getDirectory(),
             failover.getAuthority(),
-            ReplicationContext.DEFAULT_LOG_LIMIT_BYTES);
+            config.replication().logLimit().bytes());
     PartitionHost partitionHost = new PartitionHost(replication, PartitionOptions.DEFAULTS);
     workflowApi =
         new WorkflowApi(

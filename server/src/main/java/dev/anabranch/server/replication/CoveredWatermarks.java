@@ -1,6 +1,5 @@
 package dev.anabranch.server.replication;
 
-import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.replication.NamespaceWatermarks;
 import dev.anabranch.protocol.replication.SiteWatermarks;
 import dev.anabranch.protocol.replication.Watermark;
@@ -28,8 +27,8 @@ final class CoveredWatermarks {
     }
   }
 
-  boolean contains(String namespaceId, TransitionId id) {
-    return Watermarks.contains(coveredByNamespace.getOrDefault(namespaceId, List.of()), id);
+  List<Watermark> getWatermarks(String namespaceId) {
+    return coveredByNamespace.getOrDefault(namespaceId, List.of());
   }
 
   private void promoteCandidate(String namespaceId) {

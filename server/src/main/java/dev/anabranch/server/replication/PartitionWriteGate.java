@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.namespace.FailoverKind;
+import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.LogEntry;
 import dev.anabranch.protocol.transition.Transition;
@@ -105,6 +107,19 @@ final class PartitionWriteGate implements WriteGate {
   @Override
   public CompletableFuture<Void> awaitSecondSite(String namespaceId, TransitionId id) {
     return peers.awaitSecondSite(namespaceId, id);
+  }
+
+  @Override
+  public boolean hasOpenLagWindow(String namespaceId) {
+    NamespaceRecord namespace = session.context().directory().findById(namespaceId);
+    return namespace != null
+        && namespace.getFailoversList().stream()
+            .filter(failover -> failover.getState() == FailoverState.FAILOVER_STATE_COMPLETED)
+            .filter(failover -> failover.getKind() != FailoverKind.FAILOVER_KIND_GRACEFUL)
+            .anyMatch(
+                failover ->
+                    peers.mayHoldStrandedEntries(
+                        namespaceId, failover.getSourceSite(), failover.getSourceVersion()));
   }
 
   @Override

@@ -98,7 +98,7 @@ final class PeerSite {
   }
 
   Settlement getSettlement(String namespaceId, TransitionId id) {
-    if (coveredWatermarks.contains(namespaceId, id)) {
+    if (Watermarks.contains(coveredWatermarks.getWatermarks(namespaceId), id)) {
       return Settlement.ALL_SITES;
     }
     return reachability == Reachability.UNREACHABLE
@@ -106,6 +106,13 @@ final class PeerSite {
             && logs.hasOverflowed(namespaceId, site)
         ? Settlement.EXCEPT_TRIMMED_SITES
         : Settlement.PENDING;
+  }
+
+  /** A site that has stored a later version appends nothing more to {@code version}. */
+  boolean hasSentWholeLog(String namespaceId, long version) {
+    return coveredWatermarks.getWatermarks(namespaceId).stream()
+        .anyMatch(
+            position -> position.getFailoverVersion() > version && position.getSequence() > 0);
   }
 
   void relayNamespace(String namespaceId) {

@@ -101,6 +101,14 @@ final class PeerSites {
         .orElse(Settlement.ALL_SITES);
   }
 
+  /** Returns whether {@code site} can have entries of {@code version} that this site lacks. */
+  boolean mayHoldStrandedEntries(String namespaceId, String site, long version) {
+    PeerSite peer = peersBySite.get(site);
+    return peer != null
+        && session.isStoredAt(namespaceId, site)
+        && !peer.hasSentWholeLog(namespaceId, version);
+  }
+
   void close() {
     waiters.close();
   }

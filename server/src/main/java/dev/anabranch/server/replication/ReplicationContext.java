@@ -18,7 +18,4 @@ public record ReplicationContext(
     GroupRouter router,
     NamespaceDirectory directory,
     NamespaceAuthority authority,
-    long logLimitBytes) {
-  /** Per partition and namespace: over an hour of 60,000 events/s on 128 partitions. */
-  public static final long DEFAULT_LOG_LIMIT_BYTES = 1L << 30;
-}
+    long logLimitBytes) {}

@@ -58,6 +58,12 @@ final class SeedSender {
     }
     LOGGER.info(
         "Copying namespace {} of {} to site {}", namespaceId, session.leader().getGroupId(), site);
+    session
+        .context()
+        .runtime()
+        .getMeterRegistry()
+        .counter("anabranch.replication.copies", "peer", site)
+        .increment();
     List<LogDescriptor> copiedLogs =
         logs.listLogs(namespaceId).stream()
             .map(

@@ -42,6 +42,13 @@ public interface WriteGate {
   CompletableFuture<Void> awaitSecondSite(String namespaceId, TransitionId id);
 
   /**
+   * Returns whether transitions that a forced or automatic failover stranded can still arrive. The
+   * window closes when the source site has seen a later version and its whole log is here, or when
+   * that site is retired.
+   */
+  boolean hasOpenLagWindow(String namespaceId);
+
+  /**
    * Calls {@code listener} with the namespace ID, in a loop task of its own, each time a namespace
    * becomes writable: at the start of the session, at activation, and after a fence or lease lapse.
    */

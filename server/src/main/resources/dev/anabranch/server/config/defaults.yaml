@@ -10,6 +10,8 @@ namespaces: []
 membership:
   dead-node-timeout: 5m
   shutdown-timeout: 20s
+replication:
+  log-limit: 1GiB
 resources:
   event-loops: 0
   background-threads: 0
