@@ -35,7 +35,7 @@ public final class InvariantMonitor implements WorkerListener {
     this.dispatchInvariant = new WinningBranchDispatchInvariant(ledger);
     this.invariants =
         List.of(
-            new SavedStepInvariant(),
+            new SavedStepInvariant(ledger),
             new SingleOpenRunInvariant(),
             new StableHistoryInvariant(ledger),
             new RollbackReportInvariant(),

@@ -1,5 +1,8 @@
 package dev.anabranch.testkit.simulation.invariant;
 
+import dev.anabranch.testkit.simulation.ledger.TransitionLedger;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+
 import static com.google.common.base.Verify.verify;
 import static com.google.common.base.Verify.verifyNotNull;
 
@@ -23,12 +26,22 @@ import java.util.Set;
  * branch. Two steps are the same if their runs scheduled the same inputs up to them.
  */
 final class SavedStepInvariant implements Invariant {
+  private final TransitionLedger ledger;
   private final Set<ByteString> committedResults = new HashSet<>();
   private final ListMultimap<Long, StoredTransition> completionsByStep =
       MultimapBuilder.hashKeys().arrayListValues().build();
 
+  SavedStepInvariant(TransitionLedger ledger) {
+    this.ledger = ledger;
+  }
+
   @Override
   public void observeCall(CallRecord call) {
+    for (DispatchedTask dispatch : DispatchedTask.extractTasks(call, ledger)) {
+      if (dispatch.task() instanceof PollActivityTaskQueueResponse) {
+        checkDelivery(call, dispatch);
+      }
+    }
     if (call.error() == null
         && call.request() instanceof RespondActivityTaskCompletedRequest step) {
       verify(
@@ -54,6 +67,19 @@ final class SavedStepInvariant implements Invariant {
         long scheduledEventId = record.getActivityAttemptStarted().getScheduledEventId();
         checkNotSaved(transition, getEvent(transition, index, scheduledEventId));
       }
+    }
+  }
+
+  private void checkDelivery(CallRecord call, DispatchedTask dispatch) {
+    RunEvent step = dispatch.getLastEvent().getEventById(dispatch.token().getScheduledEventId());
+    for (StoredTransition completion : completionsByStep.get(step.getScheduledStepsHash())) {
+      verify(
+          !completion.getOriginSite().equals(call.site())
+              || completion.getCommitNanos() >= call.startNanos(),
+          "%s delivered %s to a call that began after %s had saved it",
+          call.site(),
+          step,
+          completion);
     }
   }
 

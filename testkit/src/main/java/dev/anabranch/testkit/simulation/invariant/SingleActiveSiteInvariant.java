@@ -70,7 +70,7 @@ final class SingleActiveSiteInvariant implements Invariant {
       return;
     }
     for (DispatchedTask task : DispatchedTask.extractTasks(call, ledger)) {
-      checkCommitPrecedesSuccessor(task.startTransition(), "dispatched a task of");
+      checkNoSuccessor(task.startTransition(), call, "dispatched a task of");
     }
     String write =
         switch (call.request()) {
@@ -85,16 +85,16 @@ final class SingleActiveSiteInvariant implements Invariant {
     if (transition != null
         && transition.getCommitNanos() >= call.startNanos()
         && sites.stream().filter(transition::isStoredAt).toList().equals(List.of(call.site()))) {
-      checkCommitPrecedesSuccessor(transition, "acknowledged");
+      checkNoSuccessor(transition, call, "acknowledged");
     }
   }
 
-  private void checkCommitPrecedesSuccessor(StoredTransition transition, String action) {
+  private void checkNoSuccessor(StoredTransition transition, CallRecord call, String action) {
     for (StoredTransition successor :
         getFirstTransitions(transition).tailMap(transition.getVersion(), false).values()) {
       verify(
-          transition.getCommitNanos() < successor.getCommitNanos(),
-          "%s %s %s, which committed after %s",
+          Math.max(transition.getCommitNanos(), call.startNanos()) < successor.getCommitNanos(),
+          "%s %s %s after the commit of %s",
           transition.getOriginSite(),
           action,
           transition,

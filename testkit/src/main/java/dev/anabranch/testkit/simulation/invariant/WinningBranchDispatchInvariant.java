@@ -1,5 +1,9 @@
 package dev.anabranch.testkit.simulation.invariant;
 
+import dev.anabranch.protocol.state.TaskToken;
+import java.util.HashSet;
+import java.util.Set;
+
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +23,7 @@ import java.util.List;
  */
 final class WinningBranchDispatchInvariant implements Invariant {
   private final TransitionLedger ledger;
+  private final Set<TaskToken> deliveredTokens = new HashSet<>();
 
   WinningBranchDispatchInvariant(TransitionLedger ledger) {
     this.ledger = ledger;
@@ -43,10 +48,13 @@ final class WinningBranchDispatchInvariant implements Invariant {
     for (DispatchedTask dispatch : DispatchedTask.extractTasks(call, ledger)) {
       StoredTransition start = dispatch.startTransition();
       verify(
-          start.getOriginSite().equals(call.site()) && start.getCommitNanos() >= call.startNanos(),
-          "%s dispatched a task of %s, which it did not commit during the call",
+          start.getOriginSite().equals(call.site())
+              && start.getTree().getTipsSince(call.site(), call.startNanos()).stream()
+                  .anyMatch(tip -> tip.descendsFrom(start)),
+          "%s dispatched a task of %s, which was not on its winning branch during the call",
           call.site(),
           start);
+      verify(deliveredTokens.add(dispatch.token()), "a task of %s was delivered twice", start);
       if (dispatch.task() instanceof PollActivityTaskQueueResponse task) {
         checkActivityTask(dispatch, task);
       }
