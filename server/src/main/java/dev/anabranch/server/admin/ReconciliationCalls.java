@@ -1,20 +1,29 @@
 package dev.anabranch.server.admin;
 
 import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
 import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.DeliverLateSignalRequest;
 import dev.anabranch.protocol.admin.DescribeBranchesRequest;
 import dev.anabranch.protocol.admin.ListLateSignalsRequest;
 import dev.anabranch.protocol.admin.PartitionPageToken;
 import dev.anabranch.protocol.admin.ReadBranchRequest;
+import dev.anabranch.protocol.admin.RetryStepsRequest;
+import dev.anabranch.protocol.namespace.FailoverRecord;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.reconciliation.DeliverLateSignalResponse;
 import dev.anabranch.protocol.reconciliation.DescribeBranchesResponse;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
 import dev.anabranch.protocol.reconciliation.ReadBranchResponse;
+import dev.anabranch.protocol.reconciliation.RetryStepsResponse;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.PageTokens;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.reconciliation.ReconciliationControl;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The admin calls for rollbacks, branches, late signals and stalled steps, at the local site. */
@@ -41,6 +50,8 @@ final class ReconciliationCalls {
     api.register(AdminServiceGrpc.getDescribeBranchesMethod(), this::describeBranches);
     api.register(AdminServiceGrpc.getReadBranchMethod(), this::readBranch);
     api.register(AdminServiceGrpc.getListLateSignalsMethod(), this::listLateSignals);
+    api.register(AdminServiceGrpc.getDeliverLateSignalMethod(), this::deliverLateSignal);
+    api.register(AdminServiceGrpc.getRetryStepsMethod(), this::retrySteps);
   }
 
   private CompletableFuture<DescribeBranchesResponse> describeBranches(
@@ -85,6 +96,55 @@ final class ReconciliationCalls {
                 page.toBuilder()
                     .setNextPageToken(advanceToken(token, page.getNextPageToken()))
                     .build());
+  }
+
+  private CompletableFuture<DeliverLateSignalResponse> deliverLateSignal(
+      DeliverLateSignalRequest request, CallContext context) {
+    return control.deliverLateSignal(
+        localSite,
+        dev.anabranch.protocol.reconciliation.DeliverLateSignalRequest.newBuilder()
+            .setNamespaceId(getNamespaceId(request.getNamespace()))
+            .setWorkflowId(request.getWorkflowId())
+            .setInputId(request.getInputId())
+            .build(),
+        context.getReplyTime());
+  }
+
+  private CompletableFuture<RetryStepsResponse> retrySteps(
+      RetryStepsRequest request, CallContext context) {
+    NamespaceRecord namespace = directory.getByName(request.getNamespace());
+    PartitionPageToken token = parseToken(request.getPageToken());
+    var partitionRequest =
+        dev.anabranch.protocol.reconciliation.RetryStepsRequest.newBuilder()
+            .setNamespaceId(namespace.getId())
+            .addAllFailoverVersions(listPastVersions(namespace, request.getStartedAtSite()))
+            .setActivityType(request.getActivityType())
+            .setDryRun(request.getDryRun())
+            .setPageToken(token.getPageToken())
+            .build();
+    return control
+        .retrySteps(localSite, token.getPartitionIndex(), partitionRequest, context.getReplyTime())
+        .thenApply(
+            page ->
+                page.toBuilder()
+                    .setNextPageToken(advanceToken(token, page.getNextPageToken()))
+                    .build());
+  }
+
+  private static List<Long> listPastVersions(NamespaceRecord namespace, String site) {
+    List<Long> versions =
+        namespace.getFailoversList().stream()
+            .filter(failover -> failover.getSourceSite().equals(site))
+            .map(FailoverRecord::getSourceVersion)
+            .filter(version -> version < namespace.getFailoverVersion())
+            .distinct()
+            .toList();
+    if (versions.isEmpty()) {
+      throw new ApiException(
+          Code.INVALID_ARGUMENT,
+          "Namespace %s has no failover away from site '%s'.".formatted(namespace.getName(), site));
+    }
+    return versions;
   }
 
   private PartitionPageToken parseToken(ByteString bytes) {

@@ -1,8 +1,5 @@
 package dev.anabranch.testkit.simulation.invariant;
 
-import dev.anabranch.testkit.simulation.ledger.TransitionLedger;
-import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
-
 import static com.google.common.base.Verify.verify;
 import static com.google.common.base.Verify.verifyNotNull;
 
@@ -14,8 +11,10 @@ import dev.anabranch.testkit.simulation.client.CallRecord;
 import dev.anabranch.testkit.simulation.client.TextPayloads;
 import dev.anabranch.testkit.simulation.ledger.RunEvent;
 import dev.anabranch.testkit.simulation.ledger.StoredTransition;
+import dev.anabranch.testkit.simulation.ledger.TransitionLedger;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import java.util.HashSet;
 import java.util.List;

@@ -1,12 +1,9 @@
 package dev.anabranch.testkit.simulation.invariant;
 
-import dev.anabranch.protocol.state.TaskToken;
-import java.util.HashSet;
-import java.util.Set;
-
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
+import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.testkit.simulation.client.CallRecord;
 import dev.anabranch.testkit.simulation.ledger.RunEvent;
 import dev.anabranch.testkit.simulation.ledger.StoredTransition;
@@ -14,7 +11,9 @@ import dev.anabranch.testkit.simulation.ledger.TransitionLedger;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Tasks from a losing branch are never dispatched. A site extends only its winning tip, a task is
