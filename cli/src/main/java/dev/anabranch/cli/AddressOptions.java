@@ -1,12 +1,22 @@
 package dev.anabranch.cli;
 
 import io.grpc.Channel;
+import io.grpc.ChannelCredentials;
+import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.MetadataUtils;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The {@code --address} mixin of every command that calls one site. */
+/** The address and credential options of every command that calls one site. */
 public final class AddressOptions {
   private static final int MAX_RESPONSE_BYTES = 128 << 20;
 
@@ -17,6 +27,26 @@ public final class AddressOptions {
       description = "A client address of the site. Default: ANABRANCH_ADDRESS, or 127.0.0.1:7233.")
   private String address;
 
+  @Option(
+      names = "--api-key",
+      paramLabel = "KEY",
+      defaultValue = "${env:ANABRANCH_API_KEY}",
+      description = "An API key or JWT. Prefer ANABRANCH_API_KEY, which other users cannot see.")
+  private @Nullable String apiKey;
+
+  @Option(
+      names = "--tls-ca-file",
+      paramLabel = "FILE",
+      defaultValue = "${env:ANABRANCH_TLS_CA_FILE}",
+      description = "The CAs to trust. Default: ANABRANCH_TLS_CA_FILE, or those of the JDK.")
+  private @Nullable Path caFile;
+
+  @Option(
+      names = "--tls",
+      negatable = true,
+      description = "Use TLS. Default: if there is an API key or a CA file.")
+  private @Nullable Boolean tls;
+
   public String getAddress() {
     return address;
   }
@@ -24,8 +54,8 @@ public final class AddressOptions {
   /** Runs {@code calls} on a new channel to the site, then closes the channel. */
   public <T> T callSite(Function<Channel, T> calls) {
     ManagedChannel channel =
-        NettyChannelBuilder.forTarget("dns:///" + address)
-            .usePlaintext()
+        NettyChannelBuilder.forTarget("dns:///" + address, createCredentials())
+            .intercept(MetadataUtils.newAttachHeadersInterceptor(createHeaders()))
             .maxInboundMessageSize(MAX_RESPONSE_BYTES)
             .build();
     try {
@@ -33,5 +63,29 @@ public final class AddressOptions {
     } finally {
       channel.shutdownNow();
     }
+  }
+
+  private ChannelCredentials createCredentials() {
+    if (!Objects.requireNonNullElse(tls, apiKey != null || caFile != null)) {
+      return InsecureChannelCredentials.create();
+    }
+    TlsChannelCredentials.Builder credentials = TlsChannelCredentials.newBuilder();
+    if (caFile != null) {
+      try {
+        credentials.trustManager(caFile.toFile());
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+    return credentials.build();
+  }
+
+  private Metadata createHeaders() {
+    Metadata headers = new Metadata();
+    if (apiKey != null) {
+      headers.put(
+          Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + apiKey);
+    }
+    return headers;
   }
 }

@@ -5,6 +5,7 @@ import dev.anabranch.cli.admin.RollbackCommand;
 import dev.anabranch.cli.admin.WorkflowCommand;
 import dev.anabranch.cli.server.DevCommand;
 import dev.anabranch.cli.server.NodeCommand;
+import dev.anabranch.cli.server.SecurityCommand;
 import dev.anabranch.cli.server.ServerCommand;
 import java.time.Duration;
 import java.util.Objects;
@@ -29,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       DevCommand.class,
       ServerCommand.class,
       NodeCommand.class,
+      SecurityCommand.class,
       NamespaceCommand.class,
       RollbackCommand.class,
       WorkflowCommand.class,

@@ -1,5 +1,7 @@
 package dev.anabranch.cluster.membership;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.ReplicaHost;
 import dev.anabranch.cluster.consensus.ReplicaStatus;
@@ -15,12 +17,15 @@ import java.util.concurrent.CompletableFuture;
 final class LeadershipHandover {
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(50);
 
+  /** Ends the handover of a group that nodes pass back and forth because all of them stop. */
+  private static final int MAX_ATTEMPTS = 4;
+
   private final EventLoop loop;
   private final ReplicaHost replicaHost;
   private final ClusterView view;
   private final Set<GroupId> transferringGroups = new HashSet<>();
   private final CompletableFuture<Void> finished = new CompletableFuture<>();
-  private int transferCount;
+  private final Multiset<GroupId> attemptCounts = HashMultiset.create();
 
   LeadershipHandover(EventLoop loop, ReplicaHost replicaHost, ClusterView view) {
     this.loop = loop;
@@ -48,20 +53,28 @@ final class LeadershipHandover {
   }
 
   private void startTransfer(ReplicaStatus status) {
-    List<NodeId> successors =
-        status.voters().stream().filter(voter -> canSucceed(voter, status)).toList();
-    if (!successors.isEmpty() && transferringGroups.add(status.group())) {
-      replicaHost
-          .transferLeadership(status.group(), successors.get(transferCount++ % successors.size()))
-          .whenComplete((_, _) -> loop.execute(() -> transferringGroups.remove(status.group())));
+    GroupId group = status.group();
+    List<NodeId> successors = listSuccessors(status);
+    if (successors.isEmpty()
+        || attemptCounts.count(group) >= MAX_ATTEMPTS
+        || !transferringGroups.add(group)) {
+      return;
     }
+    attemptCounts.add(group);
+    replicaHost
+        .transferLeadership(group, successors.get(attemptCounts.size() % successors.size()))
+        .whenComplete((_, _) -> loop.execute(() -> transferringGroups.remove(group)));
   }
 
-  /** A node that is stopping too is not live, so two of them do not pass a group back and forth. */
-  private boolean canSucceed(NodeId voter, ReplicaStatus status) {
-    NodeId localNode = view.getLocalNode();
-    return !voter.equals(localNode)
-        && !status.laggingMembers().contains(voter)
-        && (!voter.site().equals(localNode.site()) || view.getLiveNodes().contains(voter));
+  /** Prefers live nodes, which are not stopping, but that list lags behind a node's restart. */
+  private List<NodeId> listSuccessors(ReplicaStatus status) {
+    List<NodeId> healthyVoters =
+        status.voters().stream()
+            .filter(
+                voter ->
+                    !voter.equals(view.getLocalNode()) && !status.laggingMembers().contains(voter))
+            .toList();
+    List<NodeId> liveVoters = healthyVoters.stream().filter(view.getLiveNodes()::contains).toList();
+    return liveVoters.isEmpty() ? healthyVoters : liveVoters;
   }
 }

@@ -206,7 +206,7 @@ final class MemberAgent {
           group,
           replicaHost.dropReplica(group).thenRun(() -> view.removeReplicaStatus(group)));
     }
-    if (!ready && !view.getState().getFounding()) {
+    if (!ready && !view.getState().getFounding() && !response.getLacksReplica()) {
       ready = replicaHost.getStatuses().stream().noneMatch(this::isRecoveringSiteVoter);
     }
   }

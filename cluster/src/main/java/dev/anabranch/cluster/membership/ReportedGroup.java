@@ -9,8 +9,11 @@ import java.util.List;
 /** A group as its leader reports it. Any local replica can report the global group. */
 record ReportedGroup(GroupId group, NodeId reporter, GroupReport report) {
   boolean hasMember(NodeId node) {
-    NodeName name = WireNames.encodeNode(node);
-    return report.getVotersList().contains(name) || report.getLearnersList().contains(name);
+    return hasVoter(node) || report.getLearnersList().contains(WireNames.encodeNode(node));
+  }
+
+  boolean hasVoter(NodeId node) {
+    return report.getVotersList().contains(WireNames.encodeNode(node));
   }
 
   boolean isLagging(NodeId node) {

@@ -17,7 +17,9 @@ import dev.anabranch.protocol.membership.SiteMembers;
 import dev.anabranch.protocol.membership.SiteState;
 import dev.anabranch.protocol.membership.SiteStatus;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -106,6 +108,13 @@ final class SiteController implements GroupLeader {
             routingKey ->
                 hasLeftGroup(node, WireNames.decodeGroup(routingKey, options.partitionCount())))
         .forEach(response::addObsoleteGroups);
+    Set<Integer> hostedGroups = new HashSet<>(request.getHostedGroupsList());
+    response.setLacksReplica(
+        tracker.getReports().stream()
+            .anyMatch(
+                reported ->
+                    !hostedGroups.contains(reported.report().getGroup())
+                        && reported.hasVoter(node)));
     return CompletableFuture.completedFuture(response.build());
   }
 

@@ -41,7 +41,8 @@ public final class ConfigFile {
     Files.writeString(file, formatConfig(config));
   }
 
-  public static String formatConfig(NodeConfig config) {
+  /** Formats a {@link NodeConfig}, or a part of one. */
+  public static String formatConfig(Object config) {
     return YamlCodec.formatYaml(config);
   }
 

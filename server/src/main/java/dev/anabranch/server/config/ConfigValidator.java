@@ -14,11 +14,10 @@ import java.util.regex.Pattern;
 final class ConfigValidator {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,62}");
   private static final Pattern SHA_256 = Pattern.compile("\\p{XDigit}{64}");
-  private static final Pattern PERMISSION = Pattern.compile(".+:(reader|writer|admin)");
+
   private static final int MAX_PARTITIONS = 4096;
   private static final int MAX_SITES = 9;
   private static final int MAX_THREADS = 1024;
-  private static final long MIN_CACHE_BYTES = 8 << 20;
 
   private final NodeConfig config;
   private final ConfigBinder binder;
@@ -103,7 +102,15 @@ final class ConfigValidator {
         resources.minLoopCycle().compareTo(Duration.ofMillis(50)) <= 0,
         "resources.min-loop-cycle",
         "expected at most 50ms, found " + Durations.formatDuration(resources.minLoopCycle()));
-    checkCacheSize("resources.store-memory", resources.storeMemory());
+    checkSize("resources.store-memory", resources.storeMemory(), "8MiB", "1TiB");
+    checkSize("resources.log-segment-size", resources.logSegmentSize(), "1MiB", "1GiB");
+    checkSize(
+        "resources.retained-log-size",
+        resources.retainedLogSize(),
+        resources.logSegmentSize().toString(),
+        "1TiB");
+    checkSize("resources.transfer-rate", resources.transferRate(), "1MiB", "1TiB");
+
     Duration deadNodeTimeout = config.membership().deadNodeTimeout();
     check(
         deadNodeTimeout.compareTo(Duration.ofSeconds(5)) >= 0,
@@ -124,10 +131,10 @@ final class ConfigValidator {
       for (int index = 0; index < key.permissions().size(); index++) {
         String permission = key.permissions().get(index);
         check(
-            PERMISSION.matcher(permission).matches(),
+            SecurityConfig.isValidPermission(permission),
             path + ".permissions[" + index + "]",
-            "invalid value '%s': expected NAMESPACE:ROLE with the role reader, writer or admin"
-                .formatted(permission));
+            "invalid value '%s': expected %s"
+                .formatted(permission, SecurityConfig.PERMISSION_FORMAT));
       }
     }
   }
@@ -138,8 +145,12 @@ final class ConfigValidator {
     }
   }
 
-  private void checkCacheSize(String keyPath, ByteSize size) {
-    check(size.bytes() >= MIN_CACHE_BYTES, keyPath, "expected at least 8MiB, found " + size);
+  private void checkSize(String keyPath, ByteSize size, String minimum, String maximum) {
+    check(
+        size.bytes() >= ByteSize.parseSize(minimum).bytes()
+            && size.bytes() <= ByteSize.parseSize(maximum).bytes(),
+        keyPath,
+        "the size must be from %s to %s, found %s".formatted(minimum, maximum, size));
   }
 
   private void checkName(String keyPath, String name) {

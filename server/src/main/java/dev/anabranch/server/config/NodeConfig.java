@@ -26,6 +26,7 @@ public record NodeConfig(
     Membership membership,
     Replication replication,
     Resources resources,
+    Reconciliation reconciliation,
     SecurityConfig security,
     Log log) {
 
@@ -54,14 +55,23 @@ public record NodeConfig(
   /** Log shipping between sites. {@code logLimit} applies per partition and namespace. */
   public record Replication(ByteSize logLimit) {}
 
-  /** Threads and memory. A thread count of 0 is derived from the processor count. */
+  /** Threads, memory and disk. A thread count or cache size of 0 is derived from the machine. */
   public record Resources(
       int eventLoops,
       int backgroundThreads,
       int networkThreads,
       Duration minLoopCycle,
       ByteSize storeMemory,
+      ByteSize workflowCacheSize,
+      ByteSize logSegmentSize,
+      ByteSize retainedLogSize,
+      ByteSize transferRate,
       int replicationConnections) {}
+
+  /**
+   * Both switches are on by default, and exist to measure their gains: journal/paced-rebuilds.md.
+   */
+  public record Reconciliation(boolean pacing, boolean rebuildFromCheckpoints) {}
 
   public record Log(LogFormat format, LogLevel level) {}
 

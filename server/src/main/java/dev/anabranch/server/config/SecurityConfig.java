@@ -12,6 +12,14 @@ public record SecurityConfig(
     List<ApiKey> apiKeys,
     @Nullable Jwt jwt) {
 
+  /** Describes a valid permission in error messages. */
+  public static final String PERMISSION_FORMAT =
+      "NAMESPACE:ROLE with the role reader, writer or admin";
+
+  public static boolean isValidPermission(String permission) {
+    return permission.matches(".+:(reader|writer|admin)");
+  }
+
   /** Returns whether clients must present a credential. */
   public boolean isAuthenticationEnabled() {
     return !apiKeys.isEmpty() || jwt != null;

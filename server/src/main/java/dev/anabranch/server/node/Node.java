@@ -15,7 +15,6 @@ import dev.anabranch.server.failover.FailoverModule;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.partition.PartitionHost;
-import dev.anabranch.server.partition.PartitionOptions;
 import dev.anabranch.server.replication.ReplicationContext;
 import dev.anabranch.server.visibility.VisibilityCalls;
 import java.io.IOException;
@@ -63,7 +62,13 @@ public final class Node implements AutoCloseable {
             failover.getDirectory(),
             failover.getAuthority(),
             config.replication().logLimit().bytes());
-    PartitionHost partitionHost = new PartitionHost(replication, PartitionOptions.DEFAULTS);
+    PartitionHost partitionHost =
+        new PartitionHost(
+            replication,
+            environment
+                .partitionOptions()
+                .withPacing(config.reconciliation().pacing())
+                .withRebuildFromCheckpoints(config.reconciliation().rebuildFromCheckpoints()));
     workflowApi =
         new WorkflowApi(
             runtime,

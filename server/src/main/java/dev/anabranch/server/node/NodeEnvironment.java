@@ -5,11 +5,16 @@ import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.transport.PeerNetwork;
+import dev.anabranch.server.partition.PartitionOptions;
 
-/** What a {@link Node} runs on: real in a server process, virtual in the simulator. */
+/**
+ * What a {@link Node} runs on, and the buffer sizes that suit it: real in a server process, virtual
+ * in the simulator.
+ */
 public record NodeEnvironment(
     NodeRuntime runtime,
     Disk disk,
     KeyValueStore store,
     PeerNetwork network,
-    ConsensusOptions consensusOptions) {}
+    ConsensusOptions consensusOptions,
+    PartitionOptions partitionOptions) {}

@@ -15,6 +15,7 @@ import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.frontend.grpc.GrpcListener;
 import dev.anabranch.server.http.HttpListener;
 import dev.anabranch.server.http.StatusRoutes;
+import dev.anabranch.server.partition.PartitionOptions;
 import dev.anabranch.server.security.NodeSecurity;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
@@ -73,12 +74,17 @@ public final class ServerProcess implements Closeable {
             getThreadCount(config.resources().networkThreads(), 4, 4),
             registry);
     resources.register(network::close);
-    ConsensusOptions consensusOptions = ConsensusOptions.DEFAULT.withRestored(options.restored());
+
     node =
         Node.start(
             config,
             new NodeEnvironment(
-                runtime, new FileDisk(config.dataDirectory()), store, network, consensusOptions));
+                runtime,
+                new FileDisk(config.dataDirectory()),
+                store,
+                network,
+                createConsensusOptions(config.resources(), options),
+                createPartitionOptions(config.resources())));
     nodeFiles.register(node::close);
     node.getApi().addFilter(security.getCallFilter());
     grpcListener = startGrpcListener(security);
@@ -131,6 +137,8 @@ public final class ServerProcess implements Closeable {
               return null;
             })
         .join();
+    grpcListener.stopAccepting();
+    node.getWorkflowApi().drainPolls();
     resources.close();
     LOG.info("Node {} has stopped", config.getNodeId());
   }
@@ -191,6 +199,21 @@ public final class ServerProcess implements Closeable {
             ? resources.backgroundThreads()
             : ThreadedRuntime.Settings.forDataLoops(loopCount).backgroundThreadCount();
     return new ThreadedRuntime.Settings(loopCount, backgroundCount, resources.minLoopCycle());
+  }
+
+  private static ConsensusOptions createConsensusOptions(
+      NodeConfig.Resources resources, ServerOptions options) {
+    return new ConsensusOptions(
+        (int) resources.logSegmentSize().bytes(),
+        resources.retainedLogSize().bytes(),
+        resources.transferRate().bytes(),
+        options.restored());
+  }
+
+  private static PartitionOptions createPartitionOptions(NodeConfig.Resources resources) {
+    long cacheBytes = resources.workflowCacheSize().bytes();
+    return PartitionOptions.DEFAULTS.withCacheBytes(
+        cacheBytes > 0 ? cacheBytes : Runtime.getRuntime().maxMemory() / 4);
   }
 
   private static int getThreadCount(int configuredCount, int processorsPerThread, int maxCount) {

@@ -18,7 +18,14 @@ resources:
   network-threads: 0
   min-loop-cycle: 0ms
   store-memory: 512MiB
+  workflow-cache-size: 0
+  log-segment-size: 64MiB
+  retained-log-size: 4GiB
+  transfer-rate: 64MiB
   replication-connections: 4
+reconciliation:
+  pacing: true
+  rebuild-from-checkpoints: true
 security:
   api-keys: []
 log:

@@ -5,6 +5,7 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.node.Node;
 import dev.anabranch.server.node.NodeEnvironment;
+import dev.anabranch.server.partition.PartitionOptions;
 import dev.anabranch.testkit.simulation.client.ApiEndpoint;
 import dev.anabranch.testkit.simulation.client.SiteBalancer;
 import dev.anabranch.testkit.simulation.environment.VirtualMachine;
@@ -109,7 +110,12 @@ public final class SimulatedNode {
     meterRegistries.add(process.getMeterRegistry());
     NodeEnvironment environment =
         new NodeEnvironment(
-            process, process.getDisk(), process.getStore(), process.getPeerNetwork(), options);
+            process,
+            process.getDisk(),
+            process.getStore(),
+            process.getPeerNetwork(),
+            options,
+            PartitionOptions.DEFAULTS);
     process
         .createSerialExecutor("main")
         .execute(
