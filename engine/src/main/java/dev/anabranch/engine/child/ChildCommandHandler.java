@@ -11,6 +11,7 @@ import com.google.protobuf.Duration;
 import dev.anabranch.engine.message.ExternalCommandHandler;
 import dev.anabranch.engine.message.MessageIds;
 import dev.anabranch.engine.message.Outbox;
+import dev.anabranch.engine.run.AnnotationCommandHandler;
 import dev.anabranch.engine.run.StartRequests;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Fields;
@@ -136,7 +137,9 @@ public final class ChildCommandHandler {
     Fields.copyIfSet(command.getInput(), attributes::setInput);
     Fields.copyIfSet(command.getHeader(), attributes::setHeader);
     Fields.copyIfSet(command.getMemo(), attributes::setMemo);
-    Fields.copyIfSet(command.getSearchAttributes(), attributes::setSearchAttributes);
+    Fields.copyIfSet(
+        AnnotationCommandHandler.validateCommandAttributes(decision, command.getSearchAttributes()),
+        attributes::setSearchAttributes);
     Fields.copyIfSet(command.getPriority(), attributes::setPriority);
     return attributes;
   }

@@ -44,8 +44,7 @@ public final class ChildResults {
         decision,
         WorkflowMessage.newBuilder()
             .setId(MessageIds.forChildResult(startMessageId))
-            .setTarget(
-                Runs.toExecution(run.getStart().getParentWorkflowExecution().getWorkflowId(), ""))
+            .setTarget(run.getStart().getParentWorkflowExecution())
             .setChildMessageId(startMessageId)
             .setChildResultEvent(
                 ChildResultEvents.createResultEvent(decision.getWorkflowId(), run)));

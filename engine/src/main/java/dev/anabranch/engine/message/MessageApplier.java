@@ -2,12 +2,10 @@ package dev.anabranch.engine.message;
 
 import dev.anabranch.engine.child.ChildApplier;
 import dev.anabranch.engine.state.Runs;
-import dev.anabranch.protocol.state.OutboxEntry;
 import dev.anabranch.protocol.state.PendingExternalRequest;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.MessageConfirmed;
-import dev.anabranch.protocol.transition.MessageDelivered;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.history.v1.HistoryEvent;
 
@@ -18,18 +16,10 @@ public final class MessageApplier {
   /** A message replaces an older entry with its ID, as after a reset. */
   public static void applyEnqueued(WorkflowState.Builder state, WorkflowMessage message) {
     removeEntry(state, message.getId());
-    state.addOutbox(OutboxEntry.newBuilder().setMessage(message));
+    state.addOutbox(message);
     if (!message.hasChildResultEvent()) {
       ChildApplier.removeOrphan(state, message.getChildMessageId());
     }
-  }
-
-  public static void applyDelivered(WorkflowState.Builder state, MessageDelivered delivered) {
-    int index = Outbox.findIndex(state, delivered.getMessageId());
-    state.setOutbox(
-        index,
-        state.getOutbox(index).toBuilder()
-            .setDeliveredVersion(state.getTipId().getFailoverVersion()));
   }
 
   public static void applyConfirmed(WorkflowState.Builder state, MessageConfirmed confirmed) {

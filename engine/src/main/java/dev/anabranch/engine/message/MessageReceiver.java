@@ -34,8 +34,10 @@ public final class MessageReceiver {
       case CHILD_START -> ChildStartHandler.startChild(decision, message);
       case CHILD_RESULT_EVENT -> {
         receipt.setChildMessageId(message.getChildMessageId());
-        ChildResults.deliverResult(decision, message.getChildResultEvent(), receipt.build());
-        yield toReply(Outcome.OUTCOME_ACCEPTED);
+        boolean isAwaited =
+            ChildResults.deliverResult(decision, message.getChildResultEvent(), receipt.build());
+        yield toReply(
+            isAwaited || isDuplicate ? Outcome.OUTCOME_ACCEPTED : Outcome.OUTCOME_NOT_FOUND);
       }
       case REQUEST_EVENT ->
           toReply(

@@ -6,7 +6,6 @@ import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.state.WorkflowStateOrBuilder;
 import dev.anabranch.protocol.transition.MessageConfirmed;
-import dev.anabranch.protocol.transition.MessageDelivered;
 import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
@@ -14,9 +13,9 @@ import dev.anabranch.protocol.transition.WorkflowMessage;
 /**
  * The messages that a workflow has sent to others.
  *
- * <p>An entry is enqueued with the event that causes it, delivered once per failover version, and
- * removed when two sites store its effect. A site that takes over therefore holds either the effect
- * or the entry, unless it also lacks the cause.
+ * <p>An entry is enqueued with the event that causes it, delivered at least once, and removed when
+ * two sites store its effect. A site that takes over therefore holds either the effect or the
+ * entry, unless it also lacks the cause.
  */
 public final class Outbox {
   private Outbox() {}
@@ -28,14 +27,9 @@ public final class Outbox {
             .setMessageEnqueued(message.setSender(decision.getExecution())));
   }
 
-  /** Records that the target has processed {@code message}, and tells the workflow the outcome. */
+  /** Tells the workflow the outcome of {@code message}, if it still waits for one. */
   public static void recordReply(Decision decision, WorkflowMessage message, MessageReply reply) {
-    if (!containsMessage(decision.getState(), message)) {
-      return;
-    }
-    decision.appendRecord(
-        TransitionRecord.newBuilder()
-            .setMessageDelivered(MessageDelivered.newBuilder().setMessageId(message.getId())));
+
     if (!decision.hasOpenRun() || !message.getSender().equals(decision.getExecution())) {
       return;
     }
@@ -56,12 +50,11 @@ public final class Outbox {
   }
 
   static int findIndex(WorkflowStateOrBuilder state, String messageId) {
-    return Runs.findIndex(
-        state.getOutboxList(), entry -> entry.getMessage().getId().equals(messageId));
+    return Runs.findIndex(state.getOutboxList(), message -> message.getId().equals(messageId));
   }
 
   private static boolean containsMessage(WorkflowState state, WorkflowMessage message) {
     int index = findIndex(state, message.getId());
-    return index >= 0 && state.getOutbox(index).getMessage().equals(message);
+    return index >= 0 && state.getOutbox(index).equals(message);
   }
 }

@@ -3,12 +3,15 @@ package dev.anabranch.engine.run;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_MARKER_RECORDED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_UPSERT_WORKFLOW_SEARCH_ATTRIBUTES;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_PROPERTIES_MODIFIED;
+import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_BAD_SEARCH_ATTRIBUTES;
 
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Fields;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.task.CommandContext;
+import dev.anabranch.engine.task.CommandException;
+import dev.anabranch.protocol.ApiException;
 import io.temporal.api.common.v1.Memo;
 import io.temporal.api.common.v1.SearchAttributes;
 import io.temporal.api.history.v1.MarkerRecordedEventAttributes;
@@ -60,9 +63,9 @@ public final class AnnotationCommandHandler {
             .createEvent(EVENT_TYPE_UPSERT_WORKFLOW_SEARCH_ATTRIBUTES)
             .setUpsertWorkflowSearchAttributesEventAttributes(
                 UpsertWorkflowSearchAttributesEventAttributes.newBuilder()
-                    .setSearchAttributes(upserted)
+                    .setSearchAttributes(validateSearchAttributes(decision, upserted))
                     .setWorkflowTaskCompletedEventId(context.completedEventId())));
-    checkSearchAttributes(decision.getRun().getSearchAttributes());
+    checkSize(decision.getRun().getSearchAttributes());
   }
 
   public static void upsertMemo(CommandContext context) {
@@ -83,7 +86,28 @@ public final class AnnotationCommandHandler {
     decision.getLimits().checkPayloadSize("Memo", decision.getRun().getMemo());
   }
 
-  static void checkSearchAttributes(SearchAttributes attributes) {
+  /** Returns {@code attributes} with their types. Throws {@code INVALID_ARGUMENT}. */
+  public static SearchAttributes validateSearchAttributes(
+      Decision decision, SearchAttributes attributes) {
+    if (attributes.getIndexedFieldsCount() == 0) {
+      return attributes;
+    }
+    checkSize(attributes);
+    return decision.getContext().searchAttributeValidator().apply(attributes);
+  }
+
+  /** As {@link #validateSearchAttributes}, for a command that starts a run. */
+  public static SearchAttributes validateCommandAttributes(
+      Decision decision, SearchAttributes attributes) {
+    try {
+      return validateSearchAttributes(decision, attributes);
+    } catch (ApiException e) {
+      throw new CommandException(
+          WORKFLOW_TASK_FAILED_CAUSE_BAD_SEARCH_ATTRIBUTES, e.getStatus().getMessage());
+    }
+  }
+
+  private static void checkSize(SearchAttributes attributes) {
     if (attributes.getIndexedFieldsCount() > MAX_SEARCH_ATTRIBUTE_COUNT) {
       throw Errors.createInvalidArgument(
           "number of search attributes %d exceeds limit %d",

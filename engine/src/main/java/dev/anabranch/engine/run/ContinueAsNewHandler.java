@@ -12,6 +12,7 @@ import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.task.CommandContext;
 import dev.anabranch.protocol.state.RunState;
 import io.temporal.api.command.v1.ContinueAsNewWorkflowExecutionCommandAttributes;
+import io.temporal.api.common.v1.SearchAttributes;
 import io.temporal.api.history.v1.WorkflowExecutionContinuedAsNewEventAttributes;
 import io.temporal.api.history.v1.WorkflowExecutionStartedEventAttributes;
 
@@ -23,7 +24,10 @@ public final class ContinueAsNewHandler {
     Decision decision = context.decision();
     var command = context.command().getContinueAsNewWorkflowExecutionCommandAttributes();
     checkCommand(command, decision.getLimits());
+    SearchAttributes searchAttributes =
+        AnnotationCommandHandler.validateCommandAttributes(decision, command.getSearchAttributes());
     var start = createNextStart(decision.getRun(), command);
+    Fields.copyIfSet(searchAttributes, start::setSearchAttributes);
     var attributes =
         WorkflowExecutionContinuedAsNewEventAttributes.newBuilder()
             .setNewExecutionRunId(decision.generateUuid())
@@ -37,7 +41,7 @@ public final class ContinueAsNewHandler {
     Fields.copyIfSet(command.getInput(), attributes::setInput);
     Fields.copyIfSet(command.getHeader(), attributes::setHeader);
     Fields.copyIfSet(command.getMemo(), attributes::setMemo);
-    Fields.copyIfSet(command.getSearchAttributes(), attributes::setSearchAttributes);
+    Fields.copyIfSet(searchAttributes, attributes::setSearchAttributes);
     Fields.copyIfSet(command.getLastCompletionResult(), attributes::setLastCompletionResult);
     RunCloser.replaceRun(
         decision,
@@ -75,7 +79,7 @@ public final class ContinueAsNewHandler {
     Fields.copyIfSet(command.getInput(), start::setInput);
     Fields.copyIfSet(command.getHeader(), start::setHeader);
     Fields.copyIfSet(command.getMemo(), start::setMemo);
-    Fields.copyIfSet(command.getSearchAttributes(), start::setSearchAttributes);
+
     Fields.copyIfSet(command.getFailure(), start::setContinuedFailure);
     Fields.copyIfSet(command.getLastCompletionResult(), start::setLastCompletionResult);
     return start;
@@ -87,7 +91,7 @@ public final class ContinueAsNewHandler {
     limits.checkIdLength("TaskQueue", command.getTaskQueue().getName());
     limits.checkPayloadSize("Input", command.getInput());
     limits.checkPayloadSize("Memo", command.getMemo());
-    AnnotationCommandHandler.checkSearchAttributes(command.getSearchAttributes());
+
     Times.checkNotNegative("WorkflowRunTimeout", command.getWorkflowRunTimeout());
     Times.checkNotNegative("WorkflowTaskTimeout", command.getWorkflowTaskTimeout());
     Times.checkNotNegative("BackoffStartInterval", command.getBackoffStartInterval());

@@ -19,6 +19,7 @@ import dev.anabranch.engine.task.WorkflowTaskFailures;
 import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.engine.update.UpdateHandler;
+import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Lineage;
@@ -80,6 +81,12 @@ public final class ResetHandler {
     reapplyEvents(decision, request, skippedEvents);
     WorkflowTaskScheduler.scheduleTask(decision);
     return decision.getRun().getRunId();
+  }
+
+  /** Returns whether a reset can carry {@code event} over to the new run. */
+  public static boolean isReapplicable(HistoryEvent event) {
+    return event.hasWorkflowExecutionSignaledEventAttributes()
+        || Updates.findRequest(event) != null;
   }
 
   /** Returns whether the history of {@code run} is small enough for a reset to any event. */

@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class StartHandler {
   private StartHandler() {}
 
-  public static StartResult start(Decision decision, StartWorkflowExecutionRequest request) {
-    StartRequests.checkRequest(request, decision.getLimits());
+  public static StartResult start(Decision decision, StartWorkflowExecutionRequest clientRequest) {
+    StartWorkflowExecutionRequest request = StartRequests.validateRequest(decision, clientRequest);
     RunState run = decision.getRun();
     if (isStartedBy(run, request.getRequestId())) {
       // A retry resolves to the run that the request started, also after it has continued as new.

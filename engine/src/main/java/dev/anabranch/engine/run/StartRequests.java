@@ -29,6 +29,20 @@ public final class StartRequests {
 
   private StartRequests() {}
 
+  /** Returns {@code request} with typed search attributes. Throws {@code INVALID_ARGUMENT}. */
+  public static StartWorkflowExecutionRequest validateRequest(
+      Decision decision, StartWorkflowExecutionRequest request) {
+    checkRequest(request, decision.getLimits());
+    if (!request.hasSearchAttributes()) {
+      return request;
+    }
+    return request.toBuilder()
+        .setSearchAttributes(
+            AnnotationCommandHandler.validateSearchAttributes(
+                decision, request.getSearchAttributes()))
+        .build();
+  }
+
   /** Throws {@code INVALID_ARGUMENT} if {@code request} is invalid whatever the state. */
   public static void checkRequest(StartWorkflowExecutionRequest request, WorkflowLimits limits) {
     limits.checkRequiredId("WorkflowId", request.getWorkflowId());
@@ -38,7 +52,7 @@ public final class StartRequests {
     limits.checkIdLength("Identity", request.getIdentity());
     limits.checkPayloadSize("Input", request.getInput());
     limits.checkPayloadSize("Memo", request.getMemo());
-    AnnotationCommandHandler.checkSearchAttributes(request.getSearchAttributes());
+
     Times.checkNotNegative("WorkflowExecutionTimeout", request.getWorkflowExecutionTimeout());
     Times.checkNotNegative("WorkflowRunTimeout", request.getWorkflowRunTimeout());
     Times.checkNotNegative("WorkflowTaskTimeout", request.getWorkflowTaskTimeout());

@@ -45,9 +45,10 @@ public final class SignalHandler {
   public static StartResult signalWithStart(
       Decision decision, SignalWithStartWorkflowExecutionRequest request, boolean isDuplicate) {
     SignalWorkflowExecutionRequest signal = SignalWithStartRequests.toSignalRequest(request);
-    StartWorkflowExecutionRequest start = SignalWithStartRequests.toStartRequest(request);
+    StartWorkflowExecutionRequest start =
+        StartRequests.validateRequest(decision, SignalWithStartRequests.toStartRequest(request));
     checkRequest(signal, decision.getLimits());
-    StartRequests.checkRequest(start, decision.getLimits());
+
     if (start.getWorkflowIdConflictPolicy() == WORKFLOW_ID_CONFLICT_POLICY_FAIL) {
       throw Errors.createInvalidArgument(
           "Invalid WorkflowIDConflictPolicy: WORKFLOW_ID_CONFLICT_POLICY_FAIL is not supported for"

@@ -1,6 +1,8 @@
 package dev.anabranch.engine.state;
 
 import dev.anabranch.protocol.identifiers.TransitionId;
+import io.temporal.api.common.v1.SearchAttributes;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /**
@@ -9,6 +11,8 @@ import java.util.random.RandomGenerator;
  * @param transitionId the ID that the resulting transition will have
  * @param nowMillis the wall clock, which may be behind the workflow's time
  * @param random the source of run IDs
+ * @param searchAttributeValidator adds the registered type to each value, and throws {@code
+ *     INVALID_ARGUMENT} for an unregistered name or a mistyped value
  */
 public record DecisionContext(
     String namespaceId,
@@ -17,4 +21,5 @@ public record DecisionContext(
     TransitionId transitionId,
     long nowMillis,
     RandomGenerator random,
-    WorkflowLimits limits) {}
+    WorkflowLimits limits,
+    UnaryOperator<SearchAttributes> searchAttributeValidator) {}

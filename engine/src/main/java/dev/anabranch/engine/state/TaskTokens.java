@@ -52,6 +52,9 @@ public final class TaskTokens {
           "Task token has format version %d, expected %d.",
           token.getFormatVersion(), FORMAT_VERSION);
     }
+    if (token.getRunId().isEmpty() && token.getActivityId().isEmpty()) {
+      throw Errors.createInvalidArgument("Task token names neither a run nor an activity.");
+    }
     return token;
   }
 }

@@ -131,7 +131,7 @@ public final class TransitionApplier {
       case UPDATE_REJECTED ->
           UpdateApplier.applyRejected(getRunBuilder(), record.getUpdateRejected());
       case MESSAGE_ENQUEUED -> MessageApplier.applyEnqueued(state, record.getMessageEnqueued());
-      case MESSAGE_DELIVERED -> MessageApplier.applyDelivered(state, record.getMessageDelivered());
+
       case MESSAGE_CONFIRMED -> MessageApplier.applyConfirmed(state, record.getMessageConfirmed());
       case CHILD_ORPHANED -> state.addOrphanedChildren(record.getChildOrphaned());
       case UNDELIVERED_EVENT, VERSION_CLAIMED -> {}

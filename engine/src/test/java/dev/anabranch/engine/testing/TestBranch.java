@@ -36,7 +36,6 @@ import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.engine.update.UpdateHandler;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.protocol.state.OutboxEntry;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -66,6 +65,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /**
@@ -114,7 +114,16 @@ public final class TestBranch {
             .build();
     Decision decision =
         new Decision(
-            state, new DecisionContext("id", "default", workflowId, id, nowMillis, random, limits));
+            state,
+            new DecisionContext(
+                "id",
+                "default",
+                workflowId,
+                id,
+                nowMillis,
+                random,
+                limits,
+                UnaryOperator.identity()));
     T result = handler.apply(decision);
     if (decision.hasRecords()) {
       transitions.add(copySerialized(decision.toTransition()));
@@ -284,8 +293,7 @@ public final class TestBranch {
 
   /** Delivers every outbox entry for {@code target}, and leaves the entries in the outbox. */
   public void deliverMessagesTo(TestBranch target) {
-    for (OutboxEntry entry : state.getOutboxList()) {
-      WorkflowMessage message = entry.getMessage();
+    for (WorkflowMessage message : state.getOutboxList()) {
       if (message.getTarget().getWorkflowId().equals(target.workflowId)) {
         boolean isDuplicate = target.getInputIds().contains(InputIds.forMessage(message.getId()));
         MessageReply reply =

@@ -11,11 +11,14 @@ import dev.anabranch.cluster.transport.PeerTransport;
 import dev.anabranch.protocol.membership.SiteMembers;
 import dev.anabranch.server.admin.AdminModule;
 import dev.anabranch.server.config.NodeConfig;
+import dev.anabranch.server.control.ControlCalls;
 import dev.anabranch.server.failover.FailoverModule;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.WorkflowApi;
+import dev.anabranch.server.outbox.OutboxModule;
 import dev.anabranch.server.partition.PartitionHost;
 import dev.anabranch.server.replication.ReplicationContext;
+import dev.anabranch.server.update.UpdateCalls;
 import dev.anabranch.server.visibility.VisibilityCalls;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -81,6 +84,9 @@ public final class Node implements AutoCloseable {
             api);
     new VisibilityCalls(runtime, topology, router, failover.getDirectory(), partitionHost)
         .registerCalls(api);
+    UpdateCalls.registerCalls(workflowApi, api);
+    new ControlCalls(workflowApi, api).registerCalls();
+    OutboxModule.attachTo(partitionHost, runtime, topology, router);
     new AdminModule(runtime, router, topology, failover, config.deployment()).registerCalls(api);
     new NodeApi(membership).registerHandlers(api);
   }

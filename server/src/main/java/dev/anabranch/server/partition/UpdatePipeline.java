@@ -12,6 +12,7 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.replication.WriteGate;
+import dev.anabranch.server.visibility.SearchAttributeTypes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -140,7 +141,8 @@ public final class UpdatePipeline {
             id,
             context.getWallClockMillis(),
             context.getRuntime().getRandom(),
-            WorkflowLimits.DEFAULTS));
+            WorkflowLimits.DEFAULTS,
+            attributes -> SearchAttributeTypes.validateAttributes(namespace, attributes)));
   }
 
   private <R> CompletableFuture<R> commitDecision(

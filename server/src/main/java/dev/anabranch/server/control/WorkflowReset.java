@@ -1,0 +1,93 @@
+package dev.anabranch.server.control;
+
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_CONTINUED_AS_NEW;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.rpc.Code;
+import dev.anabranch.engine.run.CloseEvents;
+import dev.anabranch.engine.run.ResetBase;
+import dev.anabranch.engine.run.ResetHandler;
+import dev.anabranch.engine.run.StartHandler;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.partition.RunHistory;
+import dev.anabranch.server.partition.WorkflowUpdate;
+import dev.anabranch.server.workflow.LeaderCall;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Serves one reset at the partition leader. It reads the base run and the runs that continued from
+ * it, and then decides, provided that no input has entered their histories in between.
+ */
+final class WorkflowReset {
+  private final LeaderCall call;
+  private final ResetWorkflowExecutionRequest request;
+  private final List<HistoryEvent> laterEvents = new ArrayList<>();
+
+  WorkflowReset(LeaderCall call, ResetWorkflowExecutionRequest request) {
+    this.call = call;
+    this.request = request;
+  }
+
+  CompletableFuture<ResetWorkflowExecutionResponse> resetWorkflow() {
+    return readRun(request.getWorkflowExecution().getRunId())
+        .thenCompose(
+            base ->
+                readLaterRuns(base)
+                    .thenCompose(
+                        last ->
+                            call.updateWorkflow(
+                                List.of(), update -> decideReset(update, base, last))))
+        .thenApply(runId -> ResetWorkflowExecutionResponse.newBuilder().setRunId(runId).build());
+  }
+
+  /**
+   * Collects the reapplicable events of the runs after {@code history}, and returns the last run.
+   */
+  private CompletableFuture<RunHistory> readLaterRuns(RunHistory history) {
+    String nextRunId = CloseEvents.getNextRunId(history.run().getCloseEvent());
+    if (history.run().getStatus() != WORKFLOW_EXECUTION_STATUS_CONTINUED_AS_NEW) {
+      return completedFuture(history);
+    }
+    return readRun(nextRunId)
+        .thenCompose(
+            next -> {
+              next.events().stream().filter(ResetHandler::isReapplicable).forEach(laterEvents::add);
+              return readLaterRuns(next);
+            });
+  }
+
+  private String decideReset(WorkflowUpdate update, RunHistory base, RunHistory last) {
+    Decision decision = update.getDecision();
+    RunState current = decision.getRun();
+    boolean isCurrent = current.getRunId().equals(last.run().getRunId());
+    boolean isOutdated =
+        !update.isOnWinningBranch(base.tipId())
+            || !update.isOnWinningBranch(last.tipId())
+            || (Runs.isOpen(last.run()) && !(isCurrent && hasSameInputs(last.run(), current)));
+    if (isOutdated && !StartHandler.isStartedBy(current, request.getRequestId())) {
+      throw new ApiException(
+          Code.UNAVAILABLE,
+          "Workflow %s changed while its history was read.".formatted(decision.getWorkflowId()));
+    }
+    return ResetHandler.reset(
+        decision, request, new ResetBase(base.run(), base.events(), laterEvents, isCurrent));
+  }
+
+  private static boolean hasSameInputs(RunState first, RunState second) {
+    return first.getSignalCount() == second.getSignalCount()
+        && first.getCompletedUpdatesCount() == second.getCompletedUpdatesCount()
+        && first.getUpdatesList().equals(second.getUpdatesList());
+  }
+
+  private CompletableFuture<RunHistory> readRun(String runId) {
+    return call.getPartition().getHistoryReader().readRunEvents(call.getKey(), runId);
+  }
+}

@@ -1,0 +1,132 @@
+package dev.anabranch.server.outbox;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.rpc.Code;
+import dev.anabranch.engine.child.ChildStartHandler;
+import dev.anabranch.engine.message.MessageReceiver;
+import dev.anabranch.engine.run.CloseEvents;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.outbox.DeliverMessageRequest;
+import dev.anabranch.protocol.outbox.DeliverMessageResponse;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.MessageReply;
+import dev.anabranch.protocol.transition.MessageReply.Outcome;
+import dev.anabranch.protocol.transition.WorkflowMessage;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowKey;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+
+/**
+ * Applies one message at the leader of its target's partition.
+ *
+ * <p>An accepted message always leaves the target's branch at the current failover version, even if
+ * it is a duplicate. No tail that arrives later can then roll back the effect that the reply
+ * reports.
+ */
+final class MessageDelivery {
+  private final Partition partition;
+  private final DeliverMessageRequest request;
+  private final WorkflowMessage message;
+  private final WorkflowKey key;
+
+  MessageDelivery(Partition partition, DeliverMessageRequest request) {
+    this.partition = partition;
+    this.request = request;
+    this.message = request.getMessage();
+    this.key = new WorkflowKey(request.getNamespaceId(), message.getTarget().getWorkflowId());
+  }
+
+  CompletableFuture<DeliverMessageResponse> deliverMessage() {
+    CompletableFuture<Optional<RunState>> earlierChild =
+        message.hasChildStart() ? findLastRun(message.getId()) : completedFuture(Optional.empty());
+    String inputId = InputIds.forMessage(message.getId());
+    return earlierChild
+        .thenCompose(
+            child ->
+                partition.updateWorkflow(
+                    key,
+                    List.of(inputId),
+                    update -> applyMessage(update.getDecision(), update.hasInput(inputId), child)))
+        .thenCompose(this::checkClosedParent)
+        .thenApply(this::omitReplicatedId);
+  }
+
+  private DeliverMessageResponse.Builder applyMessage(
+      Decision decision, boolean isDuplicate, Optional<RunState> earlierChild) {
+    OutboxSender.requireVersion(decision, request.getFailoverVersion());
+    // A child that has closed can have given its ID to another chain of runs.
+    MessageReply reply =
+        earlierChild
+            .filter(child -> !Runs.isOpen(child))
+            .filter(_ -> !ChildStartHandler.isStartedBy(decision.getRun(), message))
+            .map(child -> ChildStartHandler.adoptChild(key.workflowId(), child))
+            .orElseGet(() -> MessageReceiver.receiveMessage(decision, message, isDuplicate));
+    var response = DeliverMessageResponse.newBuilder().setReply(reply);
+    if (reply.getOutcome() == Outcome.OUTCOME_ACCEPTED) {
+      decision.claimVersion();
+      response.setUnreplicatedId(decision.getState().getTipId());
+    } else if (reply.getOutcome() == Outcome.OUTCOME_NOT_FOUND) {
+      long tipVersion = decision.getState().getTipId().getFailoverVersion();
+      response.setTargetMayBeStranded(
+          tipVersion < decision.getFailoverVersion()
+              && partition.getWriteGate().hasOpenLagWindow(key.namespaceId()));
+    }
+    return response;
+  }
+
+  /** No tail can make a parent that has closed wait for a child's result again. */
+  private CompletableFuture<DeliverMessageResponse.Builder> checkClosedParent(
+      DeliverMessageResponse.Builder response) {
+    if (!response.getTargetMayBeStranded() || !message.hasChildResultEvent()) {
+      return completedFuture(response);
+    }
+    return findRun(message.getTarget().getRunId())
+        .thenApply(
+            parent -> response.setTargetMayBeStranded(parent.map(Runs::isOpen).orElse(true)));
+  }
+
+  /** Saves the sender a call and a transition if the namespace has one site. */
+  private DeliverMessageResponse omitReplicatedId(DeliverMessageResponse.Builder response) {
+    if (response.hasUnreplicatedId()
+        && partition
+                .getWriteGate()
+                .awaitSecondSite(key.namespaceId(), response.getUnreplicatedId())
+                .state()
+            == Future.State.SUCCESS) {
+      response.clearUnreplicatedId();
+    }
+    return response.build();
+  }
+
+  /** Follows the chain that starts at {@code runId} to its last run. */
+  private CompletableFuture<Optional<RunState>> findLastRun(String runId) {
+    return findRun(runId)
+        .thenCompose(
+            run -> {
+              String nextRunId =
+                  run.map(RunState::getCloseEvent).map(CloseEvents::getNextRunId).orElse("");
+              return nextRunId.isEmpty() ? completedFuture(run) : findLastRun(nextRunId);
+            });
+  }
+
+  private CompletableFuture<Optional<RunState>> findRun(String runId) {
+    return partition
+        .readRun(key, runId)
+        .thenApply(Optional::of)
+        .exceptionally(
+            failure -> {
+              ApiException error = ApiException.fromFailure(failure);
+              if (error.getCode() != Code.NOT_FOUND) {
+                throw error;
+              }
+              return Optional.empty();
+            });
+  }
+}

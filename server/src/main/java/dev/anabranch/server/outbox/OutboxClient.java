@@ -1,0 +1,69 @@
+package dev.anabranch.server.outbox;
+
+import com.google.protobuf.MessageLite;
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.transport.PeerMethod;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.outbox.AwaitReplicationRequest;
+import dev.anabranch.protocol.outbox.AwaitReplicationResponse;
+import dev.anabranch.protocol.outbox.DeliverMessageRequest;
+import dev.anabranch.protocol.outbox.DeliverMessageResponse;
+import dev.anabranch.protocol.transition.WorkflowMessage;
+import dev.anabranch.server.partition.WorkflowKey;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Calls the leader of a message's target partition at this site. Thread-safe. */
+final class OutboxClient {
+  static final PeerMethod<DeliverMessageRequest, DeliverMessageResponse> DELIVER_MESSAGE =
+      new PeerMethod<>(
+          "outbox.DeliverMessage",
+          TrafficClass.DATA,
+          DeliverMessageRequest.parser(),
+          DeliverMessageResponse.parser());
+  static final PeerMethod<AwaitReplicationRequest, AwaitReplicationResponse> AWAIT_REPLICATION =
+      new PeerMethod<>(
+          "outbox.AwaitReplication",
+          TrafficClass.DATA,
+          AwaitReplicationRequest.parser(),
+          AwaitReplicationResponse.parser());
+
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(8);
+
+  private final Topology topology;
+  private final GroupRouter router;
+
+  OutboxClient(Topology topology, GroupRouter router) {
+    this.topology = topology;
+    this.router = router;
+  }
+
+  CompletableFuture<DeliverMessageResponse> deliverMessage(
+      String namespaceId, long failoverVersion, WorkflowMessage message) {
+    var request =
+        DeliverMessageRequest.newBuilder()
+            .setNamespaceId(namespaceId)
+            .setFailoverVersion(failoverVersion)
+            .setMessage(message);
+    return callTarget(namespaceId, message, DELIVER_MESSAGE, request.build());
+  }
+
+  CompletableFuture<AwaitReplicationResponse> awaitReplication(
+      String namespaceId, WorkflowMessage message, TransitionId transitionId) {
+    var request =
+        AwaitReplicationRequest.newBuilder()
+            .setNamespaceId(namespaceId)
+            .setTransitionId(transitionId);
+    return callTarget(namespaceId, message, AWAIT_REPLICATION, request.build());
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callTarget(
+      String namespaceId, WorkflowMessage message, PeerMethod<Q, R> method, Q request) {
+    WorkflowKey target = new WorkflowKey(namespaceId, message.getTarget().getWorkflowId());
+    GroupId group = target.getGroupId(topology.getPartitionCount());
+    return router.callLeader(topology.getLocalNode().site(), group, method, request, CALL_TIMEOUT);
+  }
+}

@@ -1,0 +1,34 @@
+package dev.anabranch.server.outbox;
+
+import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.membership.LeaderEndpoint;
+import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.protocol.outbox.AwaitReplicationResponse;
+import dev.anabranch.server.partition.PartitionHost;
+
+/** Attaches the outbox to every partition that a node leads. */
+public final class OutboxModule {
+  private OutboxModule() {}
+
+  /** Call it before the node starts. */
+  public static void attachTo(
+      PartitionHost partitionHost, NodeRuntime runtime, Topology topology, GroupRouter router) {
+    OutboxClient client = new OutboxClient(topology, router);
+    LeaderEndpoint<OutboxDispatcher> endpoint =
+        partitionHost.attachService(
+            partition -> OutboxDispatcher.attachTo(partition, client, runtime));
+    endpoint.register(
+        OutboxClient.DELIVER_MESSAGE,
+        (dispatcher, request) ->
+            new MessageDelivery(dispatcher.getPartition(), request).deliverMessage());
+    endpoint.register(
+        OutboxClient.AWAIT_REPLICATION,
+        (dispatcher, request) ->
+            dispatcher
+                .getPartition()
+                .getWriteGate()
+                .awaitSecondSite(request.getNamespaceId(), request.getTransitionId())
+                .thenApply(_ -> AwaitReplicationResponse.getDefaultInstance()));
+  }
+}

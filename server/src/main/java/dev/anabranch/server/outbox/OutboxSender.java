@@ -1,0 +1,253 @@
+package dev.anabranch.server.outbox;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.common.collect.Comparators;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.engine.message.Outbox;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.outbox.DeliverMessageResponse;
+import dev.anabranch.protocol.transition.MessageReply;
+import dev.anabranch.protocol.transition.WorkflowMessage;
+import dev.anabranch.server.partition.Futures;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowKey;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Sends the outbox of one workflow under one failover version. Confined to the partition's loop.
+ *
+ * <p>Ordering duties:
+ *
+ * <ol>
+ *   <li>A message leaves only after the sender's branch has committed at the current version (R4).
+ *   <li>Messages to one workflow ID are delivered in the order in which they were enqueued.
+ *   <li>A message leaves the outbox only after a second site stores its effect.
+ * </ol>
+ *
+ * <p>The sender's progress is not stored. Its successor delivers every remaining message again,
+ * which the targets ignore.
+ */
+final class OutboxSender {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OutboxSender.class);
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(2);
+
+  /**
+   * How long a workflow waits for the target of its signal or cancel to arrive from another site.
+   */
+  private static final Duration MAX_STRANDED_TARGET_WAIT = Duration.ofSeconds(60);
+
+  private final Partition partition;
+  private final OutboxClient client;
+  private final NodeRuntime runtime;
+  private final WorkflowKey key;
+  private final Consumer<Boolean> stopListener;
+
+  /** The messages that this sender has begun, by ID. */
+  private final Map<String, WorkflowMessage> begunMessages = new HashMap<>();
+
+  /** Completes when the last message begun for a workflow ID has been delivered. */
+  private final Map<String, CompletableFuture<Void>> lastDeliveries = new HashMap<>();
+
+  private long failoverVersion;
+  private int operationCount;
+  private boolean isComplete = true;
+  private boolean isStopped;
+
+  /**
+   * Creates a sender, which starts with {@link #readMessages}.
+   *
+   * @param stopListener is told, when the sender stops, whether it has confirmed all its messages
+   */
+  OutboxSender(
+      Partition partition,
+      OutboxClient client,
+      NodeRuntime runtime,
+      WorkflowKey key,
+      Consumer<Boolean> stopListener) {
+    this.partition = partition;
+    this.client = client;
+    this.runtime = runtime;
+    this.key = key;
+    this.stopListener = stopListener;
+  }
+
+  /** Throws {@code ABORTED} if a failover has happened since a message was read. */
+  static void requireVersion(Decision decision, long expectedVersion) {
+    if (decision.getFailoverVersion() != expectedVersion) {
+      throw new ApiException(
+          Code.ABORTED,
+          "The failover version is %d, expected %d."
+              .formatted(decision.getFailoverVersion(), expectedVersion));
+    }
+  }
+
+  /** Begins the messages in the outbox that this sender has not begun. */
+  void readMessages() {
+    trackOperation(
+        partition
+            .updateWorkflow(key, update -> claimOutbox(update.getDecision()))
+            .thenAccept(messages -> messages.forEach(this::beginMessage)));
+  }
+
+  private List<WorkflowMessage> claimOutbox(Decision decision) {
+    if (failoverVersion == 0) {
+      failoverVersion = decision.getFailoverVersion();
+    }
+    requireVersion(decision, failoverVersion);
+    List<WorkflowMessage> messages = decision.getState().getOutboxList();
+    if (!messages.isEmpty()) {
+      decision.claimVersion();
+    }
+    return messages;
+  }
+
+  private void beginMessage(WorkflowMessage message) {
+    if (isStopped || message.equals(begunMessages.put(message.getId(), message))) {
+      return;
+    }
+    long startNanos = runtime.getClock().getMonotonicNanos();
+    String targetId = message.getTarget().getWorkflowId();
+    CompletableFuture<DeliverMessageResponse> response =
+        lastDeliveries
+            .getOrDefault(targetId, completedFuture(null))
+            .thenCompose(_ -> deliverMessage(message, startNanos));
+    CompletableFuture<Void> delivery = response.thenApply(_ -> null);
+    lastDeliveries.put(targetId, delivery);
+    trackOperation(
+        response
+            .thenCompose(each -> handleResponse(message, each))
+            .thenRun(() -> lastDeliveries.remove(targetId, delivery)));
+  }
+
+  private CompletableFuture<DeliverMessageResponse> deliverMessage(
+      WorkflowMessage message, long startNanos) {
+    return retryCall(
+            () -> client.deliverMessage(key.namespaceId(), failoverVersion, message),
+            MIN_RETRY_DELAY)
+        .thenCompose(
+            response -> {
+              long elapsedNanos = runtime.getClock().getMonotonicNanos() - startNanos;
+              return response.getTargetMayBeStranded()
+                      && message.getInitiatedEventId() != 0
+                      && elapsedNanos < MAX_STRANDED_TARGET_WAIT.toNanos()
+                  ? awaitDelay(MAX_RETRY_DELAY)
+                      .thenCompose(_ -> deliverMessage(message, startNanos))
+                  : completedFuture(response);
+            });
+  }
+
+  private CompletableFuture<Void> handleResponse(
+      WorkflowMessage message, DeliverMessageResponse response) {
+    if (response.getTargetMayBeStranded() && message.getInitiatedEventId() == 0) {
+      // No workflow waits for a reply, so the message stays until the lag window has closed.
+      isComplete = false;
+      begunMessages.remove(message.getId(), message);
+      return completedFuture(null);
+    }
+    if (!response.hasUnreplicatedId()) {
+      return confirmMessage(message, response.getReply());
+    }
+    CompletableFuture<Void> replyRecorded =
+        message.getInitiatedEventId() == 0
+            ? completedFuture(null)
+            : updateSender(decision -> Outbox.recordReply(decision, message, response.getReply()));
+    return replyRecorded
+        .thenCompose(
+            _ ->
+                retryCall(
+                    () ->
+                        client.awaitReplication(
+                            key.namespaceId(), message, response.getUnreplicatedId()),
+                    MIN_RETRY_DELAY))
+        .thenCompose(_ -> confirmMessage(message, response.getReply()));
+  }
+
+  private CompletableFuture<Void> confirmMessage(WorkflowMessage message, MessageReply reply) {
+    return updateSender(
+            decision -> {
+              Outbox.recordReply(decision, message, reply);
+              Outbox.confirmMessage(decision, message);
+            })
+        .thenRun(() -> begunMessages.remove(message.getId(), message));
+  }
+
+  private CompletableFuture<Void> updateSender(Consumer<Decision> handler) {
+    return partition
+        .updateWorkflow(
+            key,
+            update -> {
+              requireVersion(update.getDecision(), failoverVersion);
+              handler.accept(update.getDecision());
+              return true;
+            })
+        .thenApply(_ -> null);
+  }
+
+  /** Repeats {@code call} while its target is unavailable or busy, and completes on the loop. */
+  private <R> CompletableFuture<R> retryCall(Supplier<CompletableFuture<R>> call, Duration delay) {
+    if (isStopped || !partition.getWriteGate().isWritable(key.namespaceId())) {
+      return failedFuture(new ApiException(Code.ABORTED, "The partition cannot write."));
+    }
+    return call.get()
+        .whenCompleteAsync((_, _) -> {}, partition.getSession().getLoop())
+        .exceptionallyCompose(
+            failure -> {
+              Code code = ApiException.fromFailure(failure).getCode();
+              if (code != Code.UNAVAILABLE && code != Code.RESOURCE_EXHAUSTED) {
+                return failedFuture(failure);
+              }
+              Duration nextDelay = Comparators.min(delay.multipliedBy(2), MAX_RETRY_DELAY);
+              return awaitDelay(delay).thenCompose(_ -> retryCall(call, nextDelay));
+            });
+  }
+
+  private CompletableFuture<Void> awaitDelay(Duration delay) {
+    CompletableFuture<Void> elapsed = new CompletableFuture<>();
+    partition.getSession().getLoop().schedule(delay, () -> elapsed.complete(null));
+    return elapsed;
+  }
+
+  /** Stops the sender when its last operation has ended, or when any has failed. */
+  private void trackOperation(CompletableFuture<Void> operation) {
+    operationCount++;
+    Futures.handleOrHalt(
+        runtime,
+        operation.whenCompleteAsync((_, _) -> {}, partition.getSession().getLoop()),
+        _ -> {
+          operationCount--;
+          if (operationCount == 0) {
+            stopSender();
+          }
+        },
+        failure -> {
+          boolean isUnexpected = ApiException.fromFailure(failure).getCode() == Code.INTERNAL;
+          LOGGER
+              .atLevel(isUnexpected ? Level.WARN : Level.DEBUG)
+              .setCause(failure)
+              .log("Sending the outbox of workflow {} failed", key);
+          isComplete = false;
+          stopSender();
+        });
+  }
+
+  private void stopSender() {
+    if (!isStopped) {
+      isStopped = true;
+      stopListener.accept(isComplete);
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package dev.anabranch.server.update;
+
+import static io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage.UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_COMPLETED;
+
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Times;
+import dev.anabranch.engine.state.WorkflowLimits;
+import dev.anabranch.engine.update.UpdateHandler;
+import dev.anabranch.server.frontend.ApiDispatcher;
+import dev.anabranch.server.frontend.CallContext;
+import dev.anabranch.server.frontend.WorkflowApi;
+import dev.anabranch.server.frontend.WorkflowRouter;
+import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.workflow.CallKind;
+import dev.anabranch.server.workflow.WorkflowMethod;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.update.v1.Meta;
+import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
+import io.temporal.api.workflowservice.v1.ExecuteMultiOperationResponse;
+import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
+import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateResponse;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Registers the update calls, and validates them before they travel to the partition leader. */
+public final class UpdateCalls {
+  private static final Duration MAX_WAIT = Duration.ofSeconds(20);
+  private static final WorkflowMethod<
+          UpdateWorkflowExecutionRequest, UpdateWorkflowExecutionResponse>
+      UPDATE =
+          WorkflowMethod.forGrpcMethod(
+                  WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), CallKind.CLIENT_WRITE)
+              .withMaxWait(MAX_WAIT);
+  private static final WorkflowMethod<
+          PollWorkflowExecutionUpdateRequest, PollWorkflowExecutionUpdateResponse>
+      POLL_UPDATE =
+          WorkflowMethod.forGrpcMethod(
+                  WorkflowServiceGrpc.getPollWorkflowExecutionUpdateMethod(), CallKind.RELAYED)
+              .withMaxWait(MAX_WAIT);
+  private static final WorkflowMethod<ExecuteMultiOperationRequest, ExecuteMultiOperationResponse>
+      UPDATE_WITH_START =
+          WorkflowMethod.forGrpcMethod(
+                  WorkflowServiceGrpc.getExecuteMultiOperationMethod(), CallKind.CLIENT_WRITE)
+              .withMaxWait(MAX_WAIT);
+
+  private final WorkflowRouter router;
+
+  private UpdateCalls(WorkflowRouter router) {
+    this.router = router;
+  }
+
+  /** Call it before the node starts. */
+  public static void registerCalls(WorkflowApi workflowApi, ApiDispatcher dispatcher) {
+    UpdateCalls calls = new UpdateCalls(workflowApi.getRouter());
+    dispatcher.register(
+        WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), calls::updateWorkflow);
+    dispatcher.register(
+        WorkflowServiceGrpc.getPollWorkflowExecutionUpdateMethod(), calls::pollUpdate);
+    dispatcher.register(
+        WorkflowServiceGrpc.getExecuteMultiOperationMethod(), calls::updateWithStart);
+    workflowApi.getEndpoint().register(UPDATE, UpdateHandlers::updateWorkflow);
+    workflowApi.getEndpoint().register(POLL_UPDATE, UpdateHandlers::pollUpdate);
+    workflowApi.getEndpoint().register(UPDATE_WITH_START, UpdateHandlers::updateWithStart);
+  }
+
+  private CompletableFuture<UpdateWorkflowExecutionResponse> updateWorkflow(
+      UpdateWorkflowExecutionRequest request, CallContext context) {
+    WorkflowKey key =
+        router.resolveWorkflow(
+            request.getNamespace(), request.getWorkflowExecution().getWorkflowId());
+    return router.callWorkflow(UPDATE, key, normalizeUpdate(request), context);
+  }
+
+  private CompletableFuture<PollWorkflowExecutionUpdateResponse> pollUpdate(
+      PollWorkflowExecutionUpdateRequest request, CallContext context) {
+    WorkflowKey key =
+        router.resolveWorkflow(
+            request.getNamespace(), request.getUpdateRef().getWorkflowExecution().getWorkflowId());
+    WorkflowLimits.DEFAULTS.checkRequiredId("UpdateId", request.getUpdateRef().getUpdateId());
+    return router.callWorkflow(POLL_UPDATE, key, request, context);
+  }
+
+  private CompletableFuture<ExecuteMultiOperationResponse> updateWithStart(
+      ExecuteMultiOperationRequest request, CallContext context) {
+    if (request.getOperationsCount() != 2
+        || !request.getOperations(0).hasStartWorkflow()
+        || !request.getOperations(1).hasUpdateWorkflow()) {
+      throw Errors.createInvalidArgument("Operations have to be exactly [Start, Update].");
+    }
+    StartWorkflowExecutionRequest start = request.getOperations(0).getStartWorkflow();
+    UpdateWorkflowExecutionRequest update = request.getOperations(1).getUpdateWorkflow();
+    WorkflowKey key = router.resolveWorkflow(request.getNamespace(), start.getWorkflowId());
+    ExecuteMultiOperationRequest.Builder normalized = request.toBuilder();
+    normalized
+        .getOperationsBuilder(0)
+        .setStartWorkflow(MultiOperationErrors.runStart(() -> normalizeStart(start)));
+    normalized
+        .getOperationsBuilder(1)
+        .setUpdateWorkflow(
+            MultiOperationErrors.runUpdate(() -> normalizeUpdateOfStart(update, key)));
+    return router.callWorkflow(UPDATE_WITH_START, key, normalized.build(), context);
+  }
+
+  private StartWorkflowExecutionRequest normalizeStart(StartWorkflowExecutionRequest start) {
+    if (!start.getCronSchedule().isEmpty()) {
+      throw Errors.createInvalidArgument("CronSchedule is not allowed.");
+    }
+    if (start.getRequestEagerExecution()) {
+      throw Errors.createInvalidArgument("RequestEagerExecution is not supported.");
+    }
+    if (Times.toMillis(start.getWorkflowStartDelay()) > 0) {
+      throw Errors.createInvalidArgument("WorkflowStartDelay is not supported.");
+    }
+    return start.toBuilder().setRequestId(router.ensureRequestId(start.getRequestId())).build();
+  }
+
+  private UpdateWorkflowExecutionRequest normalizeUpdateOfStart(
+      UpdateWorkflowExecutionRequest update, WorkflowKey key) {
+    WorkflowExecution execution = update.getWorkflowExecution();
+    if (!execution.getWorkflowId().equals(key.workflowId())) {
+      throw Errors.createInvalidArgument(
+          "WorkflowId is not consistent with previous operation(s): %s.",
+          execution.getWorkflowId());
+    }
+    if (!execution.getRunId().isEmpty() || !update.getFirstExecutionRunId().isEmpty()) {
+      throw Errors.createInvalidArgument("RunId and FirstExecutionRunId are not allowed.");
+    }
+    return normalizeUpdate(update);
+  }
+
+  private UpdateWorkflowExecutionRequest normalizeUpdate(UpdateWorkflowExecutionRequest request) {
+    UpdateWorkflowExecutionRequest.Builder normalized = request.toBuilder();
+    Meta.Builder meta = normalized.getRequestBuilder().getMetaBuilder();
+    meta.setUpdateId(router.ensureRequestId(meta.getUpdateId()));
+    switch (request.getWaitPolicy().getLifecycleStage()) {
+      case UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED,
+          UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_COMPLETED -> {}
+      case UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_UNSPECIFIED ->
+          normalized
+              .getWaitPolicyBuilder()
+              .setLifecycleStage(UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_COMPLETED);
+      case UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ADMITTED, UNRECOGNIZED ->
+          throw Errors.createInvalidArgument(
+              "The wait stage %s is not supported.", request.getWaitPolicy().getLifecycleStage());
+    }
+    UpdateHandler.checkRequest(normalized.build(), WorkflowLimits.DEFAULTS);
+    return normalized.build();
+  }
+}

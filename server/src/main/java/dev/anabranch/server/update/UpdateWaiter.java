@@ -1,0 +1,164 @@
+package dev.anabranch.server.update;
+
+import static io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage.UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED;
+import static io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage.UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ADMITTED;
+import static io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage.UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_COMPLETED;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.rpc.Code;
+import dev.anabranch.engine.run.CloseEvents;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.engine.update.Updates;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.state.CompletedUpdate;
+import dev.anabranch.protocol.state.PendingUpdate;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.UpdateRejected;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.workflow.LeaderCall;
+import io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage;
+import io.temporal.api.failure.v1.ApplicationFailureInfo;
+import io.temporal.api.failure.v1.Failure;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.update.v1.Outcome;
+import io.temporal.api.update.v1.UpdateRef;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Waits until one update reaches a stage, and reports its progress. It follows an update that
+ * continue-as-new moves to the next run.
+ */
+final class UpdateWaiter {
+  private static final Failure RUN_CLOSED_FAILURE =
+      Failure.newBuilder()
+          .setMessage(
+              "Workflow Update failed because the Workflow completed before the Update completed.")
+          .setSource("Server")
+          .setApplicationFailureInfo(
+              ApplicationFailureInfo.newBuilder()
+                  .setType("AcceptedUpdateCompletedWorkflow")
+                  .setNonRetryable(true))
+          .build();
+
+  private final LeaderCall call;
+  private final String updateId;
+  private final UpdateWorkflowExecutionLifecycleStage awaitedStage;
+
+  UpdateWaiter(
+      LeaderCall call, String updateId, UpdateWorkflowExecutionLifecycleStage awaitedStage) {
+    this.call = call;
+    this.updateId = updateId;
+    this.awaitedStage = awaitedStage;
+  }
+
+  /** Waits for an update that the same call admitted to the run {@code runId}. */
+  CompletableFuture<UpdateWorkflowExecutionResponse> awaitAdmittedUpdate(String runId) {
+    // A rollback removed the update, or its rejection has expired. A retry admits it again.
+    return awaitUpdate(
+        runId,
+        new ApiException(Code.UNAVAILABLE, "Update %s must be sent again.".formatted(updateId)));
+  }
+
+  /** Waits for an update of the run {@code runId}, or of the current run if that is empty. */
+  CompletableFuture<UpdateWorkflowExecutionResponse> findUpdate(String runId) {
+    return awaitUpdate(runId, Errors.createNotFound("update \"%s\" not found".formatted(updateId)));
+  }
+
+  private CompletableFuture<UpdateWorkflowExecutionResponse> awaitUpdate(
+      String runId, ApiException missingError) {
+    Partition partition = call.getPartition();
+    return partition
+        .awaitWorkflow(
+            call.getKey(),
+            snapshot -> isReady(snapshot.state().getRun(), runId),
+            call.getWaitTime())
+        .thenCompose(
+            snapshot ->
+                isNamedBy(snapshot.state().getRun(), runId)
+                    ? completedFuture(snapshot.state().getRun())
+                    : partition.readRun(call.getKey(), runId))
+        .thenCompose(run -> reportProgress(run, missingError));
+  }
+
+  private static boolean isNamedBy(RunState currentRun, String runId) {
+    return !currentRun.getRunId().isEmpty()
+        && (runId.isEmpty() || runId.equals(currentRun.getRunId()));
+  }
+
+  private boolean isReady(RunState currentRun, String runId) {
+    PendingUpdate update = Updates.findPendingUpdate(currentRun, updateId);
+    return update == null
+        || !isNamedBy(currentRun, runId)
+        || !Runs.isOpen(currentRun)
+        || getStage(update).getNumber() >= awaitedStage.getNumber();
+  }
+
+  private CompletableFuture<UpdateWorkflowExecutionResponse> reportProgress(
+      RunState run, ApiException missingError) {
+    CompletedUpdate completed = Updates.findCompletedUpdate(run, updateId);
+    if (completed != null) {
+      return readOutcome(run, completed).thenApply(outcome -> buildResponse(run, outcome));
+    }
+    PendingUpdate pending = Updates.findPendingUpdate(run, updateId);
+    if (pending == null) {
+      UpdateRejected rejected =
+          Runs.findFirst(run.getRejectedUpdatesList(), each -> each.getUpdateId().equals(updateId));
+      return rejected == null
+          ? failedFuture(missingError)
+          : completedFuture(buildResponse(run, toOutcome(rejected.getFailure())));
+    }
+    if (Runs.isOpen(run)) {
+      return completedFuture(createResponse(run).setStage(getStage(pending)).build());
+    }
+    if (Updates.isAccepted(pending)) {
+      return completedFuture(buildResponse(run, toOutcome(RUN_CLOSED_FAILURE)));
+    }
+    String nextRunId = CloseEvents.getNextRunId(run.getCloseEvent());
+    return nextRunId.isEmpty()
+        ? failedFuture(Errors.createRunClosed())
+        : awaitUpdate(nextRunId, missingError);
+  }
+
+  private CompletableFuture<Outcome> readOutcome(RunState run, CompletedUpdate update) {
+    return call.getPartition()
+        .getHistoryReader()
+        .readTransition(call.getKey(), update.getTransitionId())
+        .thenApply(
+            transition -> {
+              List<HistoryEvent> events = Transitions.getEvents(transition, run.getRunId());
+              HistoryEvent event =
+                  events.get((int) (update.getEventId() - events.getFirst().getEventId()));
+              return event.getWorkflowExecutionUpdateCompletedEventAttributes().getOutcome();
+            });
+  }
+
+  private static UpdateWorkflowExecutionLifecycleStage getStage(PendingUpdate update) {
+    return Updates.isAccepted(update)
+        ? UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ACCEPTED
+        : UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_ADMITTED;
+  }
+
+  private static Outcome toOutcome(Failure failure) {
+    return Outcome.newBuilder().setFailure(failure).build();
+  }
+
+  private UpdateWorkflowExecutionResponse buildResponse(RunState run, Outcome outcome) {
+    return createResponse(run)
+        .setStage(UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_COMPLETED)
+        .setOutcome(outcome)
+        .build();
+  }
+
+  private UpdateWorkflowExecutionResponse.Builder createResponse(RunState run) {
+    return UpdateWorkflowExecutionResponse.newBuilder()
+        .setUpdateRef(
+            UpdateRef.newBuilder()
+                .setWorkflowExecution(Runs.toExecution(call.getKey().workflowId(), run.getRunId()))
+                .setUpdateId(updateId));
+  }
+}
