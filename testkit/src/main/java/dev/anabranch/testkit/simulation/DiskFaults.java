@@ -138,11 +138,16 @@ final class DiskFaults {
     scheduleAction.accept(duration.plus(RESTART_DELAY), node::start);
   }
 
+  private static boolean reportsCorruption(Throwable cause) {
+    return cause instanceof StorageCorruptionException
+        || String.valueOf(cause.getMessage()).contains("corrupt");
+  }
+
   private boolean isInjectedFault(Throwable failure) {
     return Throwables.getCausalChain(failure).stream()
         .anyMatch(
             cause ->
                 cause instanceof VirtualDisk.InjectedFault
-                    || (cause instanceof StorageCorruptionException && !damagedSites.isEmpty()));
+                    || (!damagedSites.isEmpty() && reportsCorruption(cause)));
   }
 }

@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A workflow or activity task that a worker received, and the transition that started it. */
 record DispatchedTask(Message task, TaskToken token, StoredTransition startTransition) {
-  /** Returns the tasks in a response, eager ones included. Query-only tasks have no transition. */
+  /**
+   * Returns the tasks in a response, eager ones included. Query and eviction tasks have no
+   * transition.
+   */
   static List<DispatchedTask> extractTasks(CallRecord call, TransitionLedger ledger) {
     Message response = call.response();
     Stream<? extends Message> tasks =
@@ -42,7 +45,7 @@ record DispatchedTask(Message task, TaskToken token, StoredTransition startTrans
     ByteString tokenBytes =
         switch (task) {
           case PollActivityTaskQueueResponse activity -> activity.getTaskToken();
-          case PollWorkflowTaskQueueResponse workflow when !workflow.hasQuery() ->
+          case PollWorkflowTaskQueueResponse workflow when workflow.getStartedEventId() > 0 ->
               workflow.getTaskToken();
           default -> ByteString.EMPTY;
         };

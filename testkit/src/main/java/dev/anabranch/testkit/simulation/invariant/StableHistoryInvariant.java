@@ -2,6 +2,8 @@ package dev.anabranch.testkit.simulation.invariant;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import dev.anabranch.testkit.simulation.client.CallRecord;
 import dev.anabranch.testkit.simulation.client.TextPayloads;
 import dev.anabranch.testkit.simulation.ledger.RunEvent;
@@ -11,8 +13,10 @@ import dev.anabranch.testkit.simulation.ledger.WorkflowTree;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.QueryWorkflowRequest;
 import io.temporal.api.workflowservice.v1.QueryWorkflowResponse;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedResponse;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +35,9 @@ final class StableHistoryInvariant implements Invariant {
   /** The last event of the page that returned each token, by site and token. */
   private final Map<List<Object>, HistoryEvent> lastEventsByToken = new HashMap<>();
 
+  /** When each site last gave a worker a query of each workflow ID. */
+  private final Table<String, String, Long> queryDispatchNanos = TreeBasedTable.create();
+
   StableHistoryInvariant(TransitionLedger ledger) {
     this.ledger = ledger;
   }
@@ -43,6 +50,10 @@ final class StableHistoryInvariant implements Invariant {
     } else if (call.request() instanceof QueryWorkflowRequest request
         && call.response() instanceof QueryWorkflowResponse answer) {
       checkQueryAnswer(call, request, TextPayloads.decodeText(answer.getQueryResult()));
+    } else if (call.response() instanceof PollWorkflowTaskQueueResponse task) {
+      recordQueryDispatch(call, task);
+    } else if (call.response() instanceof RespondWorkflowTaskCompletedResponse completion) {
+      recordQueryDispatch(call, completion.getWorkflowTask());
     }
   }
 
@@ -106,10 +117,27 @@ final class StableHistoryInvariant implements Invariant {
         && run.getHistory().subList(firstIndex, endIndex).equals(storedEvents);
   }
 
+  private void recordQueryDispatch(CallRecord call, PollWorkflowTaskQueueResponse task) {
+    if (task.hasQuery() || task.getQueriesCount() > 0) {
+      queryDispatchNanos.put(
+          task.getWorkflowExecution().getWorkflowId(), call.site(), call.endNanos());
+    }
+  }
+
+  /** A standby site relays a query, so the answer reflects the site that dispatched it. */
   private void checkQueryAnswer(CallRecord call, QueryWorkflowRequest request, String answer) {
     WorkflowTree tree = ledger.getTree(request.getExecution().getWorkflowId());
+    List<StoredTransition> tips = new ArrayList<>();
+    queryDispatchNanos
+        .row(tree.getWorkflowId())
+        .forEach(
+            (site, dispatchNanos) -> {
+              if (dispatchNanos >= call.startNanos()) {
+                tips.addAll(tree.getTipsSince(site, call.startNanos()));
+              }
+            });
     List<String> validAnswers = new ArrayList<>();
-    for (StoredTransition tip : tree.getTipsSince(call.site(), call.startNanos())) {
+    for (StoredTransition tip : tips) {
       Stream.concat(
               tip.getEvents().stream().filter(RunEvent::closesRun),
               Stream.ofNullable(tip.findLastEvent()))

@@ -79,6 +79,10 @@ final class WorkflowExecutor {
   private void loadRun(PollWorkflowTaskQueueResponse task, Runnable releaseRun) {
     ScriptedRun cachedRun = cachedRuns.remove(getRunId(task));
     List<HistoryEvent> firstPage = task.getHistory().getEventsList();
+    if (firstPage.isEmpty() && !task.hasQuery()) {
+      failTask(task, releaseRun);
+      return;
+    }
     boolean isFullHistory = !firstPage.isEmpty() && firstPage.getFirst().getEventId() == 1;
     boolean usesCache = !isFullHistory || options.sdk() == WorkerOptions.Sdk.CORE;
     ScriptedRun run =
