@@ -1,0 +1,7 @@
+package dev.anabranch.testkit.check.record;
+
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.List;
+
+/** The history of a run of the winning branch, read after the faults have ended. */
+public record FinalRun(String workflowId, String runId, List<HistoryEvent> events) {}

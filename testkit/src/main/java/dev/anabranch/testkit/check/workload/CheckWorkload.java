@@ -1,0 +1,210 @@
+package dev.anabranch.testkit.check.workload;
+
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Multiset;
+import dev.anabranch.testkit.check.record.FinalRun;
+import dev.anabranch.testkit.check.record.Observation;
+import dev.anabranch.testkit.check.workload.CheckedWorkflow.Parameters;
+import dev.anabranch.testkit.client.Parallel;
+import dev.anabranch.testkit.client.SiteClient;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
+import io.temporal.worker.Worker;
+import io.temporal.worker.WorkerFactory;
+import io.temporal.worker.WorkerFactoryOptions;
+import io.temporal.worker.WorkerOptions;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Runs SDK workers and clients at every site, and records their calls. */
+public final class CheckWorkload implements AutoCloseable {
+  private static final int CONCURRENCY = 32;
+  private static final int STEPS_PER_RUN = 12;
+  private static final int MAX_STEP_MILLIS = 200;
+  private static final int POLLER_COUNT = 4;
+
+  private final Recorder recorder = new Recorder();
+  private final SiteConnections clients;
+  private final SiteConnections workerConnections;
+  private final List<WorkerFactory> workers = new ArrayList<>();
+  private final WriteRequests requests;
+  private final List<String> longLivedIds;
+  private final ClientTraffic traffic;
+
+  /** Each of the {@code workflowCount} long-lived workflows runs about one step per second. */
+  public CheckWorkload(Deployment deployment, int workflowCount, long seed) {
+    String prefix = "check-" + UUID.randomUUID().toString().substring(0, 6);
+    clients = new SiteConnections(deployment, recorder, false);
+    workerConnections = new SiteConnections(deployment, recorder, true);
+    requests = new WriteRequests(deployment.namespace(), prefix);
+    longLivedIds = IntStream.range(0, workflowCount).mapToObj(index -> prefix + "-" + index).toList();
+    traffic = new ClientTraffic(clients, recorder.getRuns(), requests, longLivedIds, seed);
+  }
+
+  public SiteConnections getClients() {
+    return clients;
+  }
+
+  public List<Observation> getObservations() {
+    return recorder.getObservations();
+  }
+
+  public Multiset<String> getUnexpectedErrors() {
+    return traffic.getUnexpectedErrors();
+  }
+
+  /** Starts the workers, the long-lived workflows and the client traffic. */
+  public void start() throws IOException {
+    workerConnections.getAllClients().forEach(client -> workers.add(startWorker(client)));
+    Parallel.runForRange(
+        longLivedIds.size(),
+        CONCURRENCY,
+        index -> {
+          // Unequal pauses leave some workflows untouched during a short failover.
+          Parameters parameters = new Parameters(STEPS_PER_RUN, 200 << (index % 6), 0);
+          var request = requests.createStart(longLivedIds.get(index), parameters);
+          clients.callActiveSite(client -> client.getWorkflowService().startWorkflowExecution(request));
+        });
+    traffic.start(longLivedIds.size());
+  }
+
+  public void stopTraffic() {
+    traffic.close();
+  }
+
+  public void finishLongLivedWorkflows() throws IOException {
+    Parallel.runForEach(
+        longLivedIds,
+        CONCURRENCY,
+        workflowId -> {
+          var request = requests.createFinishSignal(workflowId);
+          // A run that has closed too early fails the rules, with better evidence than an error.
+          callIgnoringNotFound(
+              () ->
+                  clients.callActiveSite(
+                      client -> client.getWorkflowService().signalWorkflowExecution(request)));
+        });
+  }
+
+  /** Returns the workflow IDs whose current run is open at {@code site}. */
+  public List<String> findOpenWorkflows(String site) throws IOException {
+    Queue<String> openIds = new ConcurrentLinkedQueue<>();
+    Parallel.runForEach(
+        recorder.getRuns().getWorkflowIds(),
+        CONCURRENCY,
+        workflowId ->
+            describeCurrentRun(site, workflowId)
+                .filter(Recorder::isOpen)
+                .ifPresent(_ -> openIds.add(workflowId)));
+    return List.copyOf(openIds);
+  }
+
+  /** Reads, at every site, each run that has been named, except those that rolled back. */
+  public ImmutableListMultimap<String, FinalRun> readFinalRuns() throws IOException {
+    ImmutableListMultimap.Builder<String, FinalRun> runsBySite = ImmutableListMultimap.builder();
+    List<String> workflowIds = recorder.getRuns().getWorkflowIds();
+    for (String site : clients.getSites()) {
+      Queue<FinalRun> runs = new ConcurrentLinkedQueue<>();
+      Parallel.runForEach(workflowIds, CONCURRENCY, id -> runs.addAll(readRuns(site, id)));
+      runsBySite.putAll(site, runs);
+    }
+    return runsBySite.build();
+  }
+
+  @Override
+  public void close() {
+    traffic.close();
+    workers.forEach(WorkerFactory::shutdownNow);
+    workerConnections.close();
+    clients.close();
+  }
+
+  /** Also reads the runs that no worker has seen but that another run's history names. */
+  private List<FinalRun> readRuns(String site, String workflowId) {
+    RunIndex index = recorder.getRuns();
+    List<FinalRun> runs = new ArrayList<>();
+    for (int position = 0; position < index.getRunIds(workflowId).size(); position++) {
+      String runId = index.getRunIds(workflowId).get(position);
+      List<HistoryEvent> events =
+          callIgnoringNotFound(
+                  () -> clients.callSite(site, client -> client.readHistory(workflowId, runId)))
+              .orElse(List.of());
+      if (!events.isEmpty() && !Recorder.isRollbackNotice(events.getLast())) {
+        runs.add(new FinalRun(workflowId, runId, events));
+        var started = events.getFirst().getWorkflowExecutionStartedEventAttributes();
+        var continued = events.getLast().getWorkflowExecutionContinuedAsNewEventAttributes();
+        index.addRun(workflowId, started.getContinuedExecutionRunId());
+        index.addRun(workflowId, continued.getNewExecutionRunId());
+      }
+    }
+    return runs;
+  }
+
+  private Optional<WorkflowExecutionInfo> describeCurrentRun(String site, String workflowId) {
+    DescribeWorkflowExecutionRequest request =
+        DescribeWorkflowExecutionRequest.newBuilder()
+            .setNamespace(requests.namespace())
+            .setExecution(ClientTraffic.createExecution(workflowId, ""))
+            .build();
+    return callIgnoringNotFound(
+        () ->
+            clients
+                .callSite(site, client -> client.getWorkflowService().describeWorkflowExecution(request))
+                .getWorkflowExecutionInfo());
+  }
+
+  private static <T> Optional<T> callIgnoringNotFound(Supplier<T> call) {
+    try {
+      return Optional.of(call.get());
+    } catch (StatusRuntimeException failure) {
+      if (failure.getStatus().getCode() == Status.Code.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw failure;
+    }
+  }
+
+  private WorkerFactory startWorker(SiteClient client) {
+    WorkerFactory factory =
+        WorkerFactory.newInstance(
+            client.getWorkflowClient(),
+            WorkerFactoryOptions.newBuilder().setUsingVirtualWorkflowThreads(true).build());
+    Worker worker =
+        factory.newWorker(
+            requests.taskQueue(),
+            WorkerOptions.newBuilder()
+                .setUsingVirtualThreads(true)
+                .setMaxConcurrentWorkflowTaskPollers(POLLER_COUNT)
+                .setMaxConcurrentActivityTaskPollers(POLLER_COUNT)
+                .setStickyQueueScheduleToStartTimeout(Duration.ofSeconds(2))
+                .setDefaultDeadlockDetectionTimeout(Duration.ofMinutes(1).toMillis())
+                .build());
+    worker.registerWorkflowImplementationTypes(CheckedWorkflowRunner.class);
+    worker.registerActivitiesImplementations(new UniqueResultStep());
+    factory.start();
+    return factory;
+  }
+
+  /** Takes a random time, so that steps are running whenever a fault occurs. */
+  private static final class UniqueResultStep implements CheckedWorkflow.Step {
+    @Override
+    public String executeStep(String input) {
+      int durationMillis = ThreadLocalRandom.current().nextInt(MAX_STEP_MILLIS);
+      LockSupport.parkNanos(Duration.ofMillis(durationMillis).toNanos());
+      return Long.toHexString(ThreadLocalRandom.current().nextLong());
+    }
+  }
+}
