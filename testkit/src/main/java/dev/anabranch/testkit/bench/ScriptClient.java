@@ -117,6 +117,10 @@ final class ScriptClient {
     }
   }
 
+  List<String> getFailures() {
+    return List.copyOf(failures);
+  }
+
   boolean hasFailures() {
     return failureCount.get() > 0;
   }
@@ -134,7 +138,7 @@ final class ScriptClient {
         checkedWorkflowCount.get(),
         ledger.getRepeatedStepCount(),
         failureCount.get(),
-        List.copyOf(failures));
+        getFailures());
   }
 
   private void recordCall(long intendedMicros) {

@@ -83,7 +83,7 @@ final class Pipe {
     } else if (receiver != null) {
       discardChunks();
     }
-    if (sender != null) {
+    if (sender != null && sender.isActive()) {
       sender.config().setAutoRead(!ended && bufferedBytes < BUFFER_LIMIT_BYTES);
     }
   }

@@ -39,6 +39,7 @@ public final class CheckWorkload implements AutoCloseable {
   private final Recorder recorder = new Recorder();
   private final SiteConnections clients;
   private final SiteConnections workerConnections;
+  private final SiteConnections unrecordedClients;
   private final List<WorkerFactory> workers = new ArrayList<>();
   private final WriteRequests requests;
   private final List<String> longLivedIds;
@@ -47,15 +48,25 @@ public final class CheckWorkload implements AutoCloseable {
   /** Each of the {@code workflowCount} long-lived workflows runs about one step per second. */
   public CheckWorkload(Deployment deployment, int workflowCount, long seed) {
     String prefix = "check-" + UUID.randomUUID().toString().substring(0, 6);
-    clients = new SiteConnections(deployment, recorder, false);
-    workerConnections = new SiteConnections(deployment, recorder, true);
+    clients = new SiteConnections(deployment, site -> List.of(new RecordingInterceptor(recorder, site, false)));
+    workerConnections = new SiteConnections(deployment, site -> List.of(new RecordingInterceptor(recorder, site, true)));
+    unrecordedClients = new SiteConnections(deployment, _ -> List.of());
     requests = new WriteRequests(deployment.namespace(), prefix);
     longLivedIds = IntStream.range(0, workflowCount).mapToObj(index -> prefix + "-" + index).toList();
     traffic = new ClientTraffic(clients, recorder.getRuns(), requests, longLivedIds, seed);
   }
 
-  public SiteConnections getClients() {
-    return clients;
+  /** Returns connections for calls that the rules are not to judge. */
+  public SiteConnections getUnrecordedClients() {
+    return unrecordedClients;
+  }
+
+  public boolean ownsWorkflow(String workflowId) {
+    return workflowId.startsWith(requests.taskQueue());
+  }
+
+  public WriteProbe startWriteProbe() {
+    return new WriteProbe(unrecordedClients, requests.namespace());
   }
 
   public List<Observation> getObservations() {
@@ -130,6 +141,7 @@ public final class CheckWorkload implements AutoCloseable {
     workers.forEach(WorkerFactory::shutdownNow);
     workerConnections.close();
     clients.close();
+    unrecordedClients.close();
   }
 
   /** Also reads the runs that no worker has seen but that another run's history names. */

@@ -2,6 +2,7 @@ package dev.anabranch.testkit.check.workload;
 
 import com.google.common.collect.ImmutableListMultimap;
 import dev.anabranch.testkit.client.SiteClient;
+import io.grpc.ClientInterceptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -11,7 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
-/** Recorded client connections to every address of a deployment. */
+/** Connections to every address of a deployment. */
 public final class SiteConnections implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(1);
@@ -21,15 +22,15 @@ public final class SiteConnections implements AutoCloseable {
 
   private final ImmutableListMultimap<String, SiteClient> clientsBySite;
 
-  SiteConnections(Deployment deployment, Recorder recorder, boolean isWorker) {
+  SiteConnections(Deployment deployment, Function<String, List<ClientInterceptor>> interceptorsOfSite) {
     ImmutableListMultimap.Builder<String, SiteClient> clients = ImmutableListMultimap.builder();
     deployment
         .addressesBySite()
         .forEach(
             (site, addresses) -> {
-              RecordingInterceptor interceptor = new RecordingInterceptor(recorder, site, isWorker);
+              ClientInterceptor[] interceptors = interceptorsOfSite.apply(site).toArray(ClientInterceptor[]::new);
               for (String address : addresses) {
-                clients.put(site, new SiteClient(address, deployment.namespace(), interceptor));
+                clients.put(site, new SiteClient(address, deployment.namespace(), interceptors));
               }
             });
     clientsBySite = clients.build();
@@ -44,7 +45,7 @@ public final class SiteConnections implements AutoCloseable {
     return clientsBySite.keySet().asList();
   }
 
-  List<SiteClient> getAllClients() {
+  public List<SiteClient> getAllClients() {
     return clientsBySite.values().asList();
   }
 
@@ -77,7 +78,7 @@ public final class SiteConnections implements AutoCloseable {
       } catch (StatusRuntimeException failure) {
         boolean isStandby =
             sites.size() > 1 && failure.getStatus().getCode() == Status.Code.FAILED_PRECONDITION;
-        if (!(isTransient(failure) || isStandby) || System.nanoTime() - deadlineNanos > 0) {
+        if (!(isTransient(failure) || isStandby) || Thread.currentThread().isInterrupted() || System.nanoTime() - deadlineNanos > 0) {
           throw failure;
         }
         if (attempt % sites.size() == 0) {

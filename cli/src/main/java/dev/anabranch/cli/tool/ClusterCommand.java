@@ -1,4 +1,8 @@
-package dev.anabranch.cli;
+package dev.anabranch.cli.tool;
+
+import dev.anabranch.cli.DurationConverter;
+import dev.anabranch.cli.OutputOptions;
+import dev.anabranch.cli.TextTable;
 
 import dev.anabranch.testkit.cluster.ClusterStatus;
 import dev.anabranch.testkit.cluster.LocalCluster;
@@ -26,7 +30,7 @@ import picocli.CommandLine.Parameters;
       "  anabranch cluster restart east --dir sites",
       "  anabranch cluster down --dir sites"
     })
-final class ClusterCommand {
+public final class ClusterCommand {
   /** The options of every subcommand that acts on an existing cluster. */
   static class ClusterSelection {
     @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The cluster.")

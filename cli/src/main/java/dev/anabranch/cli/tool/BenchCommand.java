@@ -1,4 +1,8 @@
-package dev.anabranch.cli;
+package dev.anabranch.cli.tool;
+
+import dev.anabranch.cli.DurationConverter;
+import dev.anabranch.cli.OutputOptions;
+import dev.anabranch.cli.TextTable;
 
 import dev.anabranch.testkit.bench.BenchOptions;
 import dev.anabranch.testkit.bench.BenchReport;
@@ -35,7 +39,7 @@ import picocli.CommandLine.Option;
       "  anabranch bench --dir sites --rate 1000,2000,4000 --chart latency.svg",
       "  anabranch bench --address 127.0.0.1:7233 --server-pid 4711 --workload signals"
     })
-final class BenchCommand implements Callable<Integer> {
+public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--address",
       split = ",",

@@ -1,4 +1,8 @@
-package dev.anabranch.cli;
+package dev.anabranch.cli.tool;
+
+import dev.anabranch.cli.DurationConverter;
+import dev.anabranch.cli.OutputOptions;
+import dev.anabranch.cli.TextTable;
 
 import com.google.common.base.Splitter;
 import dev.anabranch.testkit.cluster.ClusterOptions;
@@ -92,20 +96,7 @@ final class ClusterUpCommand implements Callable<Integer> {
       description = "Relay traffic inside a site too, so that single nodes can be cut off.")
   private boolean relayNodeLinks;
 
-  @Option(
-      names = "--jvm-option",
-      paramLabel = "OPTION",
-      showDefaultValue = Visibility.NEVER,
-      description = "A JVM option for each node, such as --jvm-option=-Xmx2g.")
-  private List<String> jvmOptions = new ArrayList<>();
-
-  @Option(
-      names = "--set",
-      paramLabel = "KEY=VALUE",
-      showDefaultValue = Visibility.NEVER,
-      description = "A value for each node's configuration, such as log.level=debug.")
-  private Map<String, String> settings = new LinkedHashMap<>();
-
+  @Mixin private NodeOptions nodeOptions;
   @Mixin private OutputOptions output;
 
   @Override
@@ -126,7 +117,9 @@ final class ClusterUpCommand implements Callable<Integer> {
   }
 
   private ClusterOptions createOptions() {
-    return ClusterOptions.newBuilder()
+    ClusterOptions.Builder options = ClusterOptions.newBuilder();
+    nodeOptions.applyTo(options);
+    return options
         .setSize(siteCount, nodesPerSite)
         .setBasePort(basePort)
         .setPartitionCount(
@@ -134,8 +127,6 @@ final class ClusterUpCommand implements Callable<Integer> {
         .setRoundTrips(delay.min(), delay.max())
         .setLinkQuality(jitter, lossRate, megabitsPerSecond * 1_000_000)
         .setRelayNodeLinks(relayNodeLinks)
-        .addJvmOptions(jvmOptions)
-        .addSettings(settings)
         .build();
   }
 

@@ -1,0 +1,190 @@
+package dev.anabranch.cli.tool;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import dev.anabranch.cli.OutputOptions;
+import dev.anabranch.cli.TextTable;
+import dev.anabranch.testkit.check.CheckReport;
+import dev.anabranch.testkit.check.Checker;
+import dev.anabranch.testkit.check.Scenario;
+import dev.anabranch.testkit.check.scenario.FailoverScenario;
+import dev.anabranch.testkit.check.scenario.NodeFault;
+import dev.anabranch.testkit.check.scenario.NodeFaultScenario;
+import dev.anabranch.testkit.check.scenario.StrandedStormScenario;
+import dev.anabranch.testkit.check.workload.Deployment;
+import dev.anabranch.testkit.client.ProgressLog;
+import dev.anabranch.testkit.cluster.ClusterOptions;
+import dev.anabranch.testkit.cluster.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "check",
+    description = "Inject faults under load, and check what clients saw against each promise.",
+    footer = {
+      "",
+      "Examples:",
+      "  anabranch check --scenario failover --seed 7",
+      "  anabranch check --scenario stranded-storm --scale 1",
+      "  anabranch check --scenario external --duration 5m \\",
+      "      --site east=e1:7233,e2:7233 --site central=c1:7233 --site west=w1:7233"
+    })
+public final class CheckCommand implements Callable<Integer> {
+  enum ScenarioName {
+    FAILOVER,
+    STRANDED_STORM,
+    NODE_FAULTS,
+    SINGLE_SITE,
+    EXTERNAL;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+  }
+
+  @Option(
+      names = "--scenario",
+      required = true,
+      paramLabel = "NAME",
+      description = "${COMPLETION-CANDIDATES}.")
+  private ScenarioName scenario;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Selects the faults and the traffic. Default: ${DEFAULT-VALUE}.")
+  private long seed = 1;
+
+  @Option(
+      names = "--load",
+      paramLabel = "N",
+      description = "Workflows, and client calls per second and site. Default: ${DEFAULT-VALUE}.")
+  private int workflowCount = 40;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "Data, logs and the record. Default: temporary, and kept after a failure.")
+  private @Nullable Path directory;
+
+  @Option(names = "--base-port", paramLabel = "PORT", description = "Default: free ports.")
+  private int basePort;
+
+  @Mixin private NodeOptions nodeOptions;
+
+  @Option(
+      names = "--fault",
+      split = ",",
+      paramLabel = "NAME",
+      description = "node-faults, single-site: only these of ${COMPLETION-CANDIDATES}.")
+  private List<NodeFault> nodeFaults = new ArrayList<>();
+
+  @Option(
+      names = "--scale",
+      paramLabel = "FACTOR",
+      description = "stranded-storm: 1 strands 1.2 million events. Default: ${DEFAULT-VALUE}.")
+  private double scale = 0.02;
+
+  @Option(
+      names = "--site",
+      paramLabel = "NAME=ADDRESS[,ADDRESS]",
+      description = "external: a site and its client addresses.")
+  private Map<String, String> sites = new LinkedHashMap<>();
+
+  @Option(names = "--namespace", paramLabel = "NAME", description = "external: default 'default'.")
+  private String namespace = LocalCluster.NAMESPACE;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "DURATION",
+      defaultValue = "1m",
+      description = "external: the time for your faults. Default: ${DEFAULT-VALUE}.")
+  private Duration duration;
+
+  @Option(
+      names = "--clock-tolerance",
+      paramLabel = "DURATION",
+      defaultValue = "100ms",
+      description = "external: the largest clock error of a server. Default: ${DEFAULT-VALUE}.")
+  private Duration clockTolerance;
+
+  @Mixin private OutputOptions output;
+
+  @Override
+  public Integer call() throws IOException {
+    checkArgument(workflowCount > 0, "--load is %s, expected at least 1", workflowCount);
+    checkArgument(
+        sites.isEmpty() != (scenario == ScenarioName.EXTERNAL),
+        "--site is required for the scenario external, and not allowed for the others");
+    WorkDirectory workDirectory = WorkDirectory.create(directory, "check");
+    CheckReport report =
+        runScenario(
+            new Checker(
+                seed, workflowCount, workDirectory.path(), new ProgressLog(output::printProgress)));
+    output.print(report, writer -> printReport(report, writer));
+    if (!report.hasPassed()) {
+      output.printProgress("The logs and the record are in " + workDirectory.path());
+      return ExitCode.SOFTWARE;
+    }
+    workDirectory.deleteIfTemporary();
+    return ExitCode.OK;
+  }
+
+  private CheckReport runScenario(Checker checker) throws IOException {
+    List<NodeFault> faults = nodeFaults.isEmpty() ? List.of(NodeFault.values()) : nodeFaults;
+    return switch (scenario) {
+      case FAILOVER -> checkLocally(checker, new FailoverScenario());
+      case STRANDED_STORM -> checkLocally(checker, new StrandedStormScenario(scale));
+      case NODE_FAULTS -> checkLocally(checker, new NodeFaultScenario(3, faults));
+      case SINGLE_SITE -> checkLocally(checker, new NodeFaultScenario(1, faults));
+      case EXTERNAL -> {
+        Map<String, List<String>> addresses = new LinkedHashMap<>();
+        sites.forEach((site, text) -> addresses.put(site, Splitter.on(',').splitToList(text)));
+        yield checker.checkDeployment(new Deployment(namespace, addresses), duration, clockTolerance);
+      }
+    };
+  }
+
+  private CheckReport checkLocally(Checker checker, Scenario localScenario) throws IOException {
+    ClusterOptions.Builder options = ClusterOptions.newBuilder().setBasePort(basePort);
+    nodeOptions.applyTo(options);
+    return checker.checkLocalCluster(localScenario, options);
+  }
+
+  private static void printReport(CheckReport report, PrintWriter writer) {
+    writer.println();
+    TextTable evidence = new TextTable("OBSERVED", "");
+    report.counts().forEach(evidence::addRow);
+    for (CheckReport.Measurement measurement : report.measurements()) {
+      String value = String.format(Locale.ROOT, "%.1f", measurement.value()).replace(".0", "");
+      evidence.addRow(measurement.name(), value + " " + measurement.unit());
+    }
+    evidence.print(writer);
+    writer.println();
+    for (CheckReport.Verdict verdict : report.verdicts()) {
+      int count = verdict.violationCount();
+      String outcome = count == 0 ? "ok" : count + " violations";
+      writer.printf("%-54s%s%n", verdict.promise().getStatement(), outcome);
+      verdict.examples().forEach(example -> writer.println("     " + example));
+    }
+    report.errors().forEach(error -> writer.println("error: " + error));
+    writer.printf(
+        "%n%s: scenario %s, seed %d%n",
+        report.hasPassed() ? "PASSED" : "FAILED", report.scenario(), report.seed());
+  }
+}

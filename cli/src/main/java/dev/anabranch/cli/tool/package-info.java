@@ -1,0 +1,5 @@
+/** The commands that run the testkit: local clusters, the demo, load and checks. */
+@NullMarked
+package dev.anabranch.cli.tool;
+
+import org.jspecify.annotations.NullMarked;

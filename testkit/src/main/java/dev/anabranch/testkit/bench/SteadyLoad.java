@@ -1,0 +1,46 @@
+package dev.anabranch.testkit.bench;
+
+import dev.anabranch.testkit.client.LatencySummary;
+import dev.anabranch.testkit.client.SiteClient;
+import java.util.List;
+import java.util.UUID;
+
+/** The warm workload at a fixed rate in the background, for measuring how other work affects it. */
+public final class SteadyLoad implements AutoCloseable {
+  private static final int MAX_STEP_COUNT = 40;
+  private static final int POLLER_COUNT = 16;
+  private static final int CACHE_SIZE = 10_000;
+
+  private final StepLedger ledger = new StepLedger();
+  private final List<SiteClient> sites;
+  private final List<ProtocolWorker> workers;
+  private final ScriptClient client;
+  private final LoadSource load;
+
+  public SteadyLoad(List<String> addresses, String namespace, double stepsPerSecond) {
+    String taskQueue = "steady-" + UUID.randomUUID();
+    BenchWorker.Settings settings = new BenchWorker.Settings(taskQueue, POLLER_COUNT, CACHE_SIZE);
+    sites = addresses.stream().map(address -> new SiteClient(address, namespace)).toList();
+    workers = sites.stream().map(site -> new ProtocolWorker(site, ledger, settings)).toList();
+    client = new ScriptClient(sites, ledger, taskQueue);
+    load = new LoadSource(StartWorkload.createWarm(client, MAX_STEP_COUNT), client, ledger);
+    load.startOpenLoop(stepsPerSecond);
+  }
+
+  /** Returns the step latency since the previous call. */
+  public LatencySummary takeStepLatency() {
+    return LatencySummary.summarizeMicros(ledger.takeStepLatencyMicros());
+  }
+
+  /** Returns the first few wrong results and failed calls. Complete after {@link #close}. */
+  public List<String> getFailures() {
+    return client.getFailures();
+  }
+
+  @Override
+  public void close() {
+    load.close();
+    workers.forEach(BenchWorker::close);
+    sites.forEach(SiteClient::close);
+  }
+}

@@ -1,0 +1,171 @@
+package dev.anabranch.testkit.check;
+
+import com.google.common.collect.ImmutableListMultimap;
+import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
+import dev.anabranch.testkit.check.CheckReport.Verdict;
+import dev.anabranch.testkit.check.record.CheckRecord;
+import dev.anabranch.testkit.check.record.PublishedReports;
+import dev.anabranch.testkit.check.record.PublishedReports.SiteRollback;
+import dev.anabranch.testkit.check.record.TextPayloads;
+import dev.anabranch.testkit.check.rule.Promise;
+import dev.anabranch.testkit.check.workload.CheckWorkload;
+import dev.anabranch.testkit.check.workload.Deployment;
+import dev.anabranch.testkit.client.DeploymentReports;
+import dev.anabranch.testkit.client.ProgressLog;
+import dev.anabranch.testkit.cluster.ClusterOptions;
+import dev.anabranch.testkit.cluster.ClusterStatus;
+import dev.anabranch.testkit.cluster.LocalCluster;
+import dev.anabranch.testkit.cluster.Polling;
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Runs the workload through a scenario, lets the sites converge, and judges the record.
+ *
+ * @param workflowCount the number of long-lived workflows, and of client calls per second and site
+ * @param directory receives the local cluster, and the record if the check fails
+ */
+public record Checker(long seed, int workflowCount, Path directory, ProgressLog log) {
+  private static final int MAX_EXAMPLE_COUNT = 5;
+  private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(1);
+
+  /** Local processes share one clock. This covers the rounding to milliseconds. */
+  private static final Duration LOCAL_CLOCK_TOLERANCE = Duration.ofMillis(2);
+
+  /** Starts a cluster with {@code options}, as the scenario modifies them, and checks it. */
+  public CheckReport checkLocalCluster(Scenario scenario, ClusterOptions.Builder options)
+      throws IOException {
+    scenario.configureCluster(options);
+    log.printLine("Starting a cluster in %s", directory);
+    try (LocalCluster cluster =
+        LocalCluster.create(directory, options.build(), LocalCluster.Lifetime.THIS_PROCESS)) {
+      Map<String, List<String>> addressesBySite = new LinkedHashMap<>();
+      for (ClusterStatus.Site site : cluster.getStatus().sites()) {
+        addressesBySite.put(site.name(), site.nodes().stream().map(ClusterStatus.Node::address).toList());
+      }
+      Deployment deployment = new Deployment(LocalCluster.NAMESPACE, addressesBySite);
+      return runCheck(
+          scenario.getName(),
+          deployment,
+          LOCAL_CLOCK_TOLERANCE,
+          run -> {
+            scenario.injectFaults(cluster, run);
+            for (String site : deployment.getSites()) {
+              cluster.waitUntilReady(site);
+            }
+          });
+    }
+  }
+
+  /** Checks a running deployment, whose operator injects faults during {@code duration}. */
+  public CheckReport checkDeployment(Deployment deployment, Duration duration, Duration clockTolerance)
+      throws IOException {
+    return runCheck(
+        "external",
+        deployment,
+        clockTolerance,
+        _ -> {
+          log.printLine("Inject faults now, and end them within %d s", duration.toSeconds());
+          Polling.sleepFor(duration);
+        });
+  }
+
+  private interface FaultPhase {
+    void injectFaults(CheckRun run) throws IOException;
+  }
+
+  private CheckReport runCheck(
+      String name, Deployment deployment, Duration clockTolerance, FaultPhase faults)
+      throws IOException {
+    try (CheckWorkload workload = new CheckWorkload(deployment, workflowCount, seed)) {
+      CheckRun run = new CheckRun(deployment, workload, seed, log);
+      try {
+        run.waitForActiveSite();
+        log.printLine("Starting %d workflows and the client traffic", workflowCount);
+        workload.start();
+        run.runWorkloadFor(2_000);
+        faults.injectFaults(run);
+        finishWorkload(workload, run);
+        return judgeRecord(name, collectRecord(workload, run, clockTolerance), run);
+      } catch (IOException | StatusRuntimeException failure) {
+        run.addError("the check could not finish: " + failure.getMessage());
+        return new CheckReport(name, seed, List.of(), run.getErrors(), Map.of(), run.getMeasurements());
+      }
+    }
+  }
+
+  private void finishWorkload(CheckWorkload workload, CheckRun run) throws IOException {
+    log.printLine("Waiting for the sites to converge and the workflows to complete");
+    workload.stopTraffic();
+    workload.getUnexpectedErrors().forEachEntry((error, count) -> run.addError(count + " x " + error));
+    String activeSite = run.waitForActiveSite();
+    run.getReports().waitUntilReconciled();
+    workload.finishLongLivedWorkflows();
+    // A run that stays open is not an error here, because ConvergenceRule reports it.
+    long deadlineNanos = System.nanoTime() + COMPLETION_TIMEOUT.toNanos();
+    while (!workload.findOpenWorkflows(activeSite).isEmpty() && System.nanoTime() < deadlineNanos) {
+      Polling.sleepFor(Duration.ofMillis(500));
+    }
+    run.getReports().waitUntilReconciled();
+  }
+
+  private CheckRecord collectRecord(CheckWorkload workload, CheckRun run, Duration clockTolerance)
+      throws IOException {
+    log.printLine("Reading all histories and reports from every site");
+    var finalRuns = workload.readFinalRuns();
+    DeploymentReports reports = run.getReports();
+    ImmutableListMultimap.Builder<String, SiteRollback> rollbacks = ImmutableListMultimap.builder();
+    for (String site : reports.sites()) {
+      reports
+          .listRollbacks(site)
+          .forEach(rollback -> rollbacks.put(rollback.getWorkflowId(), new SiteRollback(site, rollback)));
+    }
+    String activeSite = run.waitForActiveSite();
+    Set<String> lateSignals =
+        reports.listLateSignals(activeSite).stream()
+            .filter(signal -> workload.ownsWorkflow(signal.getWorkflowId()))
+            .map(signal -> signal.getInput().getEvent().getWorkflowExecutionSignaledEventAttributes())
+            .map(signal -> TextPayloads.decodeText(signal.getInput()))
+            .collect(Collectors.toSet());
+    DescribeNamespaceResponse namespace = reports.describeNamespace(activeSite);
+    namespace
+        .getReconciliation()
+        .getQuarantinedWorkflowsList()
+        .forEach(workflow -> run.addError(workflow.getWorkflowId() + " is quarantined: " + workflow.getReason()));
+    return new CheckRecord(
+        workload.getObservations(),
+        run.getIsolations(),
+        finalRuns,
+        new PublishedReports(namespace, rollbacks.build(), lateSignals),
+        clockTolerance);
+  }
+
+  private CheckReport judgeRecord(String name, CheckRecord record, CheckRun run) throws IOException {
+    List<Verdict> verdicts = new ArrayList<>();
+    for (Promise promise : Promise.values()) {
+      List<String> violations = promise.findViolations(record);
+      List<String> examples = violations.stream().limit(MAX_EXAMPLE_COUNT).toList();
+      verdicts.add(new Verdict(promise, violations.size(), examples));
+    }
+    CheckReport report =
+        new CheckReport(
+            name,
+            seed,
+            verdicts,
+            run.getErrors(),
+            RecordSummary.countEvidence(record),
+            run.getMeasurements());
+    if (!report.hasPassed()) {
+      RecordSummary.writeRecord(record, directory.resolve("record.txt"));
+    }
+    return report;
+  }
+}

@@ -1,0 +1,106 @@
+package dev.anabranch.testkit.check.scenario;
+
+import dev.anabranch.testkit.check.CheckRun;
+import dev.anabranch.testkit.cluster.LocalCluster;
+import dev.anabranch.testkit.link.LinkFault;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+
+/** Carries out a {@link NodeFault} at a site of three nodes, and ends it. */
+record NodeFaultInjector(LocalCluster cluster, CheckRun run, String site) {
+  /** Longer than an election, so that the other nodes take over during the fault. */
+  private static final int OUTAGE_MILLIS = 4_000;
+
+  void injectFault(NodeFault fault) throws IOException {
+    List<String> nodes = new ArrayList<>(List.of(site + "-1", site + "-2", site + "-3"));
+    Collections.shuffle(nodes, run.getRandom());
+    String node = nodes.getFirst();
+    run.getLog().printLine("%s at %s", fault, fault == NodeFault.SITE_CRASH ? site : node);
+    switch (fault) {
+      case KILL -> measureOutage(fault, () -> cluster.kill(node));
+      case RESTART -> run.measureWritePause("node restart", () -> cluster.stop(node));
+      case PAUSE -> measureOutage(fault, () -> cluster.pause(node));
+      case ISOLATION -> measureOutage(fault, () -> cluster.isolate(node));
+      case ONE_WAY_CUT -> measureOutage(fault, () -> cluster.addFaults(createOneWayCut(node)));
+      case EMPTY_DISK -> cluster.wipe(node);
+      case OLD_DISK -> {
+        Path copy = copyDisk(node);
+        run.runWorkloadFor(2_000);
+        restoreDisk(node, copy);
+      }
+      case TORN_LOG -> {
+        cluster.kill(node);
+        DiskFaults.tearLog(cluster.getDataDirectory(node), run.getRandom());
+      }
+      case CORRUPT_FILE -> {
+        cluster.kill(node);
+        Path file = DiskFaults.corruptFile(cluster.getDataDirectory(node), run.getRandom());
+        run.getLog().printLine("Changed one byte of %s", file.getFileName());
+      }
+      case LOST_MAJORITY_DISK -> loseMajorityDisk(node, nodes.get(1), nodes.get(2));
+      case SITE_CRASH -> cluster.kill(site);
+    }
+    cluster.heal();
+    cluster.resume(site);
+    cluster.start(site);
+  }
+
+  private void measureOutage(NodeFault fault, CheckRun.Action injection) throws IOException {
+    run.measureWritePause(
+        "node " + fault.name().toLowerCase(Locale.ROOT).replace('_', ' '),
+        () -> {
+          injection.run();
+          run.runWorkloadFor(OUTAGE_MILLIS);
+        });
+  }
+
+  private LinkFault createOneWayCut(String node) {
+    return run.getRandom().nextBoolean()
+        ? new LinkFault(LinkFault.Kind.CUT, node, LinkFault.OTHERS)
+        : new LinkFault(LinkFault.Kind.CUT, LinkFault.OTHERS, node);
+  }
+
+  /** The two nodes that run at the end form a majority, and neither has the latest writes. */
+  private void loseMajorityDisk(String damagedNode, String witnessNode, String laggingNode)
+      throws IOException {
+    Path copy = copyDisk(damagedNode);
+    cluster.kill(laggingNode);
+    run.runWorkloadFor(2_000);
+    run.waitForActiveSite();
+    run.runWorkloadFor(2_000);
+    cluster.kill(witnessNode);
+    if (run.getRandom().nextBoolean()) {
+      restoreDisk(damagedNode, copy);
+    } else {
+      cluster.wipe(damagedNode);
+    }
+    cluster.start(damagedNode);
+    cluster.start(laggingNode);
+    run.runWorkloadFor(3 * OUTAGE_MILLIS);
+  }
+
+  private Path copyDisk(String node) throws IOException {
+    Path dataDirectory = cluster.getDataDirectory(node);
+    Path copy = Files.createTempDirectory(dataDirectory.resolveSibling(""), "copy").resolve("data");
+    if (run.getRandom().nextBoolean()) {
+      cluster.pause(node);
+    } else {
+      cluster.kill(node);
+    }
+    DiskFaults.copyDirectory(dataDirectory, copy);
+    cluster.resume(node);
+    cluster.start(node);
+    cluster.waitUntilReady(node);
+    return copy;
+  }
+
+  private void restoreDisk(String node, Path copy) throws IOException {
+    cluster.wipe(node);
+    Files.move(copy, cluster.getDataDirectory(node));
+  }
+}
