@@ -120,6 +120,12 @@
         <artifactId>temporal-sdk</artifactId>
         <version>${temporal.version}</version>
       </dependency>
+      <!-- gRPC would otherwise select the Android variant. -->
+      <dependency>
+        <groupId>com.google.guava</groupId>
+        <artifactId>guava</artifactId>
+        <version>33.7.2-jre</version>
+      </dependency>
       <dependency>
         <groupId>org.rocksdb</groupId>
         <artifactId>rocksdbjni</artifactId>

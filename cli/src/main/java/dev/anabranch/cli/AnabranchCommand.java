@@ -7,6 +7,10 @@ import dev.anabranch.cli.server.DevCommand;
 import dev.anabranch.cli.server.NodeCommand;
 import dev.anabranch.cli.server.SecurityCommand;
 import dev.anabranch.cli.server.ServerCommand;
+import dev.anabranch.cli.tool.BenchCommand;
+import dev.anabranch.cli.tool.CheckCommand;
+import dev.anabranch.cli.tool.ClusterCommand;
+import dev.anabranch.cli.tool.DemoCommand;
 import java.time.Duration;
 import java.util.Objects;
 import picocli.AutoComplete.GenerateCompletion;
@@ -27,6 +31,7 @@ import picocli.CommandLine.ScopeType;
     usageHelpAutoWidth = true,
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      DemoCommand.class,
       DevCommand.class,
       ServerCommand.class,
       NodeCommand.class,
@@ -36,6 +41,7 @@ import picocli.CommandLine.ScopeType;
       WorkflowCommand.class,
       ClusterCommand.class,
       BenchCommand.class,
+      CheckCommand.class,
       SimulateCommand.class,
       HelpCommand.class,
     })

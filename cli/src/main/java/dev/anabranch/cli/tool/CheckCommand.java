@@ -155,7 +155,8 @@ public final class CheckCommand implements Callable<Integer> {
       case EXTERNAL -> {
         Map<String, List<String>> addresses = new LinkedHashMap<>();
         sites.forEach((site, text) -> addresses.put(site, Splitter.on(',').splitToList(text)));
-        yield checker.checkDeployment(new Deployment(namespace, addresses), duration, clockTolerance);
+        yield checker.checkDeployment(
+            new Deployment(namespace, addresses), duration, clockTolerance);
       }
     };
   }

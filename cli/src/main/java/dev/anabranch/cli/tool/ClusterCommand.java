@@ -1,9 +1,7 @@
 package dev.anabranch.cli.tool;
 
-import dev.anabranch.cli.DurationConverter;
 import dev.anabranch.cli.OutputOptions;
 import dev.anabranch.cli.TextTable;
-
 import dev.anabranch.testkit.cluster.ClusterStatus;
 import dev.anabranch.testkit.cluster.LocalCluster;
 import dev.anabranch.testkit.link.LinkFault;

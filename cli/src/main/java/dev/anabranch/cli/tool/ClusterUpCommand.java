@@ -1,24 +1,18 @@
 package dev.anabranch.cli.tool;
 
+import com.google.common.base.Splitter;
 import dev.anabranch.cli.DurationConverter;
 import dev.anabranch.cli.OutputOptions;
-import dev.anabranch.cli.TextTable;
-
-import com.google.common.base.Splitter;
 import dev.anabranch.testkit.cluster.ClusterOptions;
 import dev.anabranch.testkit.cluster.LocalCluster;
 import dev.anabranch.testkit.cluster.LocalCluster.Lifetime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

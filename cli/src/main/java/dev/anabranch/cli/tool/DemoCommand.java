@@ -61,7 +61,8 @@ public final class DemoCommand implements Callable<Integer> {
     table.addRow("Signals re-injected", rollbacks.reinjectedInputCount());
     table.addRow(
         "Steps repeated",
-        "%d of %d; each had its idempotency key".formatted(report.repeatedStepCount(), report.stepCount()));
+        "%d of %d; each had its idempotency key"
+            .formatted(report.repeatedStepCount(), report.stepCount()));
     table.print(writer);
     writer.printf("%nThe history tree of %s:%n", report.forkedWorkflowId());
     BranchTreePrinter.printTree(report.forkedHistory(), writer);

@@ -95,7 +95,8 @@ public final class CheckRun {
             .setForce(force)
             .setReason("check")
             .build();
-    getClients().callSite(targetSite, client -> client.getAdminService().failoverNamespace(request));
+    getClients()
+        .callSite(targetSite, client -> client.getAdminService().failoverNamespace(request));
     reports.waitForActiveSite(List.of(targetSite));
   }
 
@@ -114,7 +115,8 @@ public final class CheckRun {
         WAIT_TIMEOUT,
         () -> findFirstSavedStep(newSite, failureMillis).isPresent());
     long savedMillis = findFirstSavedStep(newSite, failureMillis).orElseThrow();
-    addMeasurement(name + ": first saved step elsewhere", (double) (savedMillis - failureMillis), "ms");
+    addMeasurement(
+        name + ": first saved step elsewhere", (double) (savedMillis - failureMillis), "ms");
   }
 
   public void addMeasurement(String name, double value, String unit) {

@@ -49,7 +49,8 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
         LocalCluster.create(directory, options.build(), LocalCluster.Lifetime.THIS_PROCESS)) {
       Map<String, List<String>> addressesBySite = new LinkedHashMap<>();
       for (ClusterStatus.Site site : cluster.getStatus().sites()) {
-        addressesBySite.put(site.name(), site.nodes().stream().map(ClusterStatus.Node::address).toList());
+        addressesBySite.put(
+            site.name(), site.nodes().stream().map(ClusterStatus.Node::address).toList());
       }
       Deployment deployment = new Deployment(LocalCluster.NAMESPACE, addressesBySite);
       return runCheck(
@@ -66,8 +67,8 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
   }
 
   /** Checks a running deployment, whose operator injects faults during {@code duration}. */
-  public CheckReport checkDeployment(Deployment deployment, Duration duration, Duration clockTolerance)
-      throws IOException {
+  public CheckReport checkDeployment(
+      Deployment deployment, Duration duration, Duration clockTolerance) throws IOException {
     return runCheck(
         "external",
         deployment,
@@ -97,7 +98,8 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
         return judgeRecord(name, collectRecord(workload, run, clockTolerance), run);
       } catch (IOException | StatusRuntimeException failure) {
         run.addError("the check could not finish: " + failure.getMessage());
-        return new CheckReport(name, seed, List.of(), run.getErrors(), Map.of(), run.getMeasurements());
+        return new CheckReport(
+            name, seed, List.of(), run.getErrors(), Map.of(), run.getMeasurements());
       }
     }
   }
@@ -105,7 +107,9 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
   private void finishWorkload(CheckWorkload workload, CheckRun run) throws IOException {
     log.printLine("Waiting for the sites to converge and the workflows to complete");
     workload.stopTraffic();
-    workload.getUnexpectedErrors().forEachEntry((error, count) -> run.addError(count + " x " + error));
+    workload
+        .getUnexpectedErrors()
+        .forEachEntry((error, count) -> run.addError(count + " x " + error));
     String activeSite = run.waitForActiveSite();
     run.getReports().waitUntilReconciled();
     workload.finishLongLivedWorkflows();
@@ -126,20 +130,27 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
     for (String site : reports.sites()) {
       reports
           .listRollbacks(site)
-          .forEach(rollback -> rollbacks.put(rollback.getWorkflowId(), new SiteRollback(site, rollback)));
+          .forEach(
+              rollback ->
+                  rollbacks.put(rollback.getWorkflowId(), new SiteRollback(site, rollback)));
     }
     String activeSite = run.waitForActiveSite();
     Set<String> lateSignals =
         reports.listLateSignals(activeSite).stream()
             .filter(signal -> workload.ownsWorkflow(signal.getWorkflowId()))
-            .map(signal -> signal.getInput().getEvent().getWorkflowExecutionSignaledEventAttributes())
+            .map(
+                signal ->
+                    signal.getInput().getEvent().getWorkflowExecutionSignaledEventAttributes())
             .map(signal -> TextPayloads.decodeText(signal.getInput()))
             .collect(Collectors.toSet());
     DescribeNamespaceResponse namespace = reports.describeNamespace(activeSite);
     namespace
         .getReconciliation()
         .getQuarantinedWorkflowsList()
-        .forEach(workflow -> run.addError(workflow.getWorkflowId() + " is quarantined: " + workflow.getReason()));
+        .forEach(
+            workflow ->
+                run.addError(
+                    workflow.getWorkflowId() + " is quarantined: " + workflow.getReason()));
     return new CheckRecord(
         workload.getObservations(),
         run.getIsolations(),
@@ -148,7 +159,8 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
         clockTolerance);
   }
 
-  private CheckReport judgeRecord(String name, CheckRecord record, CheckRun run) throws IOException {
+  private CheckReport judgeRecord(String name, CheckRecord record, CheckRun run)
+      throws IOException {
     List<Verdict> verdicts = new ArrayList<>();
     for (Promise promise : Promise.values()) {
       List<String> violations = promise.findViolations(record);

@@ -3,12 +3,12 @@ package dev.anabranch.testkit.check;
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.TextFormat;
 import dev.anabranch.protocol.namespace.FailoverState;
+import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.testkit.check.record.CheckRecord;
 import dev.anabranch.testkit.check.record.FinalRun;
 import dev.anabranch.testkit.check.record.Observation;
 import dev.anabranch.testkit.check.record.PublishedReports.SiteRollback;
 import dev.anabranch.testkit.client.RollbackTotals;
-import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -33,7 +33,8 @@ final class RecordSummary {
     for (Observation.Write write : record.getObservations(Observation.Write.class)) {
       counts.merge("accepted " + write.kind().name().toLowerCase(Locale.ROOT) + "s", 1L, Long::sum);
     }
-    counts.put("history reads", (long) record.getObservations(Observation.HistoryView.class).size());
+    counts.put(
+        "history reads", (long) record.getObservations(Observation.HistoryView.class).size());
     counts.put("runs", (long) record.getFinalRuns().size());
     // After convergence every site has recorded every loss, so one site's records suffice.
     String site = record.reports().namespace().getSite();

@@ -132,7 +132,8 @@ public final class Demo {
     cluster.start(FIRST_SITE);
     cluster.waitUntilReady(FIRST_SITE);
     reports.waitUntilReconciled();
-    log.printLine("%s has rolled back its losing branches, and their signals are re-injected", FIRST_SITE);
+    log.printLine(
+        "%s has rolled back its losing branches, and their signals are re-injected", FIRST_SITE);
   }
 
   private void deliverShipments(String site) throws IOException {
@@ -157,7 +158,11 @@ public final class Demo {
         CONCURRENCY,
         shipment -> {
           String workflowId = shipment.getWorkflowId();
-          if (SITES.stream().map(site -> getClient(site).readHistory(workflowId, "")).distinct().count() > 1) {
+          if (SITES.stream()
+                  .map(site -> getClient(site).readHistory(workflowId, ""))
+                  .distinct()
+                  .count()
+              > 1) {
             failures.add("the history of " + workflowId + " differs between sites");
           }
         });
@@ -198,7 +203,9 @@ public final class Demo {
   private void waitForSteps() throws IOException {
     int expectedCount = shipments.stream().mapToInt(DemoShipment::getExpectedStepCount).sum();
     Polling.waitUntil(
-        expectedCount + " steps", TIMEOUT, () -> partners.getRequestCounts().size() >= expectedCount);
+        expectedCount + " steps",
+        TIMEOUT,
+        () -> partners.getRequestCounts().size() >= expectedCount);
   }
 
   private SiteClient getClient(String site) {

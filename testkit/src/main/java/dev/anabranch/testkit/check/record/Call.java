@@ -10,6 +10,7 @@ public record Call(String site, long startMillis, long endMillis) {
 
   @Override
   public String toString() {
-    return "%s at %s+%dms".formatted(site, Instant.ofEpochMilli(startMillis), endMillis - startMillis);
+    return "%s at %s+%dms"
+        .formatted(site, Instant.ofEpochMilli(startMillis), endMillis - startMillis);
   }
 }

@@ -25,7 +25,10 @@ public record CheckRecord(
 
   /** Returns the first site's final runs. {@code ConvergenceRule} compares the other sites'. */
   public List<FinalRun> getFinalRuns() {
-    return finalRunsBySite.keySet().stream().findFirst().map(finalRunsBySite::get).orElse(ImmutableList.of());
+    return finalRunsBySite.keySet().stream()
+        .findFirst()
+        .map(finalRunsBySite::get)
+        .orElse(ImmutableList.of());
   }
 
   public List<PublishedReports.SiteRollback> getRollbacks(String workflowId) {

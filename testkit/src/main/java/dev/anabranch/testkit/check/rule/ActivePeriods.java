@@ -36,13 +36,17 @@ final class ActivePeriods {
     for (FailoverRecord failover : getCompletedFailovers(record)) {
       long endMillis = Timestamps.toMillis(failover.getEndTime()) + toleranceMillis;
       periods.add(
-          new ActivePeriod(failover.getSourceSite(), failover.getSourceVersion(), startMillis, endMillis));
+          new ActivePeriod(
+              failover.getSourceSite(), failover.getSourceVersion(), startMillis, endMillis));
       startMillis = Timestamps.toMillis(failover.getStartTime()) - toleranceMillis;
     }
     NamespaceRecord namespace = record.reports().namespace().getNamespace();
     periods.add(
         new ActivePeriod(
-            namespace.getActiveSite(), namespace.getFailoverVersion(), startMillis, Long.MAX_VALUE));
+            namespace.getActiveSite(),
+            namespace.getFailoverVersion(),
+            startMillis,
+            Long.MAX_VALUE));
     return periods;
   }
 }

@@ -34,7 +34,8 @@ final class ActiveSiteRule implements Rule {
         case Observation.StepDispatch step ->
             actions.add(new Action(narrowPoll(record, call, step.startedMillis()), step));
         // A standby site may relay a completion, but an isolated site cannot.
-        case Observation.SavedStep _ -> checkIsolation(record, new Action(call, observation), violations);
+        case Observation.SavedStep _ ->
+            checkIsolation(record, new Action(call, observation), violations);
         case Observation.HistoryView _, Observation.OpenRun _, Observation.OpenRunList _ -> {}
       }
     }

@@ -18,9 +18,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Each range that a rollback record lists is above the watermark at which a later version
- * activated in its partition. Independently of those records, each saved step that was lost was
- * acknowledged inside the time window of a forced or automatic failover.
+ * Each range that a rollback record lists is above the watermark at which a later version activated
+ * in its partition. Independently of those records, each saved step that was lost was acknowledged
+ * inside the time window of a forced or automatic failover.
  */
 final class LagWindowRule implements Rule {
   @Override
@@ -74,7 +74,8 @@ final class LagWindowRule implements Rule {
         .orElse(0);
   }
 
-  private static boolean isInsideTimeWindow(CheckRecord record, FailoverRecord failover, Call call) {
+  private static boolean isInsideTimeWindow(
+      CheckRecord record, FailoverRecord failover, Call call) {
     long toleranceMillis = record.clockTolerance().toMillis();
     if (failover.getKind() == FailoverKind.FAILOVER_KIND_GRACEFUL
         || Timestamps.toMillis(failover.getEndTime()) + toleranceMillis < call.startMillis()) {

@@ -68,6 +68,7 @@ final class StableOrderRule implements Rule {
   private static String describeChange(
       String change, long eventId, HistoryView earlier, HistoryView later) {
     return "event %d of %s run %s %s between %s and %s, and no rollback record contains it"
-        .formatted(eventId, later.workflowId(), later.runId(), change, earlier.call(), later.call());
+        .formatted(
+            eventId, later.workflowId(), later.runId(), change, earlier.call(), later.call());
   }
 }

@@ -17,9 +17,9 @@ import java.util.Set;
 
 /**
  * Each final history is one that the checked workflow can produce. Event IDs have no gaps, and
- * neither workflow time nor failover version decreases. Each step's input matches the results and signals
- * before it, which a worker with another branch in its cache would get wrong. Each step, timer and
- * child ends at most once, and no timer fires early.
+ * neither workflow time nor failover version decreases. Each step's input matches the results and
+ * signals before it, which a worker with another branch in its cache would get wrong. Each step,
+ * timer and child ends at most once, and no timer fires early.
  */
 final class WorkflowStateRule implements Rule {
   @Override

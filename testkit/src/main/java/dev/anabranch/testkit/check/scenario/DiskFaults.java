@@ -57,7 +57,7 @@ final class DiskFaults {
   }
 
   private static boolean isLogFile(Path file) {
-    return file.toString().endsWith(".wal");
+    return file.resolveSibling("").endsWith("wal") && file.toString().endsWith(".log");
   }
 
   /** Returns the files that have content, in name order. */

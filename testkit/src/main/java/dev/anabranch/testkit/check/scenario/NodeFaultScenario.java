@@ -39,7 +39,8 @@ public record NodeFaultScenario(int siteCount, List<NodeFault> faults) implement
       new NodeFaultInjector(cluster, run, site).injectFault(fault);
       cluster.waitUntilReady(site);
       if (siteCount > 1 && fault == beforeSiteFault) {
-        new SiteFaultInjector(cluster, run).injectFault(run.pickRandom(List.of(SiteFault.values())));
+        new SiteFaultInjector(cluster, run)
+            .injectFault(run.pickRandom(List.of(SiteFault.values())));
       }
       run.runWorkloadFor(1_000);
     }

@@ -31,7 +31,8 @@ record SiteFaultInjector(LocalCluster cluster, CheckRun run) {
         return;
       } catch (StatusRuntimeException failure) {
         // It may abort while the target is still catching up after the previous fault.
-        if (failure.getStatus().getCode() != Status.Code.ABORTED || attempt == MAX_GRACEFUL_ATTEMPTS) {
+        if (failure.getStatus().getCode() != Status.Code.ABORTED
+            || attempt == MAX_GRACEFUL_ATTEMPTS) {
           throw failure;
         }
         run.getLog().printLine("Retrying after %s", failure.getMessage());
@@ -41,7 +42,9 @@ record SiteFaultInjector(LocalCluster cluster, CheckRun run) {
 
   private void killSite(String site) throws IOException {
     String heldSite =
-        run.getRandom().nextInt(3) == 0 ? run.pickRandom(run.getOtherSites(site)) : LinkFault.OTHERS;
+        run.getRandom().nextInt(3) == 0
+            ? run.pickRandom(run.getOtherSites(site))
+            : LinkFault.OTHERS;
     cluster.addFaults(new LinkFault(LinkFault.Kind.HELD_REPLICATION, site, heldSite));
     run.runWorkloadFor(2_000);
     long failureMillis = System.currentTimeMillis();

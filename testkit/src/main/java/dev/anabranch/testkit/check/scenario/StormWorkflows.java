@@ -68,7 +68,8 @@ final class StormWorkflows implements AutoCloseable {
         CONCURRENCY,
         index -> {
           remainingTimerCounts.put(getWorkflowId(index), timerCountOfIndex.applyAsInt(index));
-          connections.callSite(site, client -> sendSignal(client, getWorkflowId(index), signalName));
+          connections.callSite(
+              site, client -> sendSignal(client, getWorkflowId(index), signalName));
         });
     Polling.waitUntil(
         "the workflow tasks after the signal " + signalName,
@@ -89,7 +90,9 @@ final class StormWorkflows implements AutoCloseable {
           String workflowId = getWorkflowId(index);
           List<List<HistoryEvent>> signalsBySite =
               connections.getSites().stream()
-                  .map(site -> connections.callSite(site, client -> readLastSignals(client, workflowId)))
+                  .map(
+                      site ->
+                          connections.callSite(site, client -> readLastSignals(client, workflowId)))
                   .toList();
           List<String> names =
               signalsBySite.getFirst().stream().map(StormWorkflows::getSignalName).toList();
@@ -142,7 +145,8 @@ final class StormWorkflows implements AutoCloseable {
         .getEventsList()
         .reversed()
         .stream()
-        .filter(event -> event.hasWorkflowExecutionSignaledEventAttributes() && event.getEventId() > 2)
+        .filter(
+            event -> event.hasWorkflowExecutionSignaledEventAttributes() && event.getEventId() > 2)
         .toList();
   }
 
@@ -155,7 +159,8 @@ final class StormWorkflows implements AutoCloseable {
             .build();
     while (!pollers.isShutdown()) {
       try {
-        PollWorkflowTaskQueueResponse task = client.getWorkflowService().pollWorkflowTaskQueue(poll);
+        PollWorkflowTaskQueueResponse task =
+            client.getWorkflowService().pollWorkflowTaskQueue(poll);
         if (!task.getTaskToken().isEmpty()) {
           completeTask(client, task);
         }

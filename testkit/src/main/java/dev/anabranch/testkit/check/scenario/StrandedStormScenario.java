@@ -40,7 +40,8 @@ public record StrandedStormScenario(double scale) implements Scenario {
   private static final String NEW_SITE = "central";
 
   public StrandedStormScenario {
-    checkArgument(scale > 0 && scale <= 10, "the scale is %s, expected above 0 and up to 10", scale);
+    checkArgument(
+        scale > 0 && scale <= 10, "the scale is %s, expected above 0 and up to 10", scale);
   }
 
   @Override
@@ -59,7 +60,8 @@ public record StrandedStormScenario(double scale) implements Scenario {
     int workflowCount = largeCount + (int) (SMALL_WORKFLOW_COUNT * scale);
     try (StormWorkflows storm = new StormWorkflows(run.getClients(), workflowCount)) {
       run.getLog().printLine("Creating %d workflows, %d of them large", workflowCount, largeCount);
-      storm.signalAll(OLD_SITE, "first", index -> index < largeCount ? getTimerCount(index, largeCount) : 0);
+      storm.signalAll(
+          OLD_SITE, "first", index -> index < largeCount ? getTimerCount(index, largeCount) : 0);
       run.getReports().waitUntilReplicated();
       forkWorkflows(cluster, run, storm);
       measureReconciliation(cluster, run);
@@ -125,7 +127,8 @@ public record StrandedStormScenario(double scale) implements Scenario {
     CreateNamespaceRequest request =
         CreateNamespaceRequest.newBuilder().setNamespace(namespace).setActiveSite(site).build();
     run.getClients().callSite(site, client -> client.getAdminService().createNamespace(request));
-    List<String> addresses = Objects.requireNonNull(run.getDeployment().addressesBySite().get(site));
+    List<String> addresses =
+        Objects.requireNonNull(run.getDeployment().addressesBySite().get(site));
     for (String address : addresses) {
       try (SiteClient client = new SiteClient(address, namespace)) {
         new DeploymentReports(List.of(site), _ -> client, run.getReports().timeout())
@@ -139,6 +142,8 @@ public record StrandedStormScenario(double scale) implements Scenario {
     loads.forEach(
         (site, load) ->
             run.addMeasurement(
-                "live step p99 at " + site + ", " + period, load.takeStepLatency().p99Millis(), "ms"));
+                "live step p99 at " + site + ", " + period,
+                load.takeStepLatency().p99Millis(),
+                "ms"));
   }
 }

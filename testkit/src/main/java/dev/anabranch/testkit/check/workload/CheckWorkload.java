@@ -48,11 +48,16 @@ public final class CheckWorkload implements AutoCloseable {
   /** Each of the {@code workflowCount} long-lived workflows runs about one step per second. */
   public CheckWorkload(Deployment deployment, int workflowCount, long seed) {
     String prefix = "check-" + UUID.randomUUID().toString().substring(0, 6);
-    clients = new SiteConnections(deployment, site -> List.of(new RecordingInterceptor(recorder, site, false)));
-    workerConnections = new SiteConnections(deployment, site -> List.of(new RecordingInterceptor(recorder, site, true)));
+    clients =
+        new SiteConnections(
+            deployment, site -> List.of(new RecordingInterceptor(recorder, site, false)));
+    workerConnections =
+        new SiteConnections(
+            deployment, site -> List.of(new RecordingInterceptor(recorder, site, true)));
     unrecordedClients = new SiteConnections(deployment, _ -> List.of());
     requests = new WriteRequests(deployment.namespace(), prefix);
-    longLivedIds = IntStream.range(0, workflowCount).mapToObj(index -> prefix + "-" + index).toList();
+    longLivedIds =
+        IntStream.range(0, workflowCount).mapToObj(index -> prefix + "-" + index).toList();
     traffic = new ClientTraffic(clients, recorder.getRuns(), requests, longLivedIds, seed);
   }
 
@@ -87,7 +92,8 @@ public final class CheckWorkload implements AutoCloseable {
           // Unequal pauses leave some workflows untouched during a short failover.
           Parameters parameters = new Parameters(STEPS_PER_RUN, 200 << (index % 6), 0);
           var request = requests.createStart(longLivedIds.get(index), parameters);
-          clients.callActiveSite(client -> client.getWorkflowService().startWorkflowExecution(request));
+          clients.callActiveSite(
+              client -> client.getWorkflowService().startWorkflowExecution(request));
         });
     traffic.start(longLivedIds.size());
   }
@@ -174,7 +180,8 @@ public final class CheckWorkload implements AutoCloseable {
     return callIgnoringNotFound(
         () ->
             clients
-                .callSite(site, client -> client.getWorkflowService().describeWorkflowExecution(request))
+                .callSite(
+                    site, client -> client.getWorkflowService().describeWorkflowExecution(request))
                 .getWorkflowExecutionInfo());
   }
 

@@ -2,10 +2,10 @@ package dev.anabranch.testkit.check.workload;
 
 import dev.anabranch.testkit.check.record.StepInput;
 import io.temporal.activity.ActivityOptions;
+import io.temporal.common.RetryOptions;
 import io.temporal.failure.ChildWorkflowFailure;
 import io.temporal.workflow.ChildWorkflowOptions;
 import io.temporal.workflow.Workflow;
-import io.temporal.common.RetryOptions;
 import java.time.Duration;
 
 /** The implementation of {@link CheckedWorkflow}. Public for the SDK's reflection. */

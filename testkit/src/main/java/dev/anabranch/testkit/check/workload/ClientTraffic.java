@@ -107,7 +107,8 @@ final class ClientTraffic implements AutoCloseable {
     } else if (percentile < 80) {
       return () -> runCalls(site, client -> describeRecentRuns(client, anyId));
     }
-    return () -> runCalls(site, client -> client.readHistory(anyId, describeRun(client, anyId, "")));
+    return () ->
+        runCalls(site, client -> client.readHistory(anyId, describeRun(client, anyId, "")));
   }
 
   /** Retries a write whose outcome is unknown at the next site, with the same request ID. */
@@ -148,7 +149,8 @@ final class ClientTraffic implements AutoCloseable {
     if (!completedTasks.isEmpty() && resetWorkflowIds.add(workflowId)) {
       long eventId = completedTasks.get(completedTasks.size() / 2).getEventId();
       getService(client)
-          .resetWorkflowExecution(requests.createReset(createExecution(workflowId, runId), eventId));
+          .resetWorkflowExecution(
+              requests.createReset(createExecution(workflowId, runId), eventId));
     }
   }
 

@@ -125,7 +125,8 @@ public final class Recorder {
     }
   }
 
-  private void recordWrite(Call call, String workflowId, String runId, WriteKind kind, String inputId) {
+  private void recordWrite(
+      Call call, String workflowId, String runId, WriteKind kind, String inputId) {
     runs.addRun(workflowId, runId);
     observations.add(new Observation.Write(call, workflowId, runId, kind, inputId));
   }
@@ -159,7 +160,11 @@ public final class Recorder {
   }
 
   private void recordEvents(
-      Call call, WorkflowExecution run, List<HistoryEvent> events, boolean isWorker, boolean reachesEnd) {
+      Call call,
+      WorkflowExecution run,
+      List<HistoryEvent> events,
+      boolean isWorker,
+      boolean reachesEnd) {
     if (events.isEmpty() || run.getRunId().isEmpty()) {
       return;
     }

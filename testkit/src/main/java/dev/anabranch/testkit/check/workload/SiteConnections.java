@@ -22,13 +22,15 @@ public final class SiteConnections implements AutoCloseable {
 
   private final ImmutableListMultimap<String, SiteClient> clientsBySite;
 
-  SiteConnections(Deployment deployment, Function<String, List<ClientInterceptor>> interceptorsOfSite) {
+  SiteConnections(
+      Deployment deployment, Function<String, List<ClientInterceptor>> interceptorsOfSite) {
     ImmutableListMultimap.Builder<String, SiteClient> clients = ImmutableListMultimap.builder();
     deployment
         .addressesBySite()
         .forEach(
             (site, addresses) -> {
-              ClientInterceptor[] interceptors = interceptorsOfSite.apply(site).toArray(ClientInterceptor[]::new);
+              ClientInterceptor[] interceptors =
+                  interceptorsOfSite.apply(site).toArray(ClientInterceptor[]::new);
               for (String address : addresses) {
                 clients.put(site, new SiteClient(address, deployment.namespace(), interceptors));
               }
@@ -78,7 +80,9 @@ public final class SiteConnections implements AutoCloseable {
       } catch (StatusRuntimeException failure) {
         boolean isStandby =
             sites.size() > 1 && failure.getStatus().getCode() == Status.Code.FAILED_PRECONDITION;
-        if (!(isTransient(failure) || isStandby) || Thread.currentThread().isInterrupted() || System.nanoTime() - deadlineNanos > 0) {
+        if (!(isTransient(failure) || isStandby)
+            || Thread.currentThread().isInterrupted()
+            || System.nanoTime() - deadlineNanos > 0) {
           throw failure;
         }
         if (attempt % sites.size() == 0) {

@@ -55,7 +55,9 @@ public final class WriteProbe implements AutoCloseable {
     long index = writeCount.getAndIncrement();
     String workflowId = requests.taskQueue() + "-" + index % WORKFLOW_COUNT;
     var request =
-        requests.createSignalWithStart(workflowId, "probe-" + index, new Parameters(0, 0, -1)).toBuilder()
+        requests
+            .createSignalWithStart(workflowId, "probe-" + index, new Parameters(0, 0, -1))
+            .toBuilder()
             .setWorkflowExecutionTimeout(Durations.fromMinutes(10))
             .build();
     long startNanos = System.nanoTime();
