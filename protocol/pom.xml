@@ -39,7 +39,7 @@
         <version>3.6.4</version>
         <executions>
           <execution>
-            <id>export-temporal-descriptors</id>
+            <id>prepare-generation</id>
             <phase>initialize</phase>
             <goals>
               <goal>exec</goal>
@@ -50,8 +50,9 @@
                 <argument>--sun-misc-unsafe-memory-access=allow</argument>
                 <argument>-classpath</argument>
                 <classpath/>
-                <argument>${project.basedir}/src/build/java/TemporalDescriptorExporter.java</argument>
-                <argument>${project.build.directory}/temporal.binpb</argument>
+                <argument>${project.basedir}/src/build/java/GenerationPreparer.java</argument>
+                <argument>${project.basedir}/src/main/proto</argument>
+                <argument>${project.build.directory}</argument>
               </arguments>
             </configuration>
           </execution>
