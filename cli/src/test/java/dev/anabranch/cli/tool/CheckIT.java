@@ -16,7 +16,13 @@ class CheckIT {
   void killOfLeadersAndOfWholeSiteLosesAndRepeatsNothing(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
     JsonNode report =
-        runCommand("check", "--scenario=single-site", "--fault=kill,site_crash", "--load=15", "--dir=" + directory, "--json")
+        runCommand(
+                "check",
+                "--scenario=single-site",
+                "--fault=kill,site_crash",
+                "--load=15",
+                "--dir=" + directory,
+                "--json")
             .requireJson();
 
     assertThat(report.get("passed").asBoolean()).isTrue();

@@ -14,11 +14,17 @@ class DemoIT {
   @Test
   void completesShipmentsThroughLossOfActiveSite(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
-    JsonNode report = runCommand("demo", "--shipments", 30, "--dir", directory, "--json").requireJson();
+    JsonNode report =
+        runCommand("demo", "--shipments", 30, "--dir", directory, "--json").requireJson();
 
     assertThat(report.get("failures")).isEmpty();
     assertThat(report.get("strandedEventCount").asInt()).isPositive();
     assertThat(report.at("/rollbacks/reinjectedInputCount").asInt()).isGreaterThanOrEqualTo(20);
-    assertThat(ProcessHandle.current().descendants().filter(child -> child.info().commandLine().orElse("").contains(directory.toString()))).isEmpty();
+    assertThat(
+            ProcessHandle.current()
+                .descendants()
+                .filter(
+                    child -> child.info().commandLine().orElse("").contains(directory.toString())))
+        .isEmpty();
   }
 }

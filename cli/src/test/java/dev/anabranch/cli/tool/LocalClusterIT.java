@@ -143,7 +143,8 @@ class LocalClusterIT {
           "--task-queue=" + ShipmentWorkflow.TASK_QUEUE,
           "--input={\"id\":\"cli\",\"origin\":\"Busan\",\"destination\":\"Leeds\",\"priceCents\":7}");
       assertThat(runTemporalCli("describe")).contains("ShipmentWorkflow");
-      runTemporalCli("signal", "--name=reportTracking", "--input={\"location\":\"Leeds\",\"delivered\":true}");
+      runTemporalCli(
+          "signal", "--name=reportTracking", "--input={\"location\":\"Leeds\",\"delivered\":true}");
       assertThat(runTemporalCli("result")).contains("booking/customs/cli");
       assertThat(runTemporalCli("query", "--type=getRoute")).contains("[\"Leeds\"]");
       assertThat(runTemporalCli("show")).contains("WorkflowExecutionSignaled", "COMPLETED");

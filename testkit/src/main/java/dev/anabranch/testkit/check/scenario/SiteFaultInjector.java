@@ -35,7 +35,7 @@ record SiteFaultInjector(LocalCluster cluster, CheckRun run) {
             || attempt == MAX_GRACEFUL_ATTEMPTS) {
           throw failure;
         }
-        run.getLog().printLine("Retrying after %s", failure.getMessage());
+        run.getLog().printLine("Retrying after %s", failure.getStatus());
       }
     }
   }

@@ -78,7 +78,8 @@ class PromiseTest {
 
   @Test
   void detectsChangeAtSiteThatReportsNoSwitch() {
-    addObservations(createView("west", 19_000, 1, 2, 3, 40), createView("west", 21_000, 1, 2, 3, 4));
+    addObservations(
+        createView("west", 19_000, 1, 2, 3, 40), createView("west", 21_000, 1, 2, 3, 4));
     assertViolated(Promise.STABLE_ORDER);
   }
 

@@ -85,7 +85,8 @@ final class RecordBuilder {
     return new Call(site, startMillis, startMillis + 10);
   }
 
-  static StepDispatch createDispatch(String site, long millis, String activityId, String previousResult) {
+  static StepDispatch createDispatch(
+      String site, long millis, String activityId, String previousResult) {
     String input = StepInput.formatInput(previousResult.isEmpty() ? 0 : 1, previousResult, 0);
     return new StepDispatch(
         createCall(site, millis), WORKFLOW_ID, RUN_ID, activityId, input, 1, millis, millis);
@@ -110,11 +111,17 @@ final class RecordBuilder {
 
   static HistoryView createView(String site, long millis, int... eventHashes) {
     return new HistoryView(
-        createCall(site, millis), WORKFLOW_ID, RUN_ID, 1, ImmutableIntArray.copyOf(eventHashes), true);
+        createCall(site, millis),
+        WORKFLOW_ID,
+        RUN_ID,
+        1,
+        ImmutableIntArray.copyOf(eventHashes),
+        true);
   }
 
   HistoryEvent.Builder addFinalEvent(EventType type) {
-    finalEvents.add(HistoryEvent.newBuilder().setEventId(finalEvents.size() + 1).setEventType(type));
+    finalEvents.add(
+        HistoryEvent.newBuilder().setEventId(finalEvents.size() + 1).setEventType(type));
     return finalEvents.getLast();
   }
 
@@ -165,7 +172,8 @@ final class RecordBuilder {
         .setKind(RollbackKind.ROLLBACK_KIND_BRANCH_SWITCH)
         .setRecordTime(Timestamps.fromMillis(20_000))
         .setWinningTipId(TransitionId.newBuilder().setFailoverVersion(22))
-        .addLostRanges(LostRange.newBuilder().setFailoverVersion(10).setFirstSequence(WATERMARK + 1))
+        .addLostRanges(
+            LostRange.newBuilder().setFailoverVersion(10).setFirstSequence(WATERMARK + 1))
         .addRuns(RunEventRange.newBuilder().setRunId(RUN_ID).setFirstEventId(4).setLastEventId(6))
         .addSteps(RolledBackStep.newBuilder().setRunId(RUN_ID).setActivityId("second"));
   }
@@ -186,7 +194,8 @@ final class RecordBuilder {
                 .setTargetVersion(22)
                 .setStartTime(Timestamps.fromMillis(5_000))
                 .setEndTime(Timestamps.fromMillis(10_000)));
-    Watermark.Builder watermark = Watermark.newBuilder().setFailoverVersion(10).setSequence(WATERMARK);
+    Watermark.Builder watermark =
+        Watermark.newBuilder().setFailoverVersion(10).setSequence(WATERMARK);
     return description
         .addWindows(
             LagWindow.newBuilder().setTargetVersion(22).setStartTime(Timestamps.fromMillis(2_000)))
