@@ -1,12 +1,11 @@
 package dev.anabranch.engine.run;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.cronutils.model.CronType;
 import com.cronutils.model.definition.CronDefinition;
 import com.cronutils.model.definition.CronDefinitionBuilder;
 import com.cronutils.model.time.ExecutionTime;
 import com.cronutils.parser.CronParser;
+import dev.anabranch.engine.state.DurationTexts;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Times;
 import java.time.DateTimeException;
@@ -23,8 +22,6 @@ import java.util.regex.Pattern;
  */
 public final class CronSchedules {
   private static final Pattern TIME_ZONE_PREFIX = Pattern.compile("(?:CRON_)?TZ=(\\S+)\\s+(.*)");
-  private static final Pattern DURATION_PART =
-      Pattern.compile("\\G([0-9]+(?:\\.[0-9]+)?)(ms|s|m|h)");
   private static final String INTERVAL_PREFIX = "@every ";
   private static final CronDefinition DEFINITION =
       CronDefinitionBuilder.instanceDefinitionFor(CronType.UNIX);
@@ -64,7 +61,8 @@ public final class CronSchedules {
     return next.toInstant().toEpochMilli() - nowMillis;
   }
 
-  private static String expandNickname(String expression) {
+  /** Returns the five fields that a nickname stands for, or else {@code expression}. */
+  public static String expandNickname(String expression) {
     return switch (expression) {
       case "@yearly", "@annually" -> "0 0 1 1 *";
       case "@monthly" -> "0 0 1 * *";
@@ -77,21 +75,10 @@ public final class CronSchedules {
 
   /** Parses a duration such as {@code 1h30m}, and rounds it down to at least one whole second. */
   private static long parseIntervalMillis(String text) {
-    Matcher part = DURATION_PART.matcher(text);
-    double seconds = 0;
-    int endIndex = 0;
-    while (part.find()) {
-      double unitSeconds =
-          switch (part.group(2)) {
-            case "h" -> 3_600;
-            case "m" -> 60;
-            case "s" -> 1;
-            default -> 0.001;
-          };
-      seconds += Double.parseDouble(part.group(1)) * unitSeconds;
-      endIndex = part.end();
+    Long nanos = DurationTexts.parseNanos(text);
+    if (nanos == null) {
+      throw new IllegalArgumentException("'" + text + "' is not a duration");
     }
-    checkArgument(endIndex > 0 && endIndex == text.length(), "'%s' is not a duration", text);
-    return Math.clamp((long) seconds, 1, Times.MAX_DURATION_MILLIS / 1_000) * 1_000;
+    return Math.clamp(nanos / 1_000_000_000, 1, Times.MAX_DURATION_MILLIS / 1_000) * 1_000;
   }
 }

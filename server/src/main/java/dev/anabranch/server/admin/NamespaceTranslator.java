@@ -122,6 +122,7 @@ final class NamespaceTranslator {
         .setDescription(settings.getDescription())
         .setOwnerEmail(settings.getOwnerEmail())
         .putAllData(settings.getDataMap())
+        .setSupportsSchedules(true)
         .setCapabilities(
             NamespaceInfo.Capabilities.newBuilder()
                 .setEagerWorkflowStart(true)

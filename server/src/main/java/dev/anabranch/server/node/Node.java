@@ -6,25 +6,36 @@ import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Membership;
 import dev.anabranch.cluster.membership.MembershipOptions;
 import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.PeerTransport;
 import dev.anabranch.protocol.membership.SiteMembers;
 import dev.anabranch.server.admin.AdminModule;
+import dev.anabranch.server.batch.BatchCalls;
+import dev.anabranch.server.batch.BatchStep;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.control.ControlCalls;
 import dev.anabranch.server.failover.FailoverModule;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.outbox.OutboxModule;
+import dev.anabranch.server.job.JobRunner;
+import dev.anabranch.server.job.JobStep;
+import dev.anabranch.server.job.JobType;
+import dev.anabranch.server.job.ServerCalls;
+import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.PartitionHost;
 import dev.anabranch.server.replication.ReplicationContext;
 import dev.anabranch.server.update.UpdateCalls;
+import dev.anabranch.server.schedule.ScheduleCalls;
+import dev.anabranch.server.schedule.ScheduleStep;
 import dev.anabranch.server.visibility.VisibilityCalls;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * One node without its sockets, threads and files, which its {@link NodeEnvironment} supplies.
@@ -87,8 +98,23 @@ public final class Node implements AutoCloseable {
     UpdateCalls.registerCalls(workflowApi, api);
     new ControlCalls(workflowApi, api).registerCalls();
     OutboxModule.attachTo(partitionHost, runtime, topology, router);
+    wireJobs(runtime.getClock(), partitionHost);
     new AdminModule(runtime, router, topology, failover, config.deployment()).registerCalls(api);
     new NodeApi(membership).registerHandlers(api);
+  }
+
+  private void wireJobs(NodeClock clock, PartitionHost partitionHost) {
+    NamespaceDirectory directory = failover.getDirectory();
+    ServerCalls calls = new ServerCalls(api, clock, directory);
+    new ScheduleCalls(directory, workflowApi, calls, clock).registerCalls(api);
+    new BatchCalls(workflowApi, calls).registerCalls(api);
+    Function<JobType, JobStep> steps =
+        type ->
+            switch (type) {
+              case SCHEDULE -> new ScheduleStep(calls);
+              case BATCH -> new BatchStep(calls);
+            };
+    partitionHost.attachService(partition -> new JobRunner(partition, clock, steps));
   }
 
   /** Recovers the node's state from its disk, then joins the site in the background. */

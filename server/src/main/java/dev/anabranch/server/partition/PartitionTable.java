@@ -43,7 +43,9 @@ public enum PartitionTable {
   /** Messages to other workflows that are not yet confirmed. */
   OUTBOX(0x31),
   /** List and count indexes. */
-  VISIBILITY(0x40);
+  VISIBILITY(0x40),
+  /** (namespace ID, workflow ID): the wake time of a schedule or a batch operation. */
+  JOB(0x41);
 
   private final int prefix;
 

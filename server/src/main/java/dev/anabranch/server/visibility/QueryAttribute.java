@@ -5,19 +5,15 @@ import static dev.anabranch.server.visibility.QueryParser.createQueryError;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import dev.anabranch.engine.state.DurationTexts;
 import io.temporal.api.enums.v1.IndexedValueType;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
-import java.math.BigDecimal;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** An attribute that a query names. It converts the query's literals to terms. */
 record QueryAttribute(String name, IndexedValueType type) {
-  private static final Pattern DURATION_PART =
-      Pattern.compile("\\G(\\d{1,18}(?:\\.\\d+)?)(ns|us|ms|s|m|h|d)");
   private static final Pattern CLOCK_DURATION = Pattern.compile("(\\d+):(\\d\\d):(\\d\\d)");
 
   /** Returns the term of {@code literal}, or throws {@code INVALID_ARGUMENT}. */
@@ -63,29 +59,9 @@ record QueryAttribute(String name, IndexedValueType type) {
 
   /** Encodes the nanoseconds of {@code 1h30m} or {@code 01:30:00}. */
   private static @Nullable ByteString encodeDuration(String literal) {
-    String text = CLOCK_DURATION.matcher(literal).replaceFirst("$1h$2m$3s");
-    Matcher part = DURATION_PART.matcher(text);
-    BigDecimal nanos = BigDecimal.ZERO;
-    while (part.find()) {
-      long unitNanos = getUnit(part.group(2)).toNanos();
-      nanos = nanos.add(new BigDecimal(part.group(1)).multiply(BigDecimal.valueOf(unitNanos)));
-      if (part.end() == text.length()) {
-        return Terms.encodeLong(nanos.min(BigDecimal.valueOf(Long.MAX_VALUE)).longValue());
-      }
-    }
-    return null;
-  }
-
-  private static Duration getUnit(String symbol) {
-    return switch (symbol) {
-      case "ns" -> Duration.ofNanos(1);
-      case "us" -> Duration.ofNanos(1_000);
-      case "ms" -> Duration.ofMillis(1);
-      case "s" -> Duration.ofSeconds(1);
-      case "m" -> Duration.ofMinutes(1);
-      case "h" -> Duration.ofHours(1);
-      default -> Duration.ofDays(1);
-    };
+    Long nanos =
+        DurationTexts.parseNanos(CLOCK_DURATION.matcher(literal).replaceFirst("$1h$2m$3s"));
+    return nanos == null ? null : Terms.encodeLong(nanos);
   }
 
   private static @Nullable ByteString encodeBoolean(String literal) {

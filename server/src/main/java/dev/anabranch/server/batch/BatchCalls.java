@@ -1,0 +1,132 @@
+package dev.anabranch.server.batch;
+
+import com.google.protobuf.Message;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.WorkflowLimits;
+import dev.anabranch.server.frontend.ApiDispatcher;
+import dev.anabranch.server.frontend.CallContext;
+import dev.anabranch.server.frontend.WorkflowApi;
+import dev.anabranch.server.frontend.WorkflowRouter;
+import dev.anabranch.server.job.Job;
+import dev.anabranch.server.job.JobType;
+import dev.anabranch.server.job.ServerCalls;
+import dev.anabranch.server.workflow.CallKind;
+import dev.anabranch.server.workflow.WorkflowEndpoint;
+import dev.anabranch.server.workflow.WorkflowMethod;
+import io.temporal.api.workflowservice.v1.DescribeBatchOperationRequest;
+import io.temporal.api.workflowservice.v1.DescribeBatchOperationResponse;
+import io.temporal.api.workflowservice.v1.ListBatchOperationsRequest;
+import io.temporal.api.workflowservice.v1.ListBatchOperationsResponse;
+import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
+import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
+import io.temporal.api.workflowservice.v1.StartBatchOperationResponse;
+import io.temporal.api.workflowservice.v1.StopBatchOperationRequest;
+import io.temporal.api.workflowservice.v1.StopBatchOperationResponse;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Validates Temporal's batch calls, and routes them to the partition of the operation's job. */
+public final class BatchCalls {
+  private static final WorkflowMethod<StartBatchOperationRequest, StartBatchOperationResponse>
+      START =
+          WorkflowMethod.forGrpcMethod(
+              WorkflowServiceGrpc.getStartBatchOperationMethod(), CallKind.CLIENT_WRITE);
+  private static final WorkflowMethod<StopBatchOperationRequest, StopBatchOperationResponse> STOP =
+      WorkflowMethod.forGrpcMethod(
+          WorkflowServiceGrpc.getStopBatchOperationMethod(), CallKind.CLIENT_WRITE);
+  private static final WorkflowMethod<DescribeBatchOperationRequest, DescribeBatchOperationResponse>
+      DESCRIBE =
+          WorkflowMethod.forGrpcMethod(
+              WorkflowServiceGrpc.getDescribeBatchOperationMethod(), CallKind.READ);
+
+  private final WorkflowRouter router;
+  private final ServerCalls calls;
+
+  /** Registers the handlers at this node's partition leaders. Call it before the node starts. */
+  public BatchCalls(WorkflowApi workflowApi, ServerCalls calls) {
+    this.router = workflowApi.getRouter();
+    this.calls = calls;
+    WorkflowEndpoint endpoint = workflowApi.getEndpoint();
+    endpoint.register(
+        START,
+        (call, request) ->
+            call.makeDecision(decision -> BatchJobs.startBatch(decision, request, call.isRetry())));
+    endpoint.register(STOP, (call, _) -> call.makeDecision(BatchJobs::stopBatch));
+    endpoint.register(
+        DESCRIBE,
+        (call, _) ->
+            call.getPartition()
+                .readWorkflow(call.getKey())
+                .thenApply(snapshot -> BatchJobs.loadJob(snapshot.state().getRun()))
+                .thenApply(BatchJobs::describeBatch));
+  }
+
+  public void registerCalls(ApiDispatcher api) {
+    api.register(WorkflowServiceGrpc.getStartBatchOperationMethod(), this::startBatch);
+    api.register(
+        WorkflowServiceGrpc.getStopBatchOperationMethod(),
+        (request, context) ->
+            routeCall(STOP, request.getNamespace(), request.getJobId(), request, context));
+    api.register(
+        WorkflowServiceGrpc.getDescribeBatchOperationMethod(),
+        (request, context) ->
+            routeCall(DESCRIBE, request.getNamespace(), request.getJobId(), request, context));
+    api.register(
+        WorkflowServiceGrpc.getListBatchOperationsMethod(), (request, _) -> listBatches(request));
+  }
+
+  private CompletableFuture<StartBatchOperationResponse> startBatch(
+      StartBatchOperationRequest request, CallContext context) {
+    BatchTargets targets = new BatchTargets(calls, request);
+    if (request.getVisibilityQuery().isEmpty() == targets.listExplicitRuns().isEmpty()) {
+      throw Errors.createInvalidArgument("Set exactly one of VisibilityQuery and Executions.");
+    }
+    if (request.getReason().isEmpty()) {
+      throw Errors.createInvalidArgument("Reason is not set on request.");
+    }
+    var _ = BatchOperations.getType(request);
+    if (request.hasResetOperation()) {
+      var _ = ResetPoints.getTarget(request.getResetOperation());
+    }
+    // The count validates the query.
+    return targets
+        .countRuns()
+        .thenCompose(
+            _ -> routeCall(START, request.getNamespace(), request.getJobId(), request, context));
+  }
+
+  private CompletableFuture<ListBatchOperationsResponse> listBatches(
+      ListBatchOperationsRequest request) {
+    return calls
+        .callMethod(
+            WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
+            ListWorkflowExecutionsRequest.newBuilder()
+                .setNamespace(request.getNamespace())
+                .setQuery(JobType.BATCH.createQuery("ExecutionStatus IN ('Running', 'Completed')"))
+                .setPageSize(request.getPageSize())
+                .setNextPageToken(request.getNextPageToken())
+                .build())
+        .thenApply(
+            page ->
+                ListBatchOperationsResponse.newBuilder()
+                    .addAllOperationInfo(
+                        page.getExecutionsList().stream()
+                            .map(run -> Job.findInMemo(run.getMemo()))
+                            .filter(Objects::nonNull)
+                            .map(BatchJobs::summarizeBatch)
+                            .toList())
+                    .setNextPageToken(page.getNextPageToken())
+                    .build());
+  }
+
+  private <Q extends Message, R extends Message> CompletableFuture<R> routeCall(
+      WorkflowMethod<Q, R> method, String namespace, String jobId, Q request, CallContext context) {
+    WorkflowLimits.DEFAULTS.checkRequiredId("JobId", jobId);
+    return router.callWorkflow(
+        method,
+        router.resolveWorkflow(namespace, JobType.BATCH.getWorkflowId(jobId)),
+        request,
+        context);
+  }
+}

@@ -1,0 +1,132 @@
+package dev.anabranch.server.batch;
+
+import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_FAILED;
+import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_RUNNING;
+
+import com.google.rpc.Code;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Times;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.job.BatchProgress;
+import dev.anabranch.protocol.job.JobDefinition;
+import dev.anabranch.protocol.job.JobProgress;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.job.Job;
+import dev.anabranch.server.job.JobRuns;
+import dev.anabranch.server.job.JobType;
+import io.temporal.api.batch.v1.BatchOperationInfo;
+import io.temporal.api.common.v1.SearchAttributes;
+import io.temporal.api.workflowservice.v1.DescribeBatchOperationResponse;
+import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
+import io.temporal.api.workflowservice.v1.StartBatchOperationResponse;
+import io.temporal.api.workflowservice.v1.StopBatchOperationResponse;
+
+/** Stores batch operations as jobs, and describes them. */
+final class BatchJobs {
+  private BatchJobs() {}
+
+  /** The request has no ID, so a retry is recognized by being equal to the stored request. */
+  static StartBatchOperationResponse startBatch(
+      Decision decision, StartBatchOperationRequest request, boolean isRetry) {
+    Job existing = Job.findInMemo(decision.getRun().getMemo());
+    if (isRetry && existing != null && existing.definition().getBatch().equals(request)) {
+      return StartBatchOperationResponse.getDefaultInstance();
+    }
+    if (decision.hasOpenRun()) {
+      throw new ApiException(
+          Code.ALREADY_EXISTS, "Batch operation " + request.getJobId() + " is already running.");
+    }
+    saveBatch(
+        decision,
+        JobDefinition.newBuilder()
+            .setBatch(request)
+            .setCreationRequestId(decision.generateUuid())
+            .build(),
+        BatchProgress.newBuilder()
+            .setState(BATCH_OPERATION_STATE_RUNNING)
+            .setStartTimeMillis(decision.getTimeMillis())
+            .build(),
+        0);
+    return StartBatchOperationResponse.getDefaultInstance();
+  }
+
+  /** Stops the batch operation after its current page. A finished one is left as it is. */
+  static StopBatchOperationResponse stopBatch(Decision decision) {
+    Job job = loadJob(decision.getRun());
+    if (decision.hasOpenRun()) {
+      BatchProgress stopped =
+          job.progress().getBatch().toBuilder().setState(BATCH_OPERATION_STATE_FAILED).build();
+      saveBatch(decision, job.definition(), stopped, 0);
+    }
+    return StopBatchOperationResponse.getDefaultInstance();
+  }
+
+  /** Stores the job with its next step after {@code delayMillis}, or closes it if it has ended. */
+  static void saveBatch(
+      Decision decision, JobDefinition definition, BatchProgress batch, long delayMillis) {
+    boolean isRunning = batch.getState() == BATCH_OPERATION_STATE_RUNNING;
+    JobProgress.Builder progress = JobProgress.newBuilder().setBatch(batch);
+    if (isRunning) {
+      progress.setWakeTimeMillis(decision.getTimeMillis() + delayMillis);
+    } else {
+      progress.getBatchBuilder().setCloseTimeMillis(decision.getTimeMillis());
+    }
+    JobRuns.saveJob(
+        decision,
+        JobType.BATCH,
+        new Job(definition, progress.build()),
+        SearchAttributes.getDefaultInstance());
+    if (!isRunning) {
+      JobRuns.finishJob(decision);
+    }
+  }
+
+  static Job loadJob(RunState run) {
+    Job job = Job.findInMemo(run.getMemo());
+    if (job == null || !job.definition().hasBatch()) {
+      throw Errors.createNotFound("batch operation not found");
+    }
+    return job;
+  }
+
+  static Job loadOpenJob(RunState run) {
+    if (run.hasCloseEvent()) {
+      throw Errors.createRunClosed();
+    }
+    return loadJob(run);
+  }
+
+  static BatchOperationInfo summarizeBatch(Job job) {
+    BatchProgress progress = job.progress().getBatch();
+    BatchOperationInfo.Builder info =
+        BatchOperationInfo.newBuilder()
+            .setJobId(job.definition().getBatch().getJobId())
+            .setOperationType(BatchOperations.getType(job.definition().getBatch()))
+            .setState(progress.getState())
+            .setStartTime(Times.toTimestamp(progress.getStartTimeMillis()));
+    if (progress.getCloseTimeMillis() != 0) {
+      info.setCloseTime(Times.toTimestamp(progress.getCloseTimeMillis()));
+    }
+    return info.build();
+  }
+
+  static DescribeBatchOperationResponse describeBatch(Job job) {
+    StartBatchOperationRequest batch = job.definition().getBatch();
+    BatchProgress progress = job.progress().getBatch();
+    BatchOperationInfo info = summarizeBatch(job);
+    DescribeBatchOperationResponse.Builder response =
+        DescribeBatchOperationResponse.newBuilder()
+            .setJobId(info.getJobId())
+            .setOperationType(info.getOperationType())
+            .setState(info.getState())
+            .setStartTime(info.getStartTime())
+            .setTotalOperationCount(progress.getTotalCount())
+            .setCompleteOperationCount(progress.getCompletedCount())
+            .setFailureOperationCount(progress.getFailedCount())
+            .setIdentity(BatchOperations.getIdentity(batch))
+            .setReason(batch.getReason())
+            .setQuery(batch.getVisibilityQuery());
+    return (info.hasCloseTime() ? response.setCloseTime(info.getCloseTime()) : response).build();
+  }
+}

@@ -1,0 +1,198 @@
+package dev.anabranch.server.batch;
+
+import com.google.rpc.Code;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.server.job.ServerCalls;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.enums.v1.BatchOperationType;
+import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.ResetActivityRequest;
+import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
+import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UnpauseActivityRequest;
+import io.temporal.api.workflowservice.v1.UpdateActivityOptionsRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.util.concurrent.CompletableFuture;
+
+/** Translates a batch operation into the call for one run. */
+@SuppressWarnings("deprecation") // Current CLIs know only the older types and reset fields.
+record BatchOperations(ServerCalls calls, StartBatchOperationRequest batch) {
+  /** Returns the type of {@code batch}, or throws if its operation is absent or unsupported. */
+  static BatchOperationType getType(StartBatchOperationRequest batch) {
+    return switch (batch.getOperationCase()) {
+      case TERMINATION_OPERATION -> BatchOperationType.BATCH_OPERATION_TYPE_TERMINATE;
+      case CANCELLATION_OPERATION -> BatchOperationType.BATCH_OPERATION_TYPE_CANCEL;
+      case SIGNAL_OPERATION -> BatchOperationType.BATCH_OPERATION_TYPE_SIGNAL;
+      case DELETION_OPERATION -> BatchOperationType.BATCH_OPERATION_TYPE_DELETE;
+      case RESET_OPERATION -> BatchOperationType.BATCH_OPERATION_TYPE_RESET;
+      case UNPAUSE_ACTIVITIES_OPERATION -> BatchOperationType.BATCH_OPERATION_TYPE_UNPAUSE_ACTIVITY;
+      case RESET_ACTIVITIES_OPERATION -> BatchOperationType.BATCH_OPERATION_TYPE_RESET_ACTIVITY;
+      case UPDATE_ACTIVITY_OPTIONS_OPERATION ->
+          BatchOperationType.BATCH_OPERATION_TYPE_UPDATE_ACTIVITY_OPTIONS;
+      case OPERATION_NOT_SET ->
+          throw Errors.createInvalidArgument("Batch operation is not set on request.");
+      default -> throw createUnsupportedError(batch);
+    };
+  }
+
+  /** Returns the identity of the client that started {@code batch}. */
+  static String getIdentity(StartBatchOperationRequest batch) {
+    return switch (batch.getOperationCase()) {
+      case TERMINATION_OPERATION -> batch.getTerminationOperation().getIdentity();
+      case CANCELLATION_OPERATION -> batch.getCancellationOperation().getIdentity();
+      case SIGNAL_OPERATION -> batch.getSignalOperation().getIdentity();
+      case DELETION_OPERATION -> batch.getDeletionOperation().getIdentity();
+      case RESET_OPERATION -> batch.getResetOperation().getIdentity();
+      case UNPAUSE_ACTIVITIES_OPERATION -> batch.getUnpauseActivitiesOperation().getIdentity();
+      case RESET_ACTIVITIES_OPERATION -> batch.getResetActivitiesOperation().getIdentity();
+      default -> batch.getUpdateActivityOptionsOperation().getIdentity();
+    };
+  }
+
+  /** A repeated call with the same {@code requestId} signals, cancels or resets only once. */
+  CompletableFuture<?> applyToRun(WorkflowExecution run, String requestId) {
+    return switch (batch.getOperationCase()) {
+      case TERMINATION_OPERATION -> terminateRun(run);
+      case CANCELLATION_OPERATION -> cancelRun(run, requestId);
+      case SIGNAL_OPERATION -> signalRun(run, requestId);
+      case DELETION_OPERATION -> deleteRun(run);
+      case RESET_OPERATION -> resetRun(run, requestId);
+      case UNPAUSE_ACTIVITIES_OPERATION -> unpauseActivities(run);
+      case RESET_ACTIVITIES_OPERATION -> resetActivities(run);
+      case UPDATE_ACTIVITY_OPTIONS_OPERATION -> updateActivityOptions(run);
+      default -> CompletableFuture.failedFuture(createUnsupportedError(batch));
+    };
+  }
+
+  private static ApiException createUnsupportedError(StartBatchOperationRequest batch) {
+    return new ApiException(
+        Code.UNIMPLEMENTED, "Anabranch does not support the batch " + batch.getOperationCase());
+  }
+
+  private CompletableFuture<?> terminateRun(WorkflowExecution run) {
+    return calls.callMethod(
+        WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(),
+        TerminateWorkflowExecutionRequest.newBuilder()
+            .setNamespace(batch.getNamespace())
+            .setWorkflowExecution(run)
+            .setReason(batch.getReason())
+            .setDetails(batch.getTerminationOperation().getDetails())
+            .setIdentity(getIdentity(batch))
+            .build());
+  }
+
+  private CompletableFuture<?> cancelRun(WorkflowExecution run, String requestId) {
+    return calls.callMethod(
+        WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
+        RequestCancelWorkflowExecutionRequest.newBuilder()
+            .setNamespace(batch.getNamespace())
+            .setWorkflowExecution(run)
+            .setReason(batch.getReason())
+            .setRequestId(requestId)
+            .setIdentity(getIdentity(batch))
+            .build());
+  }
+
+  private CompletableFuture<?> signalRun(WorkflowExecution run, String requestId) {
+    return calls.callMethod(
+        WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(),
+        SignalWorkflowExecutionRequest.newBuilder()
+            .setNamespace(batch.getNamespace())
+            .setWorkflowExecution(run)
+            .setSignalName(batch.getSignalOperation().getSignal())
+            .setInput(batch.getSignalOperation().getInput())
+            .setHeader(batch.getSignalOperation().getHeader())
+            .setRequestId(requestId)
+            .setIdentity(getIdentity(batch))
+            .build());
+  }
+
+  private CompletableFuture<?> deleteRun(WorkflowExecution run) {
+    return calls.callMethod(
+        WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
+        DeleteWorkflowExecutionRequest.newBuilder()
+            .setNamespace(batch.getNamespace())
+            .setWorkflowExecution(run)
+            .build());
+  }
+
+  private CompletableFuture<?> resetRun(WorkflowExecution run, String requestId) {
+    var operation = batch.getResetOperation();
+    ResetWorkflowExecutionRequest.Builder request =
+        ResetWorkflowExecutionRequest.newBuilder()
+            .setNamespace(batch.getNamespace())
+            .setWorkflowExecution(run)
+            .setReason(batch.getReason())
+            .setRequestId(requestId)
+            .setIdentity(getIdentity(batch))
+            .setResetReapplyTypeValue(
+                operation.hasOptions()
+                    ? operation.getOptions().getResetReapplyTypeValue()
+                    : operation.getResetReapplyTypeValue())
+            .addAllResetReapplyExcludeTypesValue(
+                operation.getOptions().getResetReapplyExcludeTypesValueList())
+            .addAllPostResetOperations(operation.getPostResetOperationsList());
+    return new ResetPoints(calls, batch.getNamespace(), run)
+        .findEventId(operation)
+        .thenCompose(
+            eventId ->
+                calls.callMethod(
+                    WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+                    request.setWorkflowTaskFinishEventId(eventId).build()));
+  }
+
+  private CompletableFuture<?> unpauseActivities(WorkflowExecution run) {
+    var operation = batch.getUnpauseActivitiesOperation();
+    UnpauseActivityRequest.Builder request =
+        UnpauseActivityRequest.newBuilder()
+            .setNamespace(batch.getNamespace())
+            .setExecution(run)
+            .setIdentity(getIdentity(batch))
+            .setResetAttempts(operation.getResetAttempts())
+            .setResetHeartbeat(operation.getResetHeartbeat())
+            .setJitter(operation.getJitter());
+    return calls.callMethod(
+        WorkflowServiceGrpc.getUnpauseActivityMethod(),
+        (operation.getMatchAll()
+                ? request.setUnpauseAll(true)
+                : request.setType(operation.getType()))
+            .build());
+  }
+
+  private CompletableFuture<?> resetActivities(WorkflowExecution run) {
+    var operation = batch.getResetActivitiesOperation();
+    ResetActivityRequest.Builder request =
+        ResetActivityRequest.newBuilder()
+            .setNamespace(batch.getNamespace())
+            .setExecution(run)
+            .setIdentity(getIdentity(batch))
+            .setResetHeartbeat(operation.getResetHeartbeat())
+            .setKeepPaused(operation.getKeepPaused())
+            .setJitter(operation.getJitter())
+            .setRestoreOriginalOptions(operation.getRestoreOriginalOptions());
+    return calls.callMethod(
+        WorkflowServiceGrpc.getResetActivityMethod(),
+        (operation.getMatchAll() ? request.setMatchAll(true) : request.setType(operation.getType()))
+            .build());
+  }
+
+  private CompletableFuture<?> updateActivityOptions(WorkflowExecution run) {
+    var operation = batch.getUpdateActivityOptionsOperation();
+    UpdateActivityOptionsRequest.Builder request =
+        UpdateActivityOptionsRequest.newBuilder()
+            .setNamespace(batch.getNamespace())
+            .setExecution(run)
+            .setIdentity(getIdentity(batch))
+            .setActivityOptions(operation.getActivityOptions())
+            .setUpdateMask(operation.getUpdateMask())
+            .setRestoreOriginal(operation.getRestoreOriginal());
+    return calls.callMethod(
+        WorkflowServiceGrpc.getUpdateActivityOptionsMethod(),
+        (operation.getMatchAll() ? request.setMatchAll(true) : request.setType(operation.getType()))
+            .build());
+  }
+}

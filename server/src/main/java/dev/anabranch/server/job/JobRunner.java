@@ -1,0 +1,193 @@
+package dev.anabranch.server.job;
+
+import com.google.common.primitives.Longs;
+import dev.anabranch.cluster.membership.GroupLeader;
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.runtime.ScheduledTask;
+import dev.anabranch.cluster.storage.KeyParser;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.PartitionTable;
+import dev.anabranch.server.partition.StateChange;
+import dev.anabranch.server.partition.WorkflowKey;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the due steps of one partition's jobs during a leader session.
+ *
+ * <p>Every site keeps a row with each job's wake time, and only the active site runs steps. The
+ * rows and the queue are hints: a step reads the job's state, and does nothing if nothing is due.
+ */
+public final class JobRunner implements GroupLeader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JobRunner.class);
+  private static final int MAX_RUNNING_STEP_COUNT = 8;
+
+  /** The delay after a step that failed or left the wake time unchanged. */
+  private static final long POLL_INTERVAL_MILLIS = 1_000;
+
+  /** Bounds how late a step is after the wall clock has jumped forward. */
+  private static final long MAX_TIMER_DELAY_MILLIS = 10_000;
+
+  private final Partition partition;
+  private final EventLoop loop;
+  private final NodeClock clock;
+  private final Function<JobType, JobStep> steps;
+  private final Map<WorkflowKey, Long> wakeTimesByJob = new TreeMap<>();
+  private final Map<WorkflowKey, QueuedStep> queuedStepsByJob = new TreeMap<>();
+  private final NavigableSet<QueuedStep> queue =
+      new TreeSet<>(
+          Comparator.comparingLong(QueuedStep::timeMillis).thenComparing(QueuedStep::key));
+  private final Set<WorkflowKey> runningJobs = new HashSet<>();
+  private @Nullable ScheduledTask timer;
+
+  public JobRunner(Partition partition, NodeClock clock, Function<JobType, JobStep> steps) {
+    this.partition = partition;
+    this.loop = partition.getSession().getLoop();
+    this.clock = clock;
+    this.steps = steps;
+    partition.addStateListener(this::indexChange);
+    partition.getWriteGate().addWritableListener(this::queueNamespace);
+    Futures.handleOnLoop(
+        loop,
+        partition.getSession().read(JobRunner::readWakeTimes),
+        storedTimes -> {
+          // A job that has changed since the read keeps its newer time.
+          storedTimes.forEach(wakeTimesByJob::putIfAbsent);
+          storedTimes.keySet().forEach(key -> queueStep(key, 0));
+        },
+        _ -> LOGGER.debug("The session closed before its jobs were read"));
+  }
+
+  @Override
+  public void close() {
+    // The session's loop drops the timer, and a running step fails with the session.
+  }
+
+  private static Map<WorkflowKey, Long> readWakeTimes(KeyValueReader reader) {
+    Map<WorkflowKey, Long> wakeTimes = new TreeMap<>();
+    reader.scan(
+        PartitionTable.JOB.startKey().build(),
+        PartitionTable.JOB.startKey().buildPrefixEnd(),
+        (key, value) -> {
+          KeyParser parser = new KeyParser(key);
+          parser.readByte();
+          wakeTimes.put(
+              new WorkflowKey(parser.readString(), parser.readString()),
+              Longs.fromByteArray(value));
+          return true;
+        });
+    return wakeTimes;
+  }
+
+  private void indexChange(StateChange change, KeyValueWriter writer) {
+    WorkflowKey key = change.key();
+    if (JobType.findByWorkflowId(key.workflowId()) == null) {
+      return;
+    }
+    long wakeTimeMillis = getWakeTimeMillis(change.after());
+    byte[] rowKey = PartitionTable.JOB.startKey(key).build();
+    if (wakeTimeMillis == 0) {
+      writer.delete(rowKey);
+      wakeTimesByJob.remove(key);
+    } else {
+      writer.put(rowKey, Longs.toByteArray(wakeTimeMillis));
+      wakeTimesByJob.put(key, wakeTimeMillis);
+    }
+    queueStep(key, 0);
+  }
+
+  private static long getWakeTimeMillis(WorkflowState state) {
+    Job job = Job.findInOpenRun(state.getRun());
+    return job == null ? 0 : job.progress().getWakeTimeMillis();
+  }
+
+  private void queueNamespace(String namespaceId) {
+    wakeTimesByJob.keySet().stream()
+        .filter(key -> key.namespaceId().equals(namespaceId))
+        .forEach(key -> queueStep(key, 0));
+  }
+
+  /** Replaces the job's queued step by one at its wake time, but not before {@code minMillis}. */
+  private void queueStep(WorkflowKey key, long minMillis) {
+    QueuedStep previous = queuedStepsByJob.remove(key);
+    if (previous != null) {
+      queue.remove(previous);
+    }
+    Long wakeTimeMillis = wakeTimesByJob.get(key);
+    if (wakeTimeMillis != null && !runningJobs.contains(key)) {
+      QueuedStep step = new QueuedStep(Math.max(wakeTimeMillis, minMillis), key);
+      queuedStepsByJob.put(key, step);
+      queue.add(step);
+    }
+    resetTimer();
+  }
+
+  private void resetTimer() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+    if (!queue.isEmpty() && runningJobs.size() < MAX_RUNNING_STEP_COUNT) {
+      long delayMillis = queue.first().timeMillis() - clock.getWallClockMillis();
+      timer =
+          loop.schedule(
+              Duration.ofMillis(Math.clamp(delayMillis, 0, MAX_TIMER_DELAY_MILLIS)),
+              this::startDueSteps);
+    }
+  }
+
+  private void startDueSteps() {
+    while (!queue.isEmpty()
+        && runningJobs.size() < MAX_RUNNING_STEP_COUNT
+        && queue.first().timeMillis() <= clock.getWallClockMillis()) {
+      WorkflowKey key = queue.removeFirst().key();
+      queuedStepsByJob.remove(key);
+      // Otherwise the job is queued again when its namespace becomes writable.
+      if (partition.getWriteGate().isWritable(key.namespaceId())) {
+        startStep(key);
+      }
+    }
+    resetTimer();
+  }
+
+  private void startStep(WorkflowKey key) {
+    runningJobs.add(key);
+    Long wakeTimeMillis = wakeTimesByJob.get(key);
+    JobStep step = steps.apply(Objects.requireNonNull(JobType.findByWorkflowId(key.workflowId())));
+    Futures.callOnLoop(loop, () -> step.runStep(partition, key).thenApply(_ -> true))
+        .whenComplete((_, failure) -> loop.execute(() -> finishStep(key, wakeTimeMillis, failure)));
+  }
+
+  private void finishStep(
+      WorkflowKey key, @Nullable Long previousWakeTimeMillis, @Nullable Throwable failure) {
+    runningJobs.remove(key);
+    if (failure != null && failure.getCause() instanceof ApiException error) {
+      LOGGER.debug("A step of job {} failed: {}", key, error.getMessage());
+    } else if (failure != null) {
+      // A client can start a run that looks like a job, so its failure must not halt the node.
+      LOGGER.error("Unexpected failure in a step of job {}", key, failure);
+    }
+    boolean madeProgress =
+        failure == null && !Objects.equals(previousWakeTimeMillis, wakeTimesByJob.get(key));
+    queueStep(key, madeProgress ? 0 : clock.getWallClockMillis() + POLL_INTERVAL_MILLIS);
+  }
+
+  private record QueuedStep(long timeMillis, WorkflowKey key) {}
+}

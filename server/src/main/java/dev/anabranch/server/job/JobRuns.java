@@ -1,0 +1,92 @@
+package dev.anabranch.server.job;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_PROPERTIES_MODIFIED;
+import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_KEYWORD;
+
+import dev.anabranch.engine.run.RunCloser;
+import dev.anabranch.engine.run.StartHandler;
+import dev.anabranch.engine.run.TerminateHandler;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.Times;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.visibility.SearchAttributeTypes;
+import io.temporal.api.common.v1.Memo;
+import io.temporal.api.common.v1.SearchAttributes;
+import io.temporal.api.common.v1.WorkflowType;
+import io.temporal.api.history.v1.WorkflowExecutionCompletedEventAttributes;
+import io.temporal.api.history.v1.WorkflowPropertiesModifiedEventAttributes;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+
+/**
+ * Stores jobs as ordinary history events. A job's run has the longest possible start delay, so it
+ * never gets a workflow task. The run is replaced now and then, so that retention frees the
+ * history.
+ */
+public final class JobRuns {
+  private static final long MAX_EVENT_COUNT = 1_000;
+  private static final long MAX_HISTORY_BYTES = 8L * 1024 * 1024;
+
+  private JobRuns() {}
+
+  /** Stores {@code job} in the open run, or in a new one. An unchanged job stores nothing. */
+  public static void saveJob(
+      Decision decision, JobType type, Job job, SearchAttributes searchAttributes) {
+    SearchAttributes attributes =
+        searchAttributes.toBuilder()
+            .putIndexedFields(
+                SearchAttributeTypes.DIVISION,
+                SearchAttributeTypes.createPayload(INDEXED_VALUE_TYPE_KEYWORD, type.getDivision()))
+            .build();
+    decision.getLimits().checkPayloadSize("The job", job.definition());
+    RunState run = decision.getRun();
+    if (!Runs.isOpen(run)) {
+      startRun(decision, type, job, attributes);
+    } else if (run.getNextEventId() > MAX_EVENT_COUNT
+        || run.getHistorySizeBytes() > MAX_HISTORY_BYTES
+        || !run.getSearchAttributes().equals(attributes)) {
+      TerminateHandler.terminateByServer(decision, "The job continues in a new run.");
+      startRun(decision, type, job, attributes);
+    } else {
+      upsertMemo(decision, job.createMemo(Job.findInMemo(run.getMemo())));
+    }
+  }
+
+  /** Closes the job's run with the status {@code Completed}, which a replaced run never has. */
+  public static void finishJob(Decision decision) {
+    RunCloser.closeRun(
+        decision,
+        decision
+            .createEvent(EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED)
+            .setWorkflowExecutionCompletedEventAttributes(
+                WorkflowExecutionCompletedEventAttributes.getDefaultInstance()));
+  }
+
+  private static void startRun(
+      Decision decision, JobType type, Job job, SearchAttributes attributes) {
+    StartHandler.start(
+        decision,
+        StartWorkflowExecutionRequest.newBuilder()
+            .setWorkflowId(decision.getWorkflowId())
+            .setWorkflowType(WorkflowType.newBuilder().setName(type.getWorkflowType()))
+            .setTaskQueue(Runs.toNormalQueue(type.getWorkflowType()))
+            .setIdentity(Runs.SERVER_IDENTITY)
+            .setRequestId(decision.generateUuid())
+            .setWorkflowStartDelay(Times.toDuration(Times.MAX_DURATION_MILLIS))
+            .setMemo(job.createMemo(null))
+            .setSearchAttributes(attributes)
+            .build());
+  }
+
+  private static void upsertMemo(Decision decision, Memo changedFields) {
+    if (changedFields.getFieldsCount() > 0) {
+      decision.appendEvent(
+          decision
+              .createEvent(EVENT_TYPE_WORKFLOW_PROPERTIES_MODIFIED)
+              .setWorkflowPropertiesModifiedEventAttributes(
+                  WorkflowPropertiesModifiedEventAttributes.newBuilder()
+                      .setUpsertedMemo(changedFields)));
+    }
+  }
+}

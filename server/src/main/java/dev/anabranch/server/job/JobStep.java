@@ -1,0 +1,17 @@
+package dev.anabranch.server.job;
+
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowKey;
+import java.util.concurrent.CompletableFuture;
+
+/** The behaviour of one type of job. */
+@FunctionalInterface
+public interface JobStep {
+  /**
+   * Does a bounded part of the job's work and stores its progress. Called on the partition's loop.
+   *
+   * <p>A step can be repeated from any point, at any site. Each call that changes a workflow must
+   * therefore be idempotent, and must follow a transition of the job at the current version (R4).
+   */
+  CompletableFuture<?> runStep(Partition partition, WorkflowKey key);
+}

@@ -1,0 +1,49 @@
+package dev.anabranch.server.job;
+
+import dev.anabranch.server.visibility.SearchAttributeTypes;
+import org.jspecify.annotations.Nullable;
+
+/** The kinds of job, with the names that Temporal's tools know them by. */
+public enum JobType {
+  SCHEDULE("temporal-sys-scheduler", "TemporalScheduler"),
+  BATCH("temporal-sys-batch", "TemporalBatcher");
+
+  private static final String COMMON_PREFIX = "temporal-sys-";
+
+  private final String prefix;
+  private final String division;
+
+  JobType(String prefix, String division) {
+    this.prefix = prefix;
+    this.division = division;
+  }
+
+  /** Returns the type whose jobs have workflow IDs like {@code workflowId}, if there is one. */
+  static @Nullable JobType findByWorkflowId(String workflowId) {
+    if (workflowId.startsWith(COMMON_PREFIX)) {
+      for (JobType type : values()) {
+        if (workflowId.startsWith(type.getWorkflowId(""))) {
+          return type;
+        }
+      }
+    }
+    return null;
+  }
+
+  public String getWorkflowId(String jobId) {
+    return prefix + ":" + jobId;
+  }
+
+  /** Returns a list query for the runs of this type that also match {@code condition}. */
+  public String createQuery(String condition) {
+    return "%s = '%s' AND %s".formatted(SearchAttributeTypes.DIVISION, division, condition);
+  }
+
+  String getWorkflowType() {
+    return prefix + "-workflow";
+  }
+
+  String getDivision() {
+    return division;
+  }
+}

@@ -1,0 +1,64 @@
+package dev.anabranch.server.job;
+
+import com.google.protobuf.Message;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.frontend.ApiDispatcher;
+import dev.anabranch.server.frontend.CallContext;
+import dev.anabranch.server.frontend.CallHeaders;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import io.grpc.MethodDescriptor;
+import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Makes a job's calls through the local site's client API. Thread-safe. */
+public final class ServerCalls {
+  /** The identity in the events that jobs cause. */
+  public static final String IDENTITY = "anabranch-job";
+
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+  private static final CallHeaders HEADERS = new CallHeaders(IDENTITY, false, "");
+
+  private final ApiDispatcher api;
+  private final NodeClock clock;
+  private final NamespaceDirectory directory;
+
+  public ServerCalls(ApiDispatcher api, NodeClock clock, NamespaceDirectory directory) {
+    this.api = api;
+    this.clock = clock;
+    this.directory = directory;
+  }
+
+  /** Returns the failure of a call if a retry would fail in the same way, and throws it if not. */
+  public static ApiException requirePermanentFailure(Throwable failure) {
+    ApiException error = Futures.requireApiException(failure);
+    return switch (error.getCode()) {
+      case NOT_FOUND, ALREADY_EXISTS, INVALID_ARGUMENT, UNIMPLEMENTED -> error;
+      case FAILED_PRECONDITION -> {
+        if (error.hasDetail(NamespaceNotActiveFailure.class)) {
+          throw error;
+        }
+        yield error;
+      }
+      default -> throw error;
+    };
+  }
+
+  /** Returns the name that addresses {@code namespaceId}. Throws if the namespace is deleted. */
+  public String getNamespaceName(String namespaceId) {
+    NamespaceRecord namespace = directory.findById(namespaceId);
+    if (namespace == null || namespace.getDeleted()) {
+      throw NamespaceDirectory.createNotFoundError(namespaceId);
+    }
+    return namespace.getName();
+  }
+
+  /** The future completes on any thread. */
+  public <Q extends Message, R extends Message> CompletableFuture<R> callMethod(
+      MethodDescriptor<Q, R> method, Q request) {
+    return api.callAsServer(method, request, new CallContext(clock, CALL_TIMEOUT, HEADERS));
+  }
+}

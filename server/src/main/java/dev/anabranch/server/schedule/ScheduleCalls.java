@@ -1,0 +1,224 @@
+package dev.anabranch.server.schedule;
+
+import static dev.anabranch.server.visibility.SearchAttributeTypes.validateAttributes;
+
+import com.google.protobuf.Message;
+import com.google.protobuf.util.Timestamps;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.WorkflowLimits;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.frontend.ApiDispatcher;
+import dev.anabranch.server.frontend.CallContext;
+import dev.anabranch.server.frontend.WorkflowApi;
+import dev.anabranch.server.frontend.WorkflowRouter;
+import dev.anabranch.server.job.Job;
+import dev.anabranch.server.job.JobType;
+import dev.anabranch.server.job.ServerCalls;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.workflow.CallKind;
+import dev.anabranch.server.workflow.WorkflowEndpoint;
+import dev.anabranch.server.workflow.WorkflowMethod;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.CountSchedulesRequest;
+import io.temporal.api.workflowservice.v1.CountSchedulesResponse;
+import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
+import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
+import io.temporal.api.workflowservice.v1.CreateScheduleResponse;
+import io.temporal.api.workflowservice.v1.DeleteScheduleRequest;
+import io.temporal.api.workflowservice.v1.DeleteScheduleResponse;
+import io.temporal.api.workflowservice.v1.DescribeScheduleRequest;
+import io.temporal.api.workflowservice.v1.DescribeScheduleResponse;
+import io.temporal.api.workflowservice.v1.ListScheduleMatchingTimesRequest;
+import io.temporal.api.workflowservice.v1.ListScheduleMatchingTimesResponse;
+import io.temporal.api.workflowservice.v1.ListSchedulesRequest;
+import io.temporal.api.workflowservice.v1.ListSchedulesResponse;
+import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
+import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsResponse;
+import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
+import io.temporal.api.workflowservice.v1.PatchScheduleResponse;
+import io.temporal.api.workflowservice.v1.UpdateScheduleRequest;
+import io.temporal.api.workflowservice.v1.UpdateScheduleResponse;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.util.concurrent.CompletableFuture;
+
+/** Validates Temporal's schedule calls, and routes them to the schedule's partition. */
+public final class ScheduleCalls {
+  private static final WorkflowMethod<CreateScheduleRequest, CreateScheduleResponse> CREATE =
+      WorkflowMethod.forGrpcMethod(
+          WorkflowServiceGrpc.getCreateScheduleMethod(), CallKind.CLIENT_WRITE);
+  private static final WorkflowMethod<UpdateScheduleRequest, UpdateScheduleResponse> UPDATE =
+      WorkflowMethod.forGrpcMethod(
+          WorkflowServiceGrpc.getUpdateScheduleMethod(), CallKind.CLIENT_WRITE);
+  private static final WorkflowMethod<PatchScheduleRequest, PatchScheduleResponse> PATCH =
+      WorkflowMethod.forGrpcMethod(
+          WorkflowServiceGrpc.getPatchScheduleMethod(), CallKind.CLIENT_WRITE);
+  private static final WorkflowMethod<DeleteScheduleRequest, DeleteScheduleResponse> DELETE =
+      WorkflowMethod.forGrpcMethod(
+          WorkflowServiceGrpc.getDeleteScheduleMethod(), CallKind.CLIENT_WRITE);
+  private static final WorkflowMethod<DescribeScheduleRequest, DescribeScheduleResponse> DESCRIBE =
+      WorkflowMethod.forGrpcMethod(WorkflowServiceGrpc.getDescribeScheduleMethod(), CallKind.READ);
+  private static final WorkflowMethod<
+          ListScheduleMatchingTimesRequest, ListScheduleMatchingTimesResponse>
+      LIST_TIMES =
+          WorkflowMethod.forGrpcMethod(
+              WorkflowServiceGrpc.getListScheduleMatchingTimesMethod(), CallKind.READ);
+
+  private final NamespaceDirectory directory;
+  private final WorkflowRouter router;
+  private final ServerCalls calls;
+  private final NodeClock clock;
+
+  /** Registers the handlers at this node's partition leaders. Call it before the node starts. */
+  public ScheduleCalls(
+      NamespaceDirectory directory, WorkflowApi workflowApi, ServerCalls calls, NodeClock clock) {
+    this.directory = directory;
+    this.router = workflowApi.getRouter();
+    this.calls = calls;
+    this.clock = clock;
+    WorkflowEndpoint endpoint = workflowApi.getEndpoint();
+    endpoint.register(
+        CREATE,
+        (call, request) ->
+            call.makeDecision(decision -> ScheduleHandlers.createSchedule(decision, request)));
+    endpoint.register(
+        UPDATE,
+        (call, request) ->
+            call.makeDecision(decision -> ScheduleHandlers.updateSchedule(decision, request)));
+    endpoint.register(
+        PATCH,
+        (call, request) ->
+            call.makeDecision(decision -> ScheduleHandlers.patchSchedule(decision, request)));
+    endpoint.register(
+        DELETE,
+        (call, _) ->
+            call.makeDecision(
+                decision -> ScheduleHandlers.deleteSchedule(decision, call.isRetry())));
+    endpoint.register(DESCRIBE, new ScheduleHandlers(calls, clock)::describeSchedule);
+    endpoint.register(LIST_TIMES, ScheduleHandlers::listMatchingTimes);
+  }
+
+  public void registerCalls(ApiDispatcher api) {
+    api.register(WorkflowServiceGrpc.getCreateScheduleMethod(), this::createSchedule);
+    api.register(WorkflowServiceGrpc.getUpdateScheduleMethod(), this::updateSchedule);
+    api.register(WorkflowServiceGrpc.getPatchScheduleMethod(), this::patchSchedule);
+    api.register(
+        WorkflowServiceGrpc.getDeleteScheduleMethod(),
+        (request, context) ->
+            routeCall(DELETE, request.getNamespace(), request.getScheduleId(), request, context));
+    api.register(
+        WorkflowServiceGrpc.getDescribeScheduleMethod(),
+        (request, context) ->
+            routeCall(DESCRIBE, request.getNamespace(), request.getScheduleId(), request, context));
+    api.register(WorkflowServiceGrpc.getListScheduleMatchingTimesMethod(), this::listMatchingTimes);
+    api.register(
+        WorkflowServiceGrpc.getListSchedulesMethod(), (request, _) -> listSchedules(request));
+    api.register(
+        WorkflowServiceGrpc.getCountSchedulesMethod(), (request, _) -> countSchedules(request));
+  }
+
+  private CompletableFuture<CreateScheduleResponse> createSchedule(
+      CreateScheduleRequest request, CallContext context) {
+    NamespaceRecord namespace = directory.getByName(request.getNamespace());
+    CreateScheduleRequest validated =
+        request.toBuilder()
+            .setRequestId(ensureRequestId(request.getRequestId()))
+            .setSchedule(ScheduleValidator.normalizeSchedule(namespace, request.getSchedule()))
+            .setSearchAttributes(validateAttributes(namespace, request.getSearchAttributes()))
+            .build();
+    return routeCall(CREATE, request.getNamespace(), request.getScheduleId(), validated, context);
+  }
+
+  private CompletableFuture<UpdateScheduleResponse> updateSchedule(
+      UpdateScheduleRequest request, CallContext context) {
+    NamespaceRecord namespace = directory.getByName(request.getNamespace());
+    UpdateScheduleRequest.Builder validated =
+        request.toBuilder()
+            .setRequestId(ensureRequestId(request.getRequestId()))
+            .setSchedule(ScheduleValidator.normalizeSchedule(namespace, request.getSchedule()));
+    if (request.hasSearchAttributes()) {
+      validated.setSearchAttributes(validateAttributes(namespace, request.getSearchAttributes()));
+    }
+    return routeCall(
+        UPDATE, request.getNamespace(), request.getScheduleId(), validated.build(), context);
+  }
+
+  private CompletableFuture<PatchScheduleResponse> patchSchedule(
+      PatchScheduleRequest request, CallContext context) {
+    PatchScheduleRequest validated =
+        request.toBuilder().setRequestId(ensureRequestId(request.getRequestId())).build();
+    return routeCall(PATCH, request.getNamespace(), request.getScheduleId(), validated, context);
+  }
+
+  private CompletableFuture<ListScheduleMatchingTimesResponse> listMatchingTimes(
+      ListScheduleMatchingTimesRequest request, CallContext context) {
+    if (!request.hasEndTime()
+        || !Timestamps.isValid(request.getStartTime())
+        || !Timestamps.isValid(request.getEndTime())) {
+      throw Errors.createInvalidArgument("StartTime and EndTime must be valid times.");
+    }
+    return routeCall(LIST_TIMES, request.getNamespace(), request.getScheduleId(), request, context);
+  }
+
+  private CompletableFuture<ListSchedulesResponse> listSchedules(ListSchedulesRequest request) {
+    return calls
+        .callMethod(
+            WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
+            ListWorkflowExecutionsRequest.newBuilder()
+                .setNamespace(request.getNamespace())
+                .setQuery(createQuery(request.getQuery()))
+                .setPageSize(request.getMaximumPageSize())
+                .setNextPageToken(request.getNextPageToken())
+                .build())
+        .thenApply(this::createListResponse);
+  }
+
+  private ListSchedulesResponse createListResponse(ListWorkflowExecutionsResponse page) {
+    ListSchedulesResponse.Builder response =
+        ListSchedulesResponse.newBuilder().setNextPageToken(page.getNextPageToken());
+    for (WorkflowExecutionInfo run : page.getExecutionsList()) {
+      Job job = Job.findInMemo(run.getMemo());
+      if (job != null) {
+        response.addSchedules(
+            ScheduleViews.createListEntry(new ScheduleEditor(job), clock.getWallClockMillis()));
+      }
+    }
+    return response.build();
+  }
+
+  private CompletableFuture<CountSchedulesResponse> countSchedules(CountSchedulesRequest request) {
+    return calls
+        .callMethod(
+            WorkflowServiceGrpc.getCountWorkflowExecutionsMethod(),
+            CountWorkflowExecutionsRequest.newBuilder()
+                .setNamespace(request.getNamespace())
+                .setQuery(createQuery(request.getQuery()))
+                .build())
+        .thenApply(count -> CountSchedulesResponse.newBuilder().setCount(count.getCount()).build());
+  }
+
+  private static String createQuery(String condition) {
+    String isOpen = "ExecutionStatus = 'Running'";
+    return JobType.SCHEDULE.createQuery(
+        condition.isBlank() ? isOpen : isOpen + " AND (" + condition + ")");
+  }
+
+  private String ensureRequestId(String requestId) {
+    WorkflowLimits.DEFAULTS.checkIdLength("RequestId", requestId);
+    return router.ensureRequestId(requestId);
+  }
+
+  private <Q extends Message, R extends Message> CompletableFuture<R> routeCall(
+      WorkflowMethod<Q, R> method,
+      String namespace,
+      String scheduleId,
+      Q request,
+      CallContext context) {
+    WorkflowLimits.DEFAULTS.checkRequiredId("ScheduleId", scheduleId);
+    return router.callWorkflow(
+        method,
+        router.resolveWorkflow(namespace, JobType.SCHEDULE.getWorkflowId(scheduleId)),
+        request,
+        context);
+  }
+}

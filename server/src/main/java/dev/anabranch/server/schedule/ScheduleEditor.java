@@ -1,0 +1,253 @@
+package dev.anabranch.server.schedule;
+
+import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_BOOL;
+import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_UNSPECIFIED;
+
+import com.google.protobuf.util.Timestamps;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Times;
+import dev.anabranch.protocol.job.JobProgress;
+import dev.anabranch.protocol.job.PendingBackfill;
+import dev.anabranch.protocol.job.ScheduleDefinition;
+import dev.anabranch.protocol.job.ScheduleProgress;
+import dev.anabranch.protocol.job.ScheduledAction;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.job.Job;
+import dev.anabranch.server.job.JobRuns;
+import dev.anabranch.server.job.JobType;
+import dev.anabranch.server.visibility.SearchAttributeTypes;
+import io.temporal.api.common.v1.SearchAttributes;
+import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
+import io.temporal.api.schedule.v1.BackfillRequest;
+import io.temporal.api.schedule.v1.Schedule;
+import io.temporal.api.schedule.v1.SchedulePatch;
+import io.temporal.api.schedule.v1.ScheduleState;
+import io.temporal.api.schedule.v1.TriggerImmediatelyRequest;
+import java.util.List;
+
+/** A mutable copy of one schedule. It turns the spec's times and the patches into actions. */
+final class ScheduleEditor {
+  static final String PAUSED_ATTRIBUTE = "TemporalSchedulePaused";
+
+  private static final int MAX_BUFFERED_ACTION_COUNT = 1_000;
+  private static final int MAX_TIMES_PER_CALL = 100;
+  private static final int MAX_BACKFILL_COUNT = 100;
+  private static final int RECENT_REQUEST_COUNT = 20;
+
+  private final Job job;
+  private final ScheduleDefinition.Builder definition;
+  private final ScheduleProgress.Builder progress;
+
+  ScheduleEditor(Job job) {
+    this.job = job;
+    this.definition = job.definition().getSchedule().toBuilder();
+    this.progress = job.progress().getSchedule().toBuilder();
+  }
+
+  /** Returns the schedule that {@code run} stores, or throws {@code NOT_FOUND}. */
+  static ScheduleEditor loadSchedule(RunState run) {
+    Job job = Job.findInOpenRun(run);
+    if (job == null || !job.definition().hasSchedule()) {
+      throw Errors.createNotFound("schedule not found");
+    }
+    return new ScheduleEditor(job);
+  }
+
+  /** Returns the job as it was loaded. */
+  Job getJob() {
+    return job;
+  }
+
+  ScheduleDefinition.Builder getDefinition() {
+    return definition;
+  }
+
+  ScheduleProgress.Builder getProgress() {
+    return progress;
+  }
+
+  SpecTimes getTimes() {
+    return new SpecTimes(definition.getSchedule().getSpec(), definition.getScheduleId());
+  }
+
+  /** Returns whether the spec's times start actions. Triggers and backfills always do. */
+  boolean isEnabled() {
+    ScheduleState state = definition.getSchedule().getState();
+    return !state.getPaused() && (!state.getLimitedActions() || state.getRemainingActions() > 0);
+  }
+
+  /** Returns false if {@code requestId} has already been applied. */
+  boolean recordRequest(String requestId) {
+    if (progress.getRecentRequestIdsList().contains(requestId)) {
+      return false;
+    }
+    List<String> olderIds =
+        progress.getRecentRequestIdsList().stream().limit(RECENT_REQUEST_COUNT - 1).toList();
+    progress
+        .clearRecentRequestIds()
+        .addRecentRequestIds(requestId)
+        .addAllRecentRequestIds(olderIds);
+    return true;
+  }
+
+  /** Replaces the schedule. The new spec applies to times after {@code nowMillis}. */
+  void replaceSchedule(Schedule schedule, long nowMillis) {
+    definition.setSchedule(schedule).setRevision(definition.getRevision() + 1);
+    skipTimesThrough(nowMillis);
+    progress.getInfoBuilder().setUpdateTime(Times.toTimestamp(nowMillis));
+  }
+
+  void applyPatch(SchedulePatch patch, String requestId, long nowMillis) {
+    if (patch.hasTriggerImmediately()) {
+      TriggerImmediatelyRequest trigger = patch.getTriggerImmediately();
+      boolean hasTime =
+          trigger.hasScheduledTime() && Timestamps.isValid(trigger.getScheduledTime());
+      long millis = hasTime ? Times.toMillis(trigger.getScheduledTime()) : nowMillis;
+      bufferAction(millis, millis, trigger.getOverlapPolicy(), requestId);
+    }
+    patch.getBackfillRequestList().forEach(backfill -> addBackfill(backfill, requestId));
+    if (!patch.getPause().isEmpty()) {
+      setPaused(true, patch.getPause());
+    }
+    if (!patch.getUnpause().isEmpty()) {
+      setPaused(false, patch.getUnpause());
+    }
+  }
+
+  void setPaused(boolean paused, String notes) {
+    definition.getScheduleBuilder().getStateBuilder().setPaused(paused).setNotes(notes);
+    definition.setRevision(definition.getRevision() + 1);
+  }
+
+  /** Buffers a bounded number of the times that are due, and of the times of backfills. */
+  void bufferDueActions(long nowMillis) {
+    SpecTimes times = getTimes();
+    if (isEnabled()) {
+      bufferRegularActions(times, nowMillis);
+    } else {
+      skipTimesThrough(nowMillis);
+    }
+    if (canAdvanceBackfill()) {
+      advanceBackfill(times);
+    }
+  }
+
+  /** Stores the schedule with the time at which it next has work. */
+  void saveSchedule(Decision decision) {
+    boolean paused = definition.getSchedule().getState().getPaused();
+    SearchAttributes attributes =
+        definition.getSearchAttributes().toBuilder()
+            .putIndexedFields(
+                PAUSED_ATTRIBUTE,
+                SearchAttributeTypes.createPayload(INDEXED_VALUE_TYPE_BOOL, paused))
+            .build();
+    Job updated =
+        new Job(
+            job.definition().toBuilder().setSchedule(definition).build(),
+            JobProgress.newBuilder()
+                .setSchedule(progress)
+                .setWakeTimeMillis(getWakeTimeMillis())
+                .build());
+    JobRuns.saveJob(decision, JobType.SCHEDULE, updated, attributes);
+  }
+
+  private long getWakeTimeMillis() {
+    boolean awaitsFailure =
+        definition.getSchedule().getPolicies().getPauseOnFailure()
+            && progress.getInfo().getRunningWorkflowsCount() > 0;
+    if (awaitsFailure
+        || progress.getBufferedActionsCount() > 0
+        || progress.getStartingActionsCount() > 0
+        || progress.getBackfillsCount() > 0) {
+      // A time in the past that changes only with progress, so that a waiting schedule is polled.
+      return 1 + progress.getInfo().getActionCount() + progress.getInfo().getOverlapSkipped();
+    }
+    SpecTimes times = getTimes();
+    long dueMillis = times.addJitter(times.getNextTime(progress.getProcessedThroughMillis()));
+    return isEnabled() && dueMillis != SpecTimes.NEVER ? dueMillis : 0;
+  }
+
+  private void bufferRegularActions(SpecTimes times, long nowMillis) {
+    long catchUpMillis = Times.toMillis(definition.getSchedule().getPolicies().getCatchupWindow());
+    for (int count = 0; count < MAX_TIMES_PER_CALL; count++) {
+      long nominalMillis = times.getNextTime(progress.getProcessedThroughMillis());
+      long dueMillis = times.addJitter(nominalMillis);
+      if (dueMillis > nowMillis) {
+        return;
+      }
+      progress.setProcessedThroughMillis(nominalMillis);
+      if (nowMillis - dueMillis > catchUpMillis) {
+        progress
+            .getInfoBuilder()
+            .setMissedCatchupWindow(progress.getInfo().getMissedCatchupWindow() + 1);
+      } else {
+        bufferAction(nominalMillis, dueMillis, SCHEDULE_OVERLAP_POLICY_UNSPECIFIED, "");
+      }
+    }
+  }
+
+  private void skipTimesThrough(long millis) {
+    progress.setProcessedThroughMillis(Math.max(millis, progress.getProcessedThroughMillis()));
+  }
+
+  /** Both ends of a backfill are inclusive. */
+  private void addBackfill(BackfillRequest backfill, String requestId) {
+    if (!Timestamps.isValid(backfill.getStartTime())
+        || !Timestamps.isValid(backfill.getEndTime())) {
+      throw Errors.createInvalidArgument("A backfill needs a valid start time and end time.");
+    }
+    if (progress.getBackfillsCount() >= MAX_BACKFILL_COUNT) {
+      throw Errors.createInvalidArgument(
+          "The schedule has reached its limit of %d unfinished backfills.", MAX_BACKFILL_COUNT);
+    }
+    progress.addBackfills(
+        PendingBackfill.newBuilder()
+            .setRequestId(requestId)
+            .setAfterMillis(Times.toMillis(backfill.getStartTime()) - 1)
+            .setEndMillis(Times.toMillis(backfill.getEndTime()))
+            .setOverlapPolicy(backfill.getOverlapPolicy()));
+  }
+
+  /** A backfill waits for a short buffer, so that it never causes an action to be dropped. */
+  private boolean canAdvanceBackfill() {
+    return progress.getBackfillsCount() > 0
+        && progress.getBufferedActionsCount() + progress.getStartingActionsCount()
+            < MAX_TIMES_PER_CALL;
+  }
+
+  private void advanceBackfill(SpecTimes times) {
+    PendingBackfill.Builder backfill = progress.getBackfillsBuilder(0);
+    for (int count = 0; count < MAX_TIMES_PER_CALL; count++) {
+      long nominalMillis = times.getNextTime(backfill.getAfterMillis());
+      if (nominalMillis > backfill.getEndMillis()) {
+        progress.removeBackfills(0);
+        return;
+      }
+      backfill.setAfterMillis(nominalMillis);
+      bufferAction(
+          nominalMillis,
+          times.addJitter(nominalMillis),
+          backfill.getOverlapPolicy(),
+          backfill.getRequestId());
+    }
+  }
+
+  private void bufferAction(
+      long nominalMillis, long dueMillis, ScheduleOverlapPolicy policy, String manualRequestId) {
+    if (progress.getBufferedActionsCount() >= MAX_BUFFERED_ACTION_COUNT) {
+      progress.getInfoBuilder().setBufferDropped(progress.getInfo().getBufferDropped() + 1);
+      return;
+    }
+    boolean isOverride =
+        policy != SCHEDULE_OVERLAP_POLICY_UNSPECIFIED
+            && policy != ScheduleOverlapPolicy.UNRECOGNIZED;
+    progress.addBufferedActions(
+        ScheduledAction.newBuilder()
+            .setNominalTimeMillis(nominalMillis)
+            .setDueTimeMillis(dueMillis)
+            .setOverlapPolicy(
+                isOverride ? policy : definition.getSchedule().getPolicies().getOverlapPolicy())
+            .setManualRequestId(manualRequestId));
+  }
+}

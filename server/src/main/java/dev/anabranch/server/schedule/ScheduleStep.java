@@ -1,0 +1,100 @@
+package dev.anabranch.server.schedule;
+
+import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_CANCEL_OTHER;
+import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_TERMINATE_OTHER;
+
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.protocol.job.ScheduledAction;
+import dev.anabranch.server.job.JobStep;
+import dev.anabranch.server.job.ServerCalls;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowKey;
+import io.temporal.api.common.v1.WorkflowExecution;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One step of a schedule: check the running workflow, commit which actions start, start them, and
+ * commit the results.
+ *
+ * <p>A step that is repeated, after a crash or on another branch, sends the same workflow ID and
+ * request ID for the same time. The start then finds its earlier run. If that run is stranded, the
+ * two starts are a fork of one workflow ID, and one wins (R2). So no time fires twice on the
+ * winning branch.
+ */
+public final class ScheduleStep implements JobStep {
+  private final ServerCalls calls;
+
+  public ScheduleStep(ServerCalls calls) {
+    this.calls = calls;
+  }
+
+  @Override
+  public CompletableFuture<?> runStep(Partition partition, WorkflowKey key) {
+    EventLoop loop = partition.getSession().getLoop();
+    String namespace = calls.getNamespaceName(key.namespaceId());
+    return partition
+        .readWorkflow(key)
+        .thenApply(snapshot -> ScheduleEditor.loadSchedule(snapshot.state().getRun()))
+        .thenCompose(
+            stored -> new ScheduledWorkflows(calls, namespace, stored).findClosedWorkflow())
+        .thenComposeAsync(
+            closed ->
+                partition.updateWorkflow(key, update -> planActions(update.getDecision(), closed)),
+            loop)
+        .thenCompose(
+            planned ->
+                runActions(partition, key, new ScheduledWorkflows(calls, namespace, planned)));
+  }
+
+  private static ScheduleEditor planActions(Decision decision, Optional<ClosedWorkflow> closed) {
+    ScheduleEditor schedule = ScheduleEditor.loadSchedule(decision.getRun());
+    closed.ifPresent(workflow -> ScheduleActions.recordClose(schedule, workflow));
+    schedule.bufferDueActions(decision.getTimeMillis());
+    ScheduleActions.selectStarts(schedule);
+    schedule.saveSchedule(decision);
+    decision.claimVersion();
+    return schedule;
+  }
+
+  private static CompletableFuture<?> runActions(
+      Partition partition, WorkflowKey key, ScheduledWorkflows workflows) {
+    List<ScheduledAction> actions = workflows.schedule().getProgress().getStartingActionsList();
+    if (actions.isEmpty()) {
+      return stopRunningWorkflow(workflows);
+    }
+    return Futures.collectAll(actions.stream().map(workflows::startWorkflow).toList())
+        .thenComposeAsync(
+            runs ->
+                partition.updateWorkflow(
+                    key, update -> recordStarts(update.getDecision(), actions, runs)),
+            partition.getSession().getLoop());
+  }
+
+  private static ScheduleEditor recordStarts(
+      Decision decision, List<ScheduledAction> actions, List<Optional<WorkflowExecution>> runs) {
+    ScheduleEditor schedule = ScheduleEditor.loadSchedule(decision.getRun());
+    for (int index = 0; index < actions.size(); index++) {
+      ScheduleActions.recordStart(
+          schedule, actions.get(index), runs.get(index).orElse(null), decision.getTimeMillis());
+    }
+    schedule.saveSchedule(decision);
+    return schedule;
+  }
+
+  private static CompletableFuture<?> stopRunningWorkflow(ScheduledWorkflows workflows) {
+    ScheduleEditor schedule = workflows.schedule();
+    for (WorkflowExecution running : schedule.getProgress().getInfo().getRunningWorkflowsList()) {
+      if (ScheduleActions.hasBufferedPolicy(schedule, SCHEDULE_OVERLAP_POLICY_TERMINATE_OTHER)) {
+        return workflows.terminateWorkflow(running);
+      }
+      if (ScheduleActions.hasBufferedPolicy(schedule, SCHEDULE_OVERLAP_POLICY_CANCEL_OTHER)) {
+        return workflows.cancelWorkflow(running);
+      }
+    }
+    return CompletableFuture.completedFuture(true);
+  }
+}
