@@ -81,11 +81,10 @@ final class AdmissionController {
     return () -> addCalls.accept(-1);
   }
 
-  /** Reports a call that the local site served at the first attempt. */
-  void recordSuccess(WorkflowMethod<?, ?> method, long startNanos) {
+  /** Reports an attempt that the local site has served. */
+  void recordLatency(WorkflowMethod<?, ?> method, long latencyNanos) {
     if (CallPriority.forMethod(method) == CallPriority.TASK_RESULT) {
-      long nowNanos = clock.getMonotonicNanos();
-      overloadDetector.recordLatency(nowNanos - startNanos, nowNanos);
+      overloadDetector.recordLatency(latencyNanos, clock.getMonotonicNanos());
     }
   }
 

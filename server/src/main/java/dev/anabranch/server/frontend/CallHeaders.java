@@ -6,13 +6,16 @@ package dev.anabranch.server.frontend;
  * @param clientName the {@code client-name} header, which names the SDK; empty if absent
  * @param allowsRedirection false if {@code xdc-redirection} forbids relaying to another site
  * @param authorization the {@code authorization} header; empty if absent
+ * @param followsNextRunId whether {@code supported-features} says that the client follows the next
+ *     run ID of any close event
  */
-public record CallHeaders(String clientName, boolean allowsRedirection, String authorization) {
+public record CallHeaders(
+    String clientName, boolean allowsRedirection, String authorization, boolean followsNextRunId) {
   /** The headers of a call from the Java SDK without credentials. */
-  public static final CallHeaders JAVA_SDK = new CallHeaders("temporal-java", true, "");
+  public static final CallHeaders JAVA_SDK = new CallHeaders("temporal-java", true, "", false);
 
   public CallHeaders withoutRedirection() {
-    return new CallHeaders(clientName, false, authorization);
+    return new CallHeaders(clientName, false, authorization, followsNextRunId);
   }
 
   // The generated method would print the credentials.

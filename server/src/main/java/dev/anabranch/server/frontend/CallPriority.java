@@ -1,6 +1,5 @@
 package dev.anabranch.server.frontend;
 
-import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import dev.anabranch.server.workflow.WorkflowMethods;
 
@@ -22,7 +21,7 @@ enum CallPriority {
     if (method.equals(WorkflowMethods.START) || method.equals(WorkflowMethods.SIGNAL_WITH_START)) {
       return START;
     }
-    return method.kind() == CallKind.RELAYED && !method.isLongPoll() ? TASK_RESULT : CLIENT;
+    return method.isTaskResult() ? TASK_RESULT : CLIENT;
   }
 
   /**

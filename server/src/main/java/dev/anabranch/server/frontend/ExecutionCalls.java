@@ -6,7 +6,10 @@ import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import dev.anabranch.server.workflow.WorkflowMethods;
 import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.enums.v1.HistoryEventFilterType;
 import io.temporal.api.taskqueue.v1.TaskQueue;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
@@ -53,10 +56,7 @@ final class ExecutionCalls {
             WorkflowMethods.DESCRIBE,
             request -> resolveKey(request.getNamespace(), request.getExecution())));
     dispatcher.register(
-        WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(),
-        createHandler(
-            WorkflowMethods.GET_HISTORY,
-            request -> resolveKey(request.getNamespace(), request.getExecution())));
+        WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), this::getHistory);
     dispatcher.register(
         WorkflowServiceGrpc.getGetWorkflowExecutionHistoryReverseMethod(),
         createHandler(
@@ -116,6 +116,18 @@ final class ExecutionCalls {
         request.toBuilder().setRequestId(router.ensureRequestId(request.getRequestId())).build(),
         context,
         getFirstQueue(key, request.getTaskQueue()));
+  }
+
+  private CompletableFuture<GetWorkflowExecutionHistoryResponse> getHistory(
+      GetWorkflowExecutionHistoryRequest request, CallContext context) {
+    WorkflowKey key = resolveKey(request.getNamespace(), request.getExecution());
+    var response = router.callWorkflow(WorkflowMethods.GET_HISTORY, key, request, context);
+    boolean awaitsResult =
+        request.getHistoryEventFilterType()
+            == HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
+    return awaitsResult && !context.getHeaders().followsNextRunId()
+        ? response.thenApply(SuccessorEvents::presentAsContinuedAsNew)
+        : response;
   }
 
   private static List<QueueKey> getFirstQueue(WorkflowKey key, TaskQueue taskQueue) {

@@ -28,6 +28,10 @@ final class SiteSelector {
     return site.equals(localSite);
   }
 
+  boolean isActive(String namespaceId) {
+    return authority.getAuthority(namespaceId) instanceof Authority.Active;
+  }
+
   /** Returns the site to call. The local site refuses a write unless it is active. */
   String selectSite(String namespaceId, CallKind kind, CallHeaders headers) {
     NamespaceRecord namespace = getNamespace(namespaceId);

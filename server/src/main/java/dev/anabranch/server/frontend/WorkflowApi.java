@@ -30,7 +30,7 @@ public final class WorkflowApi {
       NamespaceAuthority authority,
       PartitionHost partitionHost,
       ApiDispatcher dispatcher) {
-    matcher = new Matcher(runtime, topology, transport, groupRouter);
+    matcher = new Matcher(runtime, topology, transport, groupRouter, authority);
     endpoint = new WorkflowEndpoint(partitionHost, matcher, directory, runtime);
     router = new WorkflowRouter(runtime, topology, groupRouter, directory, authority, matcher);
     pollCalls = new PollCalls(directory, matcher, runtime.getClock());

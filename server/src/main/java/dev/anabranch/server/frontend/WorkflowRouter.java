@@ -19,6 +19,7 @@ import dev.anabranch.server.matching.PollClaim;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import java.time.Duration;
@@ -38,6 +39,11 @@ public final class WorkflowRouter {
   private static final Duration MAX_RETRY_TIME = Duration.ofSeconds(10);
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(200);
+
+  /**
+   * A slower reply, as after a pause of this node, is passed on only under this node's lease (R1).
+   */
+  private static final Duration MAX_LEASE_CHECK_AGE = Duration.ofMillis(250);
 
   private final NodeRuntime runtime;
   private final Topology topology;
@@ -153,20 +159,33 @@ public final class WorkflowRouter {
       envelope.setIsRelayed(!isLocal).setWaitMillis(waitTime.toMillis()).clearPollers();
       claims.forEach(claim -> envelope.addPollers(claim.getPoller()));
       Duration timeout = Comparators.min(waitTime.plus(ATTEMPT_TIMEOUT), context.getReplyTime());
+      long attemptNanos = runtime.getClock().getMonotonicNanos();
       groupRouter
           .callLeader(site, group, method.peerMethod(), envelope.build(), timeout)
           .whenComplete(
               (reply, failure) -> {
-                if (failure == null) {
-                  if (isLocal && retryDelay.equals(MIN_RETRY_DELAY)) {
-                    admission.recordSuccess(method, startNanos);
-                  }
-                  deliverTasks(claims, reply);
-                  result.complete(reply);
-                } else {
+                if (failure != null) {
                   handleFailure(claims, ApiException.fromFailure(failure));
+                } else if (isLocal) {
+                  handleLocalReply(claims, reply, attemptNanos);
+                } else {
+                  result.complete(reply);
                 }
               });
+    }
+
+    private void handleLocalReply(List<PollClaim> claims, WorkflowReply reply, long attemptNanos) {
+      long latencyNanos = runtime.getClock().getMonotonicNanos() - attemptNanos;
+      if (latencyNanos > MAX_LEASE_CHECK_AGE.toNanos()
+          && method.kind() != CallKind.READ
+          && !siteSelector.isActive(key.namespaceId())) {
+        handleFailure(
+            claims, new ApiException(Code.UNAVAILABLE, "The site's lease ended during the call."));
+        return;
+      }
+      admission.recordLatency(method, latencyNanos);
+      deliverTasks(claims, reply);
+      result.complete(reply);
     }
 
     private List<PollClaim> reservePolls(List<QueueKey> expectedQueues) {

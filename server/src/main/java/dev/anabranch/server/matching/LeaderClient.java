@@ -90,10 +90,7 @@ final class LeaderClient {
       // The leader offers an unanswered query again by itself.
       return;
     }
-    ByteString token =
-        task.hasActivityTask()
-            ? task.getActivityTask().getTaskToken()
-            : task.getWorkflowTask().getTaskToken();
+    ByteString token = getToken(task);
     var request =
         ReleaseTaskRequest.newBuilder().setTaskToken(token).setIsActivity(task.hasActivityTask());
     WorkflowKey workflow = new WorkflowKey(namespaceId, TaskTokens.parse(token).getWorkflowId());
@@ -103,6 +100,12 @@ final class LeaderClient {
             request.build(),
             response -> releasedTasks.increment())
         .sendRequest();
+  }
+
+  static ByteString getToken(StartedTask task) {
+    return task.hasActivityTask()
+        ? task.getActivityTask().getTaskToken()
+        : task.getWorkflowTask().getTaskToken();
   }
 
   private static boolean isOutcomeUnknown(Throwable failure) {

@@ -13,6 +13,7 @@ import dev.anabranch.protocol.matching.QueueId;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskBatch;
 import dev.anabranch.protocol.matching.TaskHint;
+import dev.anabranch.server.failover.NamespaceAuthority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,9 +33,14 @@ public final class Matcher {
   private final Map<QueueKey, PollQueue> queues = new ConcurrentHashMap<>();
   private final AtomicInteger pollCount = new AtomicInteger();
 
-  public Matcher(NodeRuntime runtime, Topology topology, Transport transport, GroupRouter router) {
+  public Matcher(
+      NodeRuntime runtime,
+      Topology topology,
+      Transport transport,
+      GroupRouter router,
+      NamespaceAuthority authority) {
     RendezvousSelector selector = new RendezvousSelector(topology, transport, runtime.getClock());
-    context = new MatchingContext(runtime, topology, transport, selector);
+    context = new MatchingContext(runtime, topology, transport, authority, selector);
     leaderClient = new LeaderClient(context, router);
     rendezvous = new Rendezvous(context);
     transport.register(MatchingMethods.ASSIGN_TASKS, this::assignTasks);

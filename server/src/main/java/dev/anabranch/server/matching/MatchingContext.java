@@ -4,11 +4,28 @@ import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.Transport;
-import java.util.List;
+import dev.anabranch.engine.state.TaskTokens;
+import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.server.failover.Authority;
+import dev.anabranch.server.failover.NamespaceAuthority;
 
 /** The node's services that the per-queue objects share. */
 record MatchingContext(
-    NodeRuntime runtime, Topology topology, Transport transport, RendezvousSelector selector) {
+    NodeRuntime runtime,
+    Topology topology,
+    Transport transport,
+    NamespaceAuthority authority,
+    RendezvousSelector selector) {
+  /** Returns whether this node holds the lease under which {@code task} was started (R1). */
+  boolean holdsLease(String namespaceId, StartedTask task) {
+    return authority.getAuthority(namespaceId) instanceof Authority.Active active
+        && (task.getWorkflowTask().hasQuery()
+            || TaskTokens.parse(LeaderClient.getToken(task))
+                    .getStartTransitionId()
+                    .getFailoverVersion()
+                == active.version());
+  }
+
   long getNowNanos() {
     return runtime.getClock().getMonotonicNanos();
   }
@@ -19,7 +36,6 @@ record MatchingContext(
   }
 
   int getLoopIndex(QueueKey queue) {
-    List<EventLoop> loops = runtime.getDataLoops();
-    return Math.floorMod(queue.hashCode(), loops.size());
+    return Math.floorMod(queue.hashCode(), runtime.getDataLoops().size());
   }
 }

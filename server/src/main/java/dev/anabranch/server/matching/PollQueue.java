@@ -172,9 +172,13 @@ final class PollQueue {
   }
 
   void deliverTask(PollClaim claim, StartedTask task) {
+    // The leader's check of the lease is stale after a delay, such as a pause of this node.
+    boolean isLate =
+        context.getNowNanos() - claim.getClaimNanos() > PollSet.CLAIM_TIMEOUT.toNanos();
+    boolean canDispatch = !isLate || context.holdsLease(key.namespaceId(), task);
     Poll poll;
     synchronized (this) {
-      poll = endPollOfSameWorker(claim);
+      poll = canDispatch ? endPollOfSameWorker(claim) : null;
       if (poll == null) {
         holdUndeliveredTask(new UndeliveredTask(claim.getPoll().getRequest(), task));
         return;
@@ -226,7 +230,9 @@ final class PollQueue {
 
   private @Nullable StartedTask takeUndeliveredTask(PollRequest request) {
     for (int index = 0; index < undeliveredTasks.size(); index++) {
-      if (undeliveredTasks.get(index).request().isFromSameWorker(request)) {
+      UndeliveredTask candidate = undeliveredTasks.get(index);
+      if (candidate.request().isFromSameWorker(request)
+          && context.holdsLease(key.namespaceId(), candidate.task())) {
         return undeliveredTasks.remove(index).task();
       }
     }

@@ -2,6 +2,7 @@ package dev.anabranch.server.workflow;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.rpc.Code;
 import dev.anabranch.engine.run.CancelHandler;
 import dev.anabranch.engine.run.RunDescriptions;
 import dev.anabranch.engine.run.StartHandler;
@@ -10,6 +11,8 @@ import dev.anabranch.engine.run.TerminateHandler;
 import dev.anabranch.engine.signal.SignalHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.Partition;
@@ -114,10 +117,29 @@ final class ExecutionHandlers {
   private static CompletableFuture<RequestCancelWorkflowExecutionResponse> requestCancel(
       LeaderCall call, RequestCancelWorkflowExecutionRequest request) {
     return call.makeDecision(
-        decision -> {
-          CancelHandler.requestCancel(decision, request);
-          return RequestCancelWorkflowExecutionResponse.getDefaultInstance();
-        });
+            decision -> {
+              CancelHandler.requestCancel(decision, request);
+              return RequestCancelWorkflowExecutionResponse.getDefaultInstance();
+            })
+        .exceptionallyCompose(failure -> acceptCancelOfEarlierRun(call, request, failure));
+  }
+
+  /** The engine knows only the current run, and cancelling any closed run succeeds. */
+  private static CompletableFuture<RequestCancelWorkflowExecutionResponse> acceptCancelOfEarlierRun(
+      LeaderCall call, RequestCancelWorkflowExecutionRequest request, Throwable failure) {
+    String runId = request.getWorkflowExecution().getRunId();
+    if (ApiException.fromFailure(failure).getCode() != Code.NOT_FOUND
+        || runId.isEmpty()
+        || !request.getFirstExecutionRunId().isEmpty()) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return call.getPartition()
+        .readRun(call.getKey(), runId)
+        .thenCompose(
+            run ->
+                Runs.isOpen(run)
+                    ? CompletableFuture.failedFuture(failure)
+                    : completedFuture(RequestCancelWorkflowExecutionResponse.getDefaultInstance()));
   }
 
   private static CompletableFuture<TerminateWorkflowExecutionResponse> terminateWorkflow(

@@ -15,12 +15,14 @@ import java.util.function.BiFunction;
 /** Serves workflow calls and task starts on every partition that this node leads. */
 public final class WorkflowEndpoint {
   private final LeaderEndpoint<WorkflowLeader> endpoint;
+  private final LagWindowErrors lagWindowErrors;
 
   public WorkflowEndpoint(
       PartitionHost partitionHost,
       Matcher matcher,
       NamespaceDirectory directory,
       NodeRuntime runtime) {
+    lagWindowErrors = new LagWindowErrors(directory);
     WorkerCachePolicy cachePolicy = new WorkerCachePolicy(directory);
     endpoint =
         partitionHost.attachService(
@@ -44,7 +46,15 @@ public final class WorkflowEndpoint {
         method.peerMethod(),
         (leader, envelope) -> {
           LeaderCall call = new LeaderCall(leader, envelope);
-          return handler.apply(call, method.parseRequest(envelope)).thenCompose(call::buildReply);
+          CompletableFuture<R> response = handler.apply(call, method.parseRequest(envelope));
+          if (!method.isTaskResult()) {
+            response =
+                response.exceptionallyCompose(
+                    failure ->
+                        CompletableFuture.failedFuture(
+                            lagWindowErrors.addLagWindow(call, failure)));
+          }
+          return response.thenCompose(call::buildReply);
         });
   }
 }

@@ -53,6 +53,11 @@ public record WorkflowMethod<Q extends Message, R extends Message>(
     return !maxWait.isZero();
   }
 
+  /** Returns whether the call is a worker's report on a task. */
+  public boolean isTaskResult() {
+    return kind == CallKind.RELAYED && !isLongPoll();
+  }
+
   /** Returns the parser of a generated method's request or response type. */
   @SuppressWarnings("unchecked") // A generated message's parser returns that message's type.
   public static <M extends Message> Parser<M> getParser(MethodDescriptor.Marshaller<M> marshaller) {

@@ -90,7 +90,7 @@ class AdmissionControllerTest {
     long slowNanos = OverloadDetector.SLOW_LATENCY.toNanos() + 1;
     for (int index = 0; index < OverloadDetector.MIN_SAMPLE_COUNT; index++) {
       long latencyNanos = index % 100 < slowPercent ? slowNanos : 0;
-      admission.recordSuccess(COMPLETE_ACTIVITY, clock.getMonotonicNanos() - latencyNanos);
+      admission.recordLatency(COMPLETE_ACTIVITY, latencyNanos);
     }
     clock.advanceTime(OverloadDetector.INTERVAL);
   }

@@ -40,6 +40,7 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
   private static final Metadata.Key<String> CLIENT_NAME = createKey("client-name");
   private static final Metadata.Key<String> REDIRECTION = createKey("xdc-redirection");
   private static final Metadata.Key<String> AUTHORIZATION = createKey("authorization");
+  private static final Metadata.Key<String> FEATURES = createKey("supported-features");
 
   private final MethodDescriptor<Q, R> method;
   private final Parser<Q> requestParser;
@@ -73,7 +74,8 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
     return new CallHeaders(
         Objects.requireNonNullElse(metadata.get(CLIENT_NAME), ""),
         !"false".equalsIgnoreCase(metadata.get(REDIRECTION)),
-        Objects.requireNonNullElse(metadata.get(AUTHORIZATION), ""));
+        Objects.requireNonNullElse(metadata.get(AUTHORIZATION), ""),
+        Objects.requireNonNullElse(metadata.get(FEATURES), "").contains("follows-next-run-id"));
   }
 
   private static Metadata.Key<String> createKey(String name) {

@@ -27,7 +27,7 @@ public record WorkerOptions(Sdk sdk, int pollerCount, int cacheSize, boolean isE
     }
 
     CallHeaders getHeaders() {
-      return new CallHeaders(clientName, true, "");
+      return new CallHeaders(clientName, true, "", true);
     }
   }
 }

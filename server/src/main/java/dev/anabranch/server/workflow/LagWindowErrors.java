@@ -1,0 +1,56 @@
+package dev.anabranch.server.workflow;
+
+import com.google.common.base.CharMatcher;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.namespace.FailoverKind;
+import dev.anabranch.protocol.namespace.FailoverRecord;
+import dev.anabranch.protocol.namespace.FailoverState;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import java.util.List;
+
+/** Tells a client that a workflow which is not found can still arrive from another site. */
+final class LagWindowErrors {
+  private final NamespaceDirectory directory;
+
+  LagWindowErrors(NamespaceDirectory directory) {
+    this.directory = directory;
+  }
+
+  /**
+   * Returns {@code failure}, with the open lag window in its message if it is {@code NOT_FOUND}.
+   */
+  Throwable addLagWindow(LeaderCall call, Throwable failure) {
+    ApiException error = ApiException.fromFailure(failure);
+    String namespaceId = call.getKey().namespaceId();
+    if (error.getCode() != Code.NOT_FOUND
+        || !call.getPartition().getWriteGate().hasOpenLagWindow(namespaceId)) {
+      return failure;
+    }
+    String message =
+        "%s. The replication-lag window of %s is open: a start that the earlier site accepted may not have arrived yet."
+            .formatted(
+                CharMatcher.is('.').trimTrailingFrom(error.getStatus().getMessage()),
+                describeFailover(namespaceId));
+    return new ApiException(error.getStatus().toBuilder().setMessage(message).build());
+  }
+
+  private String describeFailover(String namespaceId) {
+    NamespaceRecord namespace = directory.findById(namespaceId);
+    List<FailoverRecord> failovers = namespace == null ? List.of() : namespace.getFailoversList();
+    return failovers.reversed().stream()
+        .filter(failover -> failover.getState() == FailoverState.FAILOVER_STATE_COMPLETED)
+        .filter(failover -> failover.getKind() != FailoverKind.FAILOVER_KIND_GRACEFUL)
+        .findFirst()
+        .map(
+            failover ->
+                "the failover from %s (version %d) to %s (version %d)"
+                    .formatted(
+                        failover.getSourceSite(),
+                        failover.getSourceVersion(),
+                        failover.getTargetSite(),
+                        failover.getTargetVersion()))
+        .orElse("an earlier failover");
+  }
+}

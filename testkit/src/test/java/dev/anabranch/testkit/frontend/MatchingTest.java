@@ -1,0 +1,225 @@
+package dev.anabranch.testkit.frontend;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_TIMED_OUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.DoubleValue;
+import com.google.protobuf.util.Durations;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.testkit.simulation.client.RequestFactory;
+import dev.anabranch.testkit.simulation.environment.NetworkFault;
+import dev.anabranch.testkit.simulation.scenario.Scenario;
+import dev.anabranch.testkit.simulation.scenario.ScenarioOptions;
+import dev.anabranch.testkit.simulation.scenario.SimulatedSite;
+import dev.anabranch.testkit.simulation.worker.Step;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.enums.v1.TaskQueueKind;
+import io.temporal.api.enums.v1.TaskQueueType;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.taskqueue.v1.TaskQueue;
+import io.temporal.api.workflowservice.v1.DescribeTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MatchingTest {
+  private static final String DECISION_COUNTER = "anabranch.partition.transitions.decided";
+  private static final TaskQueue STICKY_QUEUE =
+      TaskQueue.newBuilder()
+          .setName("sticky")
+          .setKind(TaskQueueKind.TASK_QUEUE_KIND_STICKY)
+          .build();
+
+  private final Scenario scenario =
+      Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")).withPartitionCount(4));
+  private final SimulatedSite east = scenario.getSite("east");
+  private final ProtocolWorker worker = new ProtocolWorker(scenario, "east", "worker");
+
+  @Test
+  void stepTakesTwoCommitsWhenAWorkerWaits() {
+    int stepCount = 20;
+    Step[] steps = new Step[stepCount];
+    Arrays.fill(steps, Step.runActivity());
+    east.startWorker();
+    scenario.runFor(Duration.ofSeconds(1));
+
+    for (int index = 0; index < 4; index++) {
+      east.getClient().startWorkflow("shipment-" + index, steps);
+      east.getClient().awaitResult("shipment-" + index);
+
+      var info = east.getClient().describeRun("shipment-" + index, "").getWorkflowExecutionInfo();
+      assertThat(info.getStateTransitionCount()).isLessThanOrEqualTo(2 * stepCount + 3);
+    }
+    scenario.finish();
+  }
+
+  @Test
+  void backlogIsServedByPriorityAndThenByAgeAcrossPartitions() {
+    List<String> urgentIds = new ArrayList<>();
+    List<String> normalIds = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      urgentIds.add("urgent-" + index);
+      normalIds.add("normal-" + index);
+      worker.scheduleActivities(
+          "shipment-" + index,
+          List.of(
+              ProtocolWorker.createActivity(normalIds.getLast(), 0),
+              ProtocolWorker.createActivity(urgentIds.getLast(), 1)));
+      scenario.runFor(Duration.ofSeconds(1));
+    }
+
+    List<String> polledIds =
+        Stream.generate(() -> worker.pollActivity().getActivityId()).limit(24).toList();
+
+    assertThat(polledIds).containsExactlyElementsOf(Iterables.concat(urgentIds, normalIds));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void backlogOfSeveralPagesSurvivesTheDeathOfANode(int nodeIndex) {
+    List<String> activityIds = scheduleBacklog(2, 150);
+    east.getNodes().get(nodeIndex).getMachine().cutPower();
+    ProtocolWorker survivor = new ProtocolWorker(scenario, "east", "survivor");
+
+    assertThat(pollActivities(survivor, activityIds.size()))
+        .containsExactlyInAnyOrderElementsOf(activityIds);
+  }
+
+  @Test
+  void lostMessagesLeaveNoTaskUndelivered() {
+    List<String> activityIds = scheduleBacklog(4, 25);
+    scenario.getNetwork().dropFrames(route -> route.trafficClass() == TrafficClass.DATA, 0.1);
+
+    assertThat(pollActivities(worker, activityIds.size()))
+        .containsExactlyInAnyOrderElementsOf(activityIds);
+  }
+
+  @Test
+  void cancelledPollTakesNoTask() {
+    ProtocolWorker deadWorker = new ProtocolWorker(scenario, "east", "dead");
+    deadWorker.startActivityPoll();
+    scenario.runFor(Duration.ofSeconds(1));
+    deadWorker.getClient().getChannel().close();
+    scenario.runFor(Duration.ofSeconds(1));
+
+    scheduleBacklog(1, 1);
+
+    assertThat(worker.pollActivity().getAttempt()).isEqualTo(1);
+    assertThat(east.getCounterTotal("anabranch.matching.released")).isZero();
+  }
+
+  @Test
+  void taskWhosePollIsCancelledDuringItsStartGoesToAnotherWorker() {
+    scheduleBacklog(1, 1);
+    ProtocolWorker dyingWorker = new ProtocolWorker(scenario, "east", "dying");
+    long commitCount = east.getCounterTotal(DECISION_COUNTER);
+    dyingWorker.startActivityPoll();
+    while (east.getCounterTotal(DECISION_COUNTER) == commitCount) {
+      scenario.runFor(Duration.ofNanos(10_000));
+    }
+    NetworkFault hold =
+        scenario.getNetwork().holdFrames(route -> route.trafficClass() == TrafficClass.DATA);
+    dyingWorker.getClient().getChannel().close();
+    scenario.runFor(Duration.ofMillis(100));
+    hold.heal();
+
+    assertThat(worker.pollActivity().getAttempt()).isEqualTo(1);
+  }
+
+  @Test
+  void idlePollEndsEmptyBeforeItsDeadline() {
+    assertThat(worker.pollActivity()).isEqualTo(PollActivityTaskQueueResponse.getDefaultInstance());
+  }
+
+  @Test
+  void stickyQueueWithoutPollersIsBypassedBeforeItsTimeout() {
+    completeFirstTaskAsSticky();
+    east.getClient().signalWorkflow("shipment", "arrived");
+
+    List<HistoryEvent> events =
+        worker.pollWorkflowTask(RequestFactory.TASK_QUEUE).getHistory().getEventsList();
+
+    assertThat(events.getFirst().getEventId()).isEqualTo(1);
+    assertThat(events)
+        .extracting(HistoryEvent::getEventType)
+        .doesNotContain(EVENT_TYPE_WORKFLOW_TASK_TIMED_OUT);
+  }
+
+  @Test
+  void rateLimitAppliesToTheWholeQueue() {
+    scheduleBacklog(4, 10);
+    var poll = worker.createActivityPoll();
+    poll.getTaskQueueMetadataBuilder().setMaxTasksPerSecond(DoubleValue.of(5));
+    long startNanos = scenario.getScheduler().getNowNanos();
+
+    for (int index = 0; index < 40; index++) {
+      ProtocolWorker poller = new ProtocolWorker(scenario, "east", "limited");
+      var task =
+          poller
+              .getClient()
+              .callOnce(WorkflowServiceGrpc.getPollActivityTaskQueueMethod(), poll.build());
+      assertThat(task.getActivityId()).isNotEmpty();
+    }
+
+    // The first five tasks are the burst.
+    assertThat(Duration.ofNanos(scenario.getScheduler().getNowNanos() - startNanos))
+        .isBetween(Duration.ofMillis(6_900), Duration.ofSeconds(8));
+  }
+
+  @Test
+  void describeReportsPollersAndBacklogOfAllNodes() {
+    scheduleBacklog(4, 3);
+    for (int index = 0; index < 5; index++) {
+      new ProtocolWorker(scenario, "east", "worker-" + index).pollActivity();
+    }
+
+    var description =
+        east.getClient()
+            .call(
+                WorkflowServiceGrpc.getDescribeTaskQueueMethod(),
+                DescribeTaskQueueRequest.newBuilder()
+                    .setNamespace(Scenario.NAMESPACE)
+                    .setTaskQueue(RequestFactory.TASK_QUEUE)
+                    .setTaskQueueType(TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY)
+                    .setReportStats(true)
+                    .build());
+
+    assertThat(description.getPollersCount()).isEqualTo(5);
+    assertThat(description.getStats().getApproximateBacklogCount()).isEqualTo(7);
+  }
+
+  private void completeFirstTaskAsSticky() {
+    east.getClient().startWorkflow("shipment");
+    var completion = worker.createCompletion(worker.pollWorkflowTask(RequestFactory.TASK_QUEUE));
+    completion
+        .getStickyAttributesBuilder()
+        .setWorkerTaskQueue(STICKY_QUEUE)
+        .setScheduleToStartTimeout(Durations.fromSeconds(5));
+    worker.completeTask(completion);
+  }
+
+  private List<String> scheduleBacklog(int workflowCount, int activitiesPerWorkflow) {
+    List<String> activityIds = new ArrayList<>();
+    for (int workflow = 0; workflow < workflowCount; workflow++) {
+      List<Command> activities = new ArrayList<>();
+      for (int activity = 0; activity < activitiesPerWorkflow; activity++) {
+        activityIds.add(workflow + "/" + activity);
+        activities.add(ProtocolWorker.createActivity(activityIds.getLast(), 0));
+      }
+      worker.scheduleActivities("shipment-" + workflow, activities);
+    }
+    return activityIds;
+  }
+
+  private static List<String> pollActivities(ProtocolWorker poller, int count) {
+    return Stream.generate(() -> poller.pollActivity().getActivityId()).limit(count).toList();
+  }
+}

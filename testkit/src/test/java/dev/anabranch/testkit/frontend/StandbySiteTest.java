@@ -1,0 +1,141 @@
+package dev.anabranch.testkit.frontend;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.server.frontend.CallHeaders;
+import dev.anabranch.testkit.simulation.client.ApiChannel;
+import dev.anabranch.testkit.simulation.scenario.Scenario;
+import dev.anabranch.testkit.simulation.scenario.ScenarioOptions;
+import dev.anabranch.testkit.simulation.scenario.SimulatedSite;
+import dev.anabranch.testkit.simulation.scenario.SiteClient;
+import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class StandbySiteTest {
+  private static final ScenarioOptions OPTIONS = ScenarioOptions.DEFAULT.withNodesPerSite(1);
+  private static final ScenarioOptions FORWARDING =
+      OPTIONS.withSettings(SettingsUpdate.newBuilder().setForwardWrites(true));
+
+  @Test
+  void refusesAWriteAndNamesTheActiveSite() throws InvalidProtocolBufferException {
+    Scenario scenario = Scenario.start(OPTIONS);
+
+    ApiException refusal =
+        assertThrows(
+            ApiException.class,
+            () -> scenario.getSite("west").getClient().startWorkflow("shipment"));
+
+    assertThat(refusal.getCode()).isEqualTo(Code.FAILED_PRECONDITION);
+    var detail = refusal.getStatus().getDetails(0).unpack(NamespaceNotActiveFailure.class);
+    assertThat(detail.getActiveCluster()).isEqualTo("east");
+  }
+
+  @Test
+  void forwardsAWriteUnlessTheClientForbidsRedirection() {
+    Scenario scenario = Scenario.start(FORWARDING);
+    SimulatedSite west = scenario.getSite("west");
+    ApiChannel channel = west.getBalancer().openChannel(CallHeaders.JAVA_SDK.withoutRedirection());
+    SiteClient pinnedClient = new SiteClient(scenario.getContext(Scenario.NAMESPACE), channel);
+
+    String runId = west.getClient().startWorkflow("forwarded");
+    ApiException refusal =
+        assertThrows(ApiException.class, () -> pinnedClient.startWorkflow("pinned"));
+
+    assertThat(scenario.getSite("east").getClient().getHistory("forwarded", runId)).isNotEmpty();
+    assertThat(refusal.hasDetail(NamespaceNotActiveFailure.class)).isTrue();
+  }
+
+  @Test
+  void notFoundNamesTheOpenLagWindow() {
+    Scenario scenario = Scenario.start(OPTIONS);
+    SiteClient west = scenario.getSite("west").getClient();
+    scenario.getSite("east").holdReplication();
+    scenario.getSite("east").getClient().startWorkflow("stranded");
+    west.failOverByForce();
+
+    ApiException refusal =
+        assertThrows(ApiException.class, () -> west.signalWorkflow("stranded", "arrived"));
+
+    assertThat(refusal.getCode()).isEqualTo(Code.NOT_FOUND);
+    assertThat(refusal)
+        .hasMessageContaining("window of the failover from east (version 10) to west (version 12)");
+  }
+
+  @Test
+  void heldPollGetsATaskOnActivation() {
+    Scenario scenario = Scenario.start(OPTIONS);
+    new ProtocolWorker(scenario, "east", "east-worker")
+        .scheduleActivities("shipment", List.of(ProtocolWorker.createActivity("step", 0)));
+    var poll = new ProtocolWorker(scenario, "west", "west-worker").startActivityPoll();
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(poll).isNotDone();
+
+    scenario.getSite("west").getClient().failOverGracefully();
+    scenario.runFor(Duration.ofMillis(200));
+
+    assertThat(poll).isCompletedWithValueMatching(task -> task.getActivityId().equals("step"));
+  }
+
+  @Test
+  void relaysTheResultOfAStepThatSpansAFailover() {
+    Scenario scenario = Scenario.start(OPTIONS);
+    ProtocolWorker worker = new ProtocolWorker(scenario, "east", "worker");
+    worker.scheduleActivities("shipment", List.of(ProtocolWorker.createActivity("step", 0)));
+    ByteString token = worker.pollActivity().getTaskToken();
+    SiteClient west = scenario.getSite("west").getClient();
+    west.failOverGracefully();
+
+    worker.completeActivity(token);
+
+    assertThat(west.getHistory("shipment", ""))
+        .extracting(HistoryEvent::getEventType)
+        .containsOnlyOnce(EVENT_TYPE_ACTIVITY_TASK_COMPLETED);
+  }
+
+  @Test
+  void forwardedWritesSeeNoErrorDuringAGracefulFailover() {
+    Scenario scenario = Scenario.start(FORWARDING);
+    scenario.getSite("east").getClient().startWorkflow("shipment");
+    var failover =
+        scenario
+            .getSite("west")
+            .getClient()
+            .getChannel()
+            .callWithRetries(
+                AdminServiceGrpc.getFailoverNamespaceMethod(),
+                scenario.getRequests().createFailover("west", /* isForced= */ false));
+
+    List<CompletableFuture<?>> signals = new ArrayList<>();
+    while (!failover.isDone() || signals.size() < 150) {
+      for (SimulatedSite site : scenario.getSites()) {
+        signals.add(
+            site.getClient()
+                .getChannel()
+                .call(
+                    WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(),
+                    scenario.getRequests().createSignal("shipment", "scanned"),
+                    ApiChannel.CALL_TIMEOUT));
+      }
+      scenario.runFor(Duration.ofMillis(50));
+    }
+    scenario.runFor(ApiChannel.CALL_TIMEOUT);
+
+    assertThat(failover).isCompleted();
+    assertThat(signals).allSatisfy(signal -> assertThat(signal).isCompleted());
+    scenario.finish();
+  }
+}
