@@ -6,6 +6,7 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDU
 import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_PENDING_ACTIVITIES_LIMIT_EXCEEDED;
 import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_SCHEDULE_ACTIVITY_DUPLICATE_ID;
 
+import com.google.protobuf.ByteString;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.WorkflowLimits;
@@ -17,12 +18,22 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.activity.v1.ActivityOptions;
 import io.temporal.api.command.v1.ScheduleActivityTaskCommandAttributes;
+import io.temporal.api.common.v1.Payload;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.history.v1.ActivityTaskCancelRequestedEventAttributes;
 import io.temporal.api.history.v1.ActivityTaskCanceledEventAttributes;
 import io.temporal.api.history.v1.ActivityTaskScheduledEventAttributes;
 
 /** Handles the commands that schedule and cancel activities. */
 public final class ActivityCommandHandler {
+  private static final Payloads NOT_STARTED_DETAILS =
+      Payloads.newBuilder()
+          .addPayloads(
+              Payload.newBuilder()
+                  .putMetadata("encoding", ByteString.copyFromUtf8("json/plain"))
+                  .setData(ByteString.copyFromUtf8("\"ACTIVITY_ID_NOT_STARTED\"")))
+          .build();
+
   private ActivityCommandHandler() {}
 
   /** Returns the ID of the Scheduled event. */
@@ -89,6 +100,7 @@ public final class ActivityCommandHandler {
                         ActivityTaskCanceledEventAttributes.newBuilder()
                             .setScheduledEventId(scheduledEventId)
                             .setLatestCancelRequestedEventId(requestEventId)
+                            .setDetails(NOT_STARTED_DETAILS)
                             .setIdentity(context.identity()))));
   }
 

@@ -124,8 +124,10 @@ public final class ActivityTimeouts {
       return false;
     }
     if (retryState == RETRY_STATE_TIMEOUT && type != TIMEOUT_TYPE_SCHEDULE_TO_START) {
-      // No retry fits before the schedule-to-close timeout.
-      failure = createFailure(TIMEOUT_TYPE_SCHEDULE_TO_CLOSE);
+      failure =
+          createFailure(TIMEOUT_TYPE_SCHEDULE_TO_CLOSE)
+              .setMessage(
+                  "Not enough time to schedule next retry before activity ScheduleToClose timeout, giving up retrying");
     }
     if (activity.hasLastFailure()) {
       failure.setCause(activity.getLastFailure());

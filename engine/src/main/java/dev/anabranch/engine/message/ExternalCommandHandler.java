@@ -39,7 +39,7 @@ public final class ExternalCommandHandler {
     var attributes =
         SignalExternalWorkflowExecutionInitiatedEventAttributes.newBuilder()
             .setWorkflowTaskCompletedEventId(context.completedEventId())
-            .setNamespace(decision.getContext().namespaceName())
+            .setNamespace(command.getNamespace())
             .setNamespaceId(decision.getContext().namespaceId())
             .setWorkflowExecution(command.getExecution())
             .setSignalName(command.getSignalName())
@@ -70,7 +70,7 @@ public final class ExternalCommandHandler {
             .setRequestCancelExternalWorkflowExecutionInitiatedEventAttributes(
                 RequestCancelExternalWorkflowExecutionInitiatedEventAttributes.newBuilder()
                     .setWorkflowTaskCompletedEventId(context.completedEventId())
-                    .setNamespace(decision.getContext().namespaceName())
+                    .setNamespace(command.getNamespace())
                     .setNamespaceId(decision.getContext().namespaceId())
                     .setWorkflowExecution(
                         Runs.toExecution(command.getWorkflowId(), command.getRunId()))

@@ -74,8 +74,9 @@ public final class ContinueAsNewHandler {
     if (command.hasRetryPolicy()) {
       start.setRetryPolicy(RetryPolicies.normalizePolicy(command.getRetryPolicy()));
     }
-    StartRequests.setTimeouts(
-        start, command.getWorkflowRunTimeout(), command.getWorkflowTaskTimeout());
+    Fields.copyIfSet(command.getWorkflowRunTimeout(), start::setWorkflowRunTimeout);
+    Fields.copyIfSet(command.getWorkflowTaskTimeout(), start::setWorkflowTaskTimeout);
+    StartRequests.setTimeouts(start, start.getWorkflowRunTimeout(), start.getWorkflowTaskTimeout());
     Fields.copyIfSet(command.getInput(), start::setInput);
     Fields.copyIfSet(command.getHeader(), start::setHeader);
     Fields.copyIfSet(command.getMemo(), start::setMemo);

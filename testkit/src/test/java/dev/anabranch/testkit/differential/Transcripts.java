@@ -24,6 +24,8 @@ final class Transcripts {
       Pattern.compile(
           ".*(run_id|request_id|namespace_id|identity|_time|version|stack_trace|message_id)"
               + "|activity_id|timer_id|task_id|history_size_bytes|principal|sdk_metadata"
+              // Temporal 1.31 drops this field, which is newer.
+              + "|event_group_markers"
               // Temporal lists worker builds here, for its worker versioning.
               + "|prev_auto_reset_points"
               // Temporal delays the successor of a run that lasted less than a second.
