@@ -20,7 +20,7 @@ public final class ServerCalls {
   public static final String IDENTITY = "anabranch-job";
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
-  private static final CallHeaders HEADERS = new CallHeaders(IDENTITY, false, "");
+  private static final CallHeaders HEADERS = new CallHeaders(IDENTITY, false, "", true);
 
   private final ApiDispatcher api;
   private final NodeClock clock;
