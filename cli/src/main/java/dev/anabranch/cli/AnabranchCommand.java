@@ -3,6 +3,7 @@ package dev.anabranch.cli;
 import dev.anabranch.cli.admin.NamespaceCommand;
 import dev.anabranch.cli.admin.RollbackCommand;
 import dev.anabranch.cli.admin.WorkflowCommand;
+import dev.anabranch.cli.backup.BackupCommand;
 import dev.anabranch.cli.server.DevCommand;
 import dev.anabranch.cli.server.NodeCommand;
 import dev.anabranch.cli.server.SecurityCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       ServerCommand.class,
       NodeCommand.class,
       SecurityCommand.class,
+      BackupCommand.class,
       NamespaceCommand.class,
       RollbackCommand.class,
       WorkflowCommand.class,

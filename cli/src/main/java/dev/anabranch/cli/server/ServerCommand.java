@@ -8,6 +8,7 @@ import dev.anabranch.server.node.ServerProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -40,8 +41,20 @@ public final class ServerCommand implements Callable<Integer> {
   @Option(
       names = "--restored",
       description =
-          "Declare that the data directory comes from a backup. The node catches up before it votes.")
+          "Declare that the data directory is an old copy. The node catches up before it votes.")
   private boolean restored;
+
+  @Option(
+      names = "--restore-from",
+      paramLabel = "DIR",
+      description =
+          "Found an empty site from the output of `backup create`. Give it to every node.")
+  private @Nullable Path backupDirectory;
+
+  @Option(
+      names = "--all-sites-lost",
+      description = "With --restore-from, restore the namespaces too, as no other site has them.")
+  private boolean allSitesLost;
 
   @Option(
       names = "--insecure",
@@ -53,7 +66,7 @@ public final class ServerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     NodeConfig config = ConfigFile.readConfig(configFile, System.getenv());
-    ServerOptions options = new ServerOptions(restored, insecure);
+    ServerOptions options = new ServerOptions(restored, insecure, backupDirectory, allSitesLost);
     if (checkOnly) {
       ServerProcess.checkConfig(config, options);
       command

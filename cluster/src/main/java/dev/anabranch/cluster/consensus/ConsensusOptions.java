@@ -1,19 +1,37 @@
 package dev.anabranch.cluster.consensus;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The settings of a {@link ReplicaHost}.
  *
  * @param segmentBytes the size of a log file, and the log growth between two checkpoints
  * @param retainedLogBytes the most log that is kept for members that are behind
  * @param transferBytesPerSecond the rate limit of state transfers to this node
- * @param restored whether the operator has declared that the disk comes from a backup
+ * @param restored whether the operator has declared that the disk is an old copy
+ * @param initialState the rows with which this node founds groups, or null for none
  */
 public record ConsensusOptions(
-    int segmentBytes, long retainedLogBytes, long transferBytesPerSecond, boolean restored) {
+    int segmentBytes,
+    long retainedLogBytes,
+    long transferBytesPerSecond,
+    boolean restored,
+    @Nullable InitialState initialState) {
   public static final ConsensusOptions DEFAULT =
       new ConsensusOptions(64 << 20, 4L << 30, 64L << 20, false);
 
+  public ConsensusOptions(
+      int segmentBytes, long retainedLogBytes, long transferBytesPerSecond, boolean restored) {
+    this(segmentBytes, retainedLogBytes, transferBytesPerSecond, restored, null);
+  }
+
   public ConsensusOptions withRestored(boolean isRestored) {
-    return new ConsensusOptions(segmentBytes, retainedLogBytes, transferBytesPerSecond, isRestored);
+    return new ConsensusOptions(
+        segmentBytes, retainedLogBytes, transferBytesPerSecond, isRestored, initialState);
+  }
+
+  public ConsensusOptions withInitialState(InitialState state) {
+    return new ConsensusOptions(
+        segmentBytes, retainedLogBytes, transferBytesPerSecond, restored, state);
   }
 }

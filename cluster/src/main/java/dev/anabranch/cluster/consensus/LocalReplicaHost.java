@@ -159,6 +159,13 @@ public final class LocalReplicaHost implements ReplicaHost {
   }
 
   @Override
+  public CompletableFuture<GroupSnapshot> openSnapshot(GroupId group) {
+    return callReplica(
+        group,
+        replica -> CompletableFuture.completedFuture(new ReplicaSnapshot(replica, host.store())));
+  }
+
+  @Override
   public EventLoop getLoop(GroupId group) {
     List<EventLoop> dataLoops = host.runtime().getDataLoops();
     return group.kind() == GroupKind.PARTITION

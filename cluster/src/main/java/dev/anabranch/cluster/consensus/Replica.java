@@ -45,6 +45,7 @@ final class Replica {
   private boolean isBeforeProposal;
   private boolean isClosed;
   private boolean isRewriteDue;
+  private int applyPauseCount;
   private @Nullable GroupMembers publishedMembers;
   private volatile @Nullable ReplicaStatus status;
 
@@ -134,7 +135,7 @@ final class Replica {
     replicatedLog.advanceCommit();
     long appliedIndex = getAppliedIndex();
     long pendingCount = replicatedLog.getCommitIndex() - appliedIndex;
-    if (pendingCount > 0 && !transfer.isApplyPaused()) {
+    if (pendingCount > 0 && applyPauseCount == 0 && !transfer.isApplyPaused()) {
       List<LogEntry> entries = log.readEntries(appliedIndex + 1, MAX_APPLY_BYTES);
       committedEntries = entries.subList(0, (int) Math.min(entries.size(), pendingCount));
       if (!entries.isEmpty() && entries.size() < pendingCount) {
@@ -194,21 +195,39 @@ final class Replica {
     }
   }
 
-  /** Appends the first entry, which is the same on every founder and precedes the first term. */
+  /** Appends the first entry, which is the same on every founder, or imports the initial state. */
   void foundGroup(List<NodeId> voters) {
-    if (log.getLastIndex() != 0 || isDropped()) {
+    if (isDropped()) {
       return;
     }
-    boolean hasLostData = log.getVoteFloor().getIndex() != 0;
-    checkState(
-        voters.size() > 1 || !(hasLostData || host.witness().isLogDamaged()),
-        "the only replica of %s has lost data; restore the data directory from a backup",
-        group);
-    if (!hasLostData) {
-      var members = new GroupMembers(voters, List.of());
-      log.appendEntry(LogEntry.newBuilder().setIndex(1).setMembers(members.encode()).build());
-      requestCycle();
+    var members = new GroupMembers(voters, List.of());
+    InitialState source = host.options().initialState();
+    boolean isFirstFounder = voters.getFirst().equals(host.transport().getLocalNode());
+    if (source != null
+        && isFirstFounder
+        && log.getCurrentTerm() == 0
+        && source.findAppliedIndex(group).isPresent()) {
+      transfer.startImport(source, source.findAppliedIndex(group).getAsLong(), members);
+    } else if (log.getLastIndex() == 0) {
+      boolean hasLostData = log.getVoteFloor().getIndex() != 0;
+      checkState(
+          voters.size() > 1 || !(hasLostData || host.witness().isLogDamaged()),
+          "the only replica of %s has lost data; restore the data directory from a backup",
+          group);
+      if (!hasLostData) {
+        log.appendEntry(LogEntry.newBuilder().setIndex(1).setMembers(members.encode()).build());
+      }
     }
+    requestCycle();
+  }
+
+  void pauseApply() {
+    applyPauseCount++;
+  }
+
+  void resumeApply() {
+    applyPauseCount--;
+    requestCycle();
   }
 
   SessionController getSessions() {

@@ -26,7 +26,7 @@ public interface ReplicaHost extends AutoCloseable {
   /**
    * Founds {@code group}, unless this node has or once had a replica of it. Every founder must pass
    * the same {@code voters}. The first election needs all of them, and the first of them wins it.
-   * Calling this again after the loss of a disk is safe.
+   * Do not call this once the members have changed: founders with empty disks would start over.
    */
   CompletableFuture<Void> createGroup(GroupId group, List<NodeId> voters);
 
@@ -50,6 +50,9 @@ public interface ReplicaHost extends AutoCloseable {
 
   /** Runs {@code query} off the loop on the local replica's committed rows, which can be stale. */
   <T> CompletableFuture<T> readLocalReplica(GroupId group, Function<KeyValueReader, T> query);
+
+  /** Opens a snapshot of a group that this node leads, and pauses the group for up to a second. */
+  CompletableFuture<GroupSnapshot> openSnapshot(GroupId group);
 
   /** Returns the control loop for a metadata group, and a fixed data loop for a partition. */
   EventLoop getLoop(GroupId group);

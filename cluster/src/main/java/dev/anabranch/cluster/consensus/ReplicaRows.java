@@ -109,22 +109,29 @@ final class ReplicaRows {
   /** Reads rows for a transfer to another node. It blocks, and any thread can call it. */
   StateChunk readChunk(ChunkRequest request) {
     int maxBytes = Math.clamp(request.getMaxBytes(), 1, TransferPacer.MAX_CHUNK_BYTES);
-    var writes = new WriteBatch();
-    StateChunk.Builder chunk = StateChunk.newBuilder().setLast(true);
     try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
-      chunk.setAppliedEntry(getEntryId(readCompleteState(snapshot)));
-      keySpace.scanFrom(
-          snapshot,
-          request.getStartKey().toByteArray(),
-          (key, value) -> {
-            if (writes.getEncodedBytes() >= maxBytes) {
-              chunk.setLast(false).setNextKey(ByteString.copyFrom(key));
-              return false;
-            }
-            writes.put(key, value);
-            return true;
-          });
+      return readChunk(snapshot, request.getStartKey(), maxBytes);
     }
+  }
+
+  /** Reads rows from {@code startKey} on, stopping after {@code maxBytes}. */
+  StateChunk readChunk(KeyValueReader snapshot, ByteString startKey, int maxBytes) {
+    var writes = new WriteBatch();
+    StateChunk.Builder chunk =
+        StateChunk.newBuilder()
+            .setAppliedEntry(getEntryId(readCompleteState(snapshot)))
+            .setLast(true);
+    keySpace.scanFrom(
+        snapshot,
+        startKey.toByteArray(),
+        (key, value) -> {
+          if (writes.getEncodedBytes() >= maxBytes) {
+            chunk.setLast(false).setNextKey(ByteString.copyFrom(key));
+            return false;
+          }
+          writes.put(key, value);
+          return true;
+        });
     return chunk.setWrites(writes.drainEncoded()).build();
   }
 

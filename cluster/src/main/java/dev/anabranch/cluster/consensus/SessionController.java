@@ -82,6 +82,13 @@ final class SessionController {
     }
   }
 
+  LeaderSession getOpenSession() {
+    if (session == null || !isBarrierCurrent()) {
+      throw createFailure("this node is not the leader");
+    }
+    return session;
+  }
+
   CompletableFuture<Void> addLearner(NodeId node) {
     return changeMembers(storage.getMembers().withLearner(node));
   }
@@ -148,9 +155,7 @@ final class SessionController {
   }
 
   private void checkReadyForOperation() {
-    if (session == null || !isBarrierCurrent()) {
-      throw createFailure("this node is not the leader");
-    }
+    getOpenSession();
     if (memberChange != null || transfer != null) {
       throw createFailure("another change of members or leadership is in progress");
     }

@@ -1,6 +1,7 @@
 package dev.anabranch.cluster.consensus;
 
 import dev.anabranch.cluster.consensus.raft.EntryIds;
+import dev.anabranch.cluster.consensus.raft.GroupMembers;
 import dev.anabranch.cluster.consensus.raft.ReplicatedLog;
 import dev.anabranch.cluster.consensus.raft.ReplicatedState;
 import dev.anabranch.cluster.transport.NodeId;
@@ -11,6 +12,7 @@ import dev.anabranch.protocol.consensus.ChunkRequest;
 import dev.anabranch.protocol.consensus.EntryId;
 import dev.anabranch.protocol.consensus.StateChunk;
 import dev.anabranch.protocol.consensus.TransferProgress;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,7 @@ final class StateTransfer implements ReplicatedState {
   private final ReplicaLog log;
   private final ReplicaRows rows;
   private Step step;
+  private @Nullable InitialState importSource;
 
   /** Counts transfers, so that the callbacks of an abandoned one do nothing. */
   private long attempt;
@@ -91,7 +94,21 @@ final class StateTransfer implements ReplicatedState {
     log.discardEntries(base);
     rows.resetRows(base.toBuilder().setTransfer(TransferProgress.getDefaultInstance()).build());
     attempt++;
+    importSource = null;
     waitForNextChunk(Duration.ZERO);
+  }
+
+  /**
+   * Copies the rows from {@code source} instead of a leader, unless that is done or in progress.
+   * They become the state at {@code index} in term 0, which no group with another origin has.
+   */
+  void startImport(InitialState source, long index, GroupMembers founders) {
+    AppliedState base =
+        AppliedState.newBuilder().setIndex(index).setMembers(founders.encode()).build();
+    if (importSource == null && !base.equals(rows.getApplied())) {
+      startTransfer(base);
+      importSource = source;
+    }
   }
 
   /** Returns whether applying entries now would make the chunk in flight too old. */
@@ -102,7 +119,9 @@ final class StateTransfer implements ReplicatedState {
   /** Takes the next step. Call it after the committed entries have been applied. */
   void advanceTransfer(@Nullable NodeId leader, long commitIndex) {
     AppliedState applied = rows.getApplied();
-    if (step == Step.READY && leader != null && applied.getIndex() >= commitIndex) {
+    if (step == Step.READY && importSource != null) {
+      importChunk(importSource, applied);
+    } else if (step == Step.READY && leader != null && applied.getIndex() >= commitIndex) {
       fetchChunk(leader, applied.getTransfer());
     } else if (step == Step.REPLAYING && applied.getIndex() >= getNewestEntry().getIndex()) {
       flushRows();
@@ -123,6 +142,27 @@ final class StateTransfer implements ReplicatedState {
         .whenComplete(
             (chunk, failure) ->
                 runOnLoop(fetchAttempt, () -> handleChunk(failure == null ? chunk : null)));
+  }
+
+  private void importChunk(InitialState source, AppliedState applied) {
+    step = Step.FETCHING;
+    long readAttempt = attempt;
+    host.runtime()
+        .getBackgroundExecutor()
+        .execute(
+            () -> {
+              try {
+                StateChunk chunk =
+                    source
+                        .readChunk(replica.getGroupId(), applied.getTransfer().getNextKey())
+                        .toBuilder()
+                        .setAppliedEntry(ReplicaRows.getEntryId(applied))
+                        .build();
+                runOnLoop(readAttempt, () -> handleChunk(chunk));
+              } catch (IOException exception) {
+                host.runtime().halt("cannot read the backup: " + exception.getMessage(), exception);
+              }
+            });
   }
 
   private void handleChunk(@Nullable StateChunk chunk) {

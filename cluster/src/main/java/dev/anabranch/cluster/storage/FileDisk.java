@@ -18,9 +18,20 @@ import java.util.stream.Stream;
 /** A {@link Disk} on a directory of the local file system. */
 public final class FileDisk implements Disk {
   private final Path rootDirectory;
+  private final boolean isReadOnly;
 
   public FileDisk(Path rootDirectory) {
+    this(rootDirectory, false);
+  }
+
+  private FileDisk(Path rootDirectory, boolean isReadOnly) {
     this.rootDirectory = rootDirectory.toAbsolutePath().normalize();
+    this.isReadOnly = isReadOnly;
+  }
+
+  /** Returns a disk whose {@link #openFile} creates nothing and needs no write permission. */
+  public static FileDisk openReadOnly(Path rootDirectory) {
+    return new FileDisk(rootDirectory, true);
   }
 
   /** Creates {@code directory} and its ancestors, and makes their entries durable. */
@@ -36,6 +47,9 @@ public final class FileDisk implements Disk {
   @Override
   public DiskFile openFile(String path) throws IOException {
     Path file = resolvePath(path);
+    if (isReadOnly) {
+      return new ChannelFile(FileChannel.open(file, READ));
+    }
     createDirectories(Objects.requireNonNull(file.getParent()));
     return new ChannelFile(FileChannel.open(file, CREATE, READ, WRITE));
   }

@@ -11,6 +11,8 @@ import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.PeerTransport;
 import dev.anabranch.protocol.membership.SiteMembers;
 import dev.anabranch.server.admin.AdminModule;
+import dev.anabranch.server.backup.BackupApi;
+import dev.anabranch.server.backup.SnapshotService;
 import dev.anabranch.server.batch.BatchCalls;
 import dev.anabranch.server.batch.BatchStep;
 import dev.anabranch.server.config.NodeConfig;
@@ -18,17 +20,17 @@ import dev.anabranch.server.control.ControlCalls;
 import dev.anabranch.server.failover.FailoverModule;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.WorkflowApi;
-import dev.anabranch.server.outbox.OutboxModule;
 import dev.anabranch.server.job.JobRunner;
 import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.JobType;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.outbox.OutboxModule;
 import dev.anabranch.server.partition.PartitionHost;
 import dev.anabranch.server.replication.ReplicationContext;
-import dev.anabranch.server.update.UpdateCalls;
 import dev.anabranch.server.schedule.ScheduleCalls;
 import dev.anabranch.server.schedule.ScheduleStep;
+import dev.anabranch.server.update.UpdateCalls;
 import dev.anabranch.server.visibility.VisibilityCalls;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -101,6 +103,8 @@ public final class Node implements AutoCloseable {
     wireJobs(runtime.getClock(), partitionHost);
     new AdminModule(runtime, router, topology, failover, config.deployment()).registerCalls(api);
     new NodeApi(membership).registerHandlers(api);
+    new SnapshotService(runtime, transport, replicaHost).registerHandlers(router);
+    new BackupApi(runtime, transport, router, topology, config.deployment()).registerCalls(api);
   }
 
   private void wireJobs(NodeClock clock, PartitionHost partitionHost) {

@@ -6,9 +6,11 @@ import dev.anabranch.server.config.ConfigFile;
 import dev.anabranch.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,23 +20,28 @@ import org.slf4j.LoggerFactory;
  */
 public final class ServerMain {
   private static final Logger LOG = LoggerFactory.getLogger(ServerMain.class);
-  private static final List<String> SWITCHES = List.of("--restored", "--insecure");
+  private static final List<String> SWITCHES =
+      List.of("--restored", "--insecure", "--all-sites-lost");
 
   private ServerMain() {}
 
   public static void main(String[] arguments) {
-    List<String> argumentList = List.of(arguments);
-    if (arguments.length < 2
-        || !arguments[0].equals("--config")
-        || !SWITCHES.containsAll(argumentList.subList(2, arguments.length))) {
-      System.err.println("usage: ServerMain --config FILE [--restored] [--insecure]");
+    List<String> argumentList = new ArrayList<>(List.of(arguments));
+    Path configFile = removePathOption(argumentList, "--config");
+    Path backupDirectory = removePathOption(argumentList, "--restore-from");
+    if (configFile == null || !SWITCHES.containsAll(argumentList)) {
+      System.err.println("usage: ServerMain --config FILE [--restore-from DIR] " + SWITCHES);
       System.exit(2);
+      return;
     }
     try {
       runServer(
-          ConfigFile.readConfig(Path.of(arguments[1]), System.getenv()),
+          ConfigFile.readConfig(configFile, System.getenv()),
           new ServerOptions(
-              argumentList.contains("--restored"), argumentList.contains("--insecure")),
+              argumentList.contains("--restored"),
+              argumentList.contains("--insecure"),
+              backupDirectory,
+              argumentList.contains("--all-sites-lost")),
           _ -> {});
     } catch (IOException | ConfigException e) {
       System.err.println("error: " + e.getMessage());
@@ -52,6 +59,15 @@ public final class ServerMain {
     server.getReadiness().join();
     readinessListener.accept(server);
     Uninterruptibles.awaitUninterruptibly(new CountDownLatch(1));
+  }
+
+  private static @Nullable Path removePathOption(List<String> arguments, String name) {
+    int index = arguments.indexOf(name);
+    if (index < 0 || index + 1 == arguments.size()) {
+      return null;
+    }
+    arguments.remove(index);
+    return Path.of(arguments.remove(index));
   }
 
   private static void stopServer(ServerProcess server) {

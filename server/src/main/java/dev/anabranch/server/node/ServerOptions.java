@@ -1,9 +1,19 @@
 package dev.anabranch.server.node;
 
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The command-line switches of a server.
  *
- * @param restored whether the data directory comes from a backup
+ * @param restored whether the data directory is an old copy
  * @param insecure whether to listen beyond loopback without TLS and authentication
+ * @param backupDirectory the backup with which an empty site is founded
+ * @param allSitesLost whether the namespaces are restored from that backup too
  */
-public record ServerOptions(boolean restored, boolean insecure) {}
+public record ServerOptions(
+    boolean restored, boolean insecure, @Nullable Path backupDirectory, boolean allSitesLost) {
+  public ServerOptions(boolean restored, boolean insecure) {
+    this(restored, insecure, null, false);
+  }
+}

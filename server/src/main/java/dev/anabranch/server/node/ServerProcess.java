@@ -10,7 +10,10 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.tcp.TcpOptions;
 import dev.anabranch.cluster.transport.tcp.TcpPeerNetwork;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.backup.BackupServiceGrpc;
 import dev.anabranch.protocol.node.NodeServiceGrpc;
+import dev.anabranch.server.backup.BackupFiles;
+import dev.anabranch.server.backup.RestoreSource;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.frontend.grpc.GrpcListener;
 import dev.anabranch.server.http.HttpListener;
@@ -83,7 +86,7 @@ public final class ServerProcess implements Closeable {
                 new FileDisk(config.dataDirectory()),
                 store,
                 network,
-                createConsensusOptions(config.resources(), options),
+                createConsensusOptions(config, options),
                 createPartitionOptions(config.resources())));
     nodeFiles.register(node::close);
     node.getApi().addFilter(security.getCallFilter());
@@ -109,6 +112,7 @@ public final class ServerProcess implements Closeable {
   public static void checkConfig(NodeConfig config, ServerOptions options) throws IOException {
     NodeSecurity.loadSecurity(config, options.insecure()).close();
     DataDirectory.checkIdentity(config);
+    createConsensusOptions(config, options);
   }
 
   /** Completes when the node first becomes ready. */
@@ -164,7 +168,10 @@ public final class ServerProcess implements Closeable {
           security.createGrpcContext(),
           node.getApi(),
           runtime.getClock(),
-          List.of(AdminServiceGrpc.getServiceDescriptor(), NodeServiceGrpc.getServiceDescriptor()));
+          List.of(
+              AdminServiceGrpc.getServiceDescriptor(),
+              NodeServiceGrpc.getServiceDescriptor(),
+              BackupServiceGrpc.getServiceDescriptor()));
     } catch (IOException e) {
       throw new IOException(
           "cannot listen for clients on "
@@ -173,6 +180,23 @@ public final class ServerProcess implements Closeable {
               + Throwables.getRootCause(e).getMessage(),
           e);
     }
+  }
+
+  private static ConsensusOptions createConsensusOptions(NodeConfig config, ServerOptions options)
+      throws IOException {
+    NodeConfig.Resources resources = config.resources();
+    var consensus =
+        new ConsensusOptions(
+            (int) resources.logSegmentSize().bytes(),
+            resources.retainedLogSize().bytes(),
+            resources.transferRate().bytes(),
+            options.restored());
+    if (options.backupDirectory() == null) {
+      return consensus;
+    }
+    var files = new BackupFiles(FileDisk.openReadOnly(options.backupDirectory()));
+    return consensus.withInitialState(
+        RestoreSource.openBackup(files, config, options.allSitesLost()));
   }
 
   private static void haltProcess(String reason, Throwable cause) {
@@ -199,15 +223,6 @@ public final class ServerProcess implements Closeable {
             ? resources.backgroundThreads()
             : ThreadedRuntime.Settings.forDataLoops(loopCount).backgroundThreadCount();
     return new ThreadedRuntime.Settings(loopCount, backgroundCount, resources.minLoopCycle());
-  }
-
-  private static ConsensusOptions createConsensusOptions(
-      NodeConfig.Resources resources, ServerOptions options) {
-    return new ConsensusOptions(
-        (int) resources.logSegmentSize().bytes(),
-        resources.retainedLogSize().bytes(),
-        resources.transferRate().bytes(),
-        options.restored());
   }
 
   private static PartitionOptions createPartitionOptions(NodeConfig.Resources resources) {

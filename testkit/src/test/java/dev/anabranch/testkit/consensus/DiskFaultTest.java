@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.anabranch.cluster.consensus.ConsensusOptions;
 import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.storage.StorageCorruptionException;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.testkit.simulation.environment.VirtualDisk;
 import dev.anabranch.testkit.simulation.environment.VirtualMachine;
@@ -66,6 +67,28 @@ class DiskFaultTest {
   }
 
   @Test
+  void repairsCorruptStore() {
+    var cluster = ReplicaCluster.startCluster(1, SMALL_LOG, NODES, 2);
+    cluster.waitForWrites(500);
+    corruptStore(cluster);
+    cluster.startNode(LEADER);
+    cluster.verifyConvergence();
+    assertThat(cluster.getCounter(LEADER, "anabranch.consensus.transfers")).isEqualTo(2);
+  }
+
+  @Test
+  void haltsOnlyReplicaThatHasLostItsStore() {
+    var cluster = ReplicaCluster.startCluster(1, SMALL_LOG, List.of(LEADER), 1);
+    cluster.waitForWrites(500);
+    corruptStore(cluster);
+    cluster.startNode(LEADER);
+    cluster.getHost(LEADER).createGroup(GROUP, List.of(LEADER));
+    VirtualMachine machine = cluster.getMachine(LEADER);
+    cluster.getScheduler().runUntil("halt", () -> !machine.isRunning());
+    assertThat(machine.getHaltCauses().getLast()).hasMessageContaining("has lost data");
+  }
+
+  @Test
   void refusesToStartOnlyReplicaWithCorruptLog() {
     var cluster = ReplicaCluster.startCluster(1, ConsensusOptions.DEFAULT, List.of(LEADER), 1);
     cluster.waitForWrites(100);
@@ -74,6 +97,14 @@ class DiskFaultTest {
       assertThatThrownBy(() -> cluster.startNode(LEADER))
           .hasMessageContainingAll("wal/0000000001.log", "restore the data directory");
     }
+  }
+
+  private static void corruptStore(ReplicaCluster cluster) {
+    VirtualMachine machine = cluster.getMachine(LEADER);
+    machine.expectHalts(_ -> true);
+    machine.getDisk().corruptStore();
+    cluster.getScheduler().runUntil("halt", () -> !machine.isRunning());
+    assertThat(machine.getHaltCauses().getLast()).isInstanceOf(StorageCorruptionException.class);
   }
 
   private static void corruptLog(VirtualMachine machine) {

@@ -144,6 +144,11 @@ final class Ledger {
     }
   }
 
+  /** Terms start again when a group is founded from a backup. */
+  void forgetTerms() {
+    leadersByTerm.clear();
+  }
+
   void recordSession(long epoch) {
     verifyProperty(epochs.add(epoch), "two sessions have epoch " + epoch);
   }

@@ -114,8 +114,12 @@ final class Follower {
     return false;
   }
 
+  /** Entries before the base are committed, unless the base was imported and so has term 0. */
   private boolean matchesLog(long index, long entryTerm) {
-    return index < storage.getBaseIndex() || state.containsEntry(index, entryTerm);
+    long baseIndex = storage.getBaseIndex();
+    return index < baseIndex
+        ? index == 0 || storage.getEntryTerm(baseIndex) != 0
+        : state.containsEntry(index, entryTerm);
   }
 
   /** Only a replica that has forgotten a term can mistake a deposed leader for the current one. */

@@ -96,6 +96,7 @@ public final class RaftReplica implements ReplicatedLog {
 
   @Override
   public void advanceCommit() {
+    state.raiseCommitIndex(state.getContext().replicatedState().getApplied().getIndex());
     if (leader == null) {
       Ballot wonElection = elector.advanceCampaign();
       dropOutdatedRoles();

@@ -1,6 +1,7 @@
 package dev.anabranch.testkit.simulation.scenario;
 
 import dev.anabranch.cluster.consensus.ConsensusOptions;
+import dev.anabranch.cluster.consensus.InitialState;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.node.Node;
@@ -60,6 +61,11 @@ public final class SimulatedNode {
   /** Starts a process as {@code server --restored} does, unless one is running. */
   public void startRestored() {
     startProcess(consensus.withRestored(true));
+  }
+
+  /** Starts a process as {@code server --restore-from} does, unless one is running. */
+  public void startFromBackup(InitialState backup) {
+    startProcess(consensus.withInitialState(backup));
   }
 
   /** Acts as SIGTERM: the process hands over its work and exits. Then {@code listener} runs. */

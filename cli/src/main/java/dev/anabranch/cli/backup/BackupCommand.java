@@ -1,0 +1,68 @@
+package dev.anabranch.cli.backup;
+
+import dev.anabranch.cli.AddressOptions;
+import dev.anabranch.cli.OutputOptions;
+import dev.anabranch.cluster.storage.FileDisk;
+import dev.anabranch.protocol.backup.BackupManifest;
+import dev.anabranch.protocol.backup.SnapshotInfo;
+import dev.anabranch.server.backup.BackupFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Creates and checks backups. {@code server --restore-from} restores one. */
+@Command(
+    name = "backup",
+    description = "Back up a running site, and check a backup.",
+    footer = {
+      "",
+      "Examples:",
+      "  anabranch backup create --address east-1:7233 --dir /backups/east-monday",
+      "  anabranch backup verify --dir /backups/east-monday",
+      "",
+      "To restore, start every node of the site with an empty data directory and:",
+      "  anabranch server --config node.yaml --restore-from /backups/east-monday"
+    })
+public final class BackupCommand {
+  @Command(name = "create", description = "Copy one moment of a site into an empty directory.")
+  void createBackup(
+      @Mixin AddressOptions address,
+      @Mixin OutputOptions output,
+      @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The target.")
+          Path directory)
+      throws IOException {
+    var files = new BackupFiles(new FileDisk(directory));
+    if (!files.isEmpty()) {
+      throw new IllegalArgumentException(directory + " is not empty. Choose a new directory.");
+    }
+    BackupSummary summary =
+        address.callSite(
+            channel -> {
+              try {
+                return new BackupDownload(channel, files, output::printProgress).downloadBackup();
+              } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+              }
+            });
+    output.print(summary, summary::printText);
+  }
+
+  @Command(name = "verify", description = "Read a backup and check every checksum.")
+  void verifyBackup(
+      @Mixin OutputOptions output,
+      @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The backup.")
+          Path directory)
+      throws IOException {
+    var files = new BackupFiles(FileDisk.openReadOnly(directory));
+    BackupManifest manifest = files.readManifest();
+    long sizeBytes = 0;
+    for (SnapshotInfo snapshot : manifest.getSnapshotsList()) {
+      sizeBytes += files.verifyGroup(snapshot.getId());
+    }
+    BackupSummary summary = BackupSummary.create(manifest, sizeBytes);
+    output.print(summary, summary::printText);
+  }
+}

@@ -1,0 +1,156 @@
+package dev.anabranch.server.backup;
+
+import com.google.protobuf.util.Timestamps;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.consensus.raft.GroupMembers;
+import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.Transport;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.backup.BackupChunkRequest;
+import dev.anabranch.protocol.backup.BackupManifest;
+import dev.anabranch.protocol.backup.BackupServiceGrpc;
+import dev.anabranch.protocol.backup.HoldBackupRequest;
+import dev.anabranch.protocol.backup.HoldBackupResponse;
+import dev.anabranch.protocol.backup.SnapshotId;
+import dev.anabranch.protocol.backup.SnapshotInfo;
+import dev.anabranch.protocol.consensus.Member;
+import dev.anabranch.protocol.consensus.StateChunk;
+import dev.anabranch.server.frontend.ApiDispatcher;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Serves {@code BackupService}. It keeps no state: the manifest names the nodes that do.
+ *
+ * <p>All partitions are opened before any is resumed, so the backup has no workflow that has
+ * received a message which its sender has not sent, nor one that lacks a message which its sender
+ * considers delivered. The global group follows, so it knows every failover version in them.
+ */
+public final class BackupApi {
+  private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(30);
+
+  private final NodeRuntime runtime;
+  private final Transport transport;
+  private final GroupRouter router;
+  private final Topology topology;
+  private final String deployment;
+
+  public BackupApi(
+      NodeRuntime runtime,
+      Transport transport,
+      GroupRouter router,
+      Topology topology,
+      String deployment) {
+    this.runtime = runtime;
+    this.transport = transport;
+    this.router = router;
+    this.topology = topology;
+    this.deployment = deployment;
+  }
+
+  public void registerCalls(ApiDispatcher api) {
+    api.register(BackupServiceGrpc.getOpenBackupMethod(), (_, _) -> openBackup());
+    api.register(
+        BackupServiceGrpc.getDownloadBackupChunkMethod(), (request, _) -> readChunk(request));
+    api.register(
+        BackupServiceGrpc.getHoldBackupMethod(),
+        (request, _) ->
+            holdBackup(request, request.getNodesList().stream().map(this::resolveNode).toList()));
+  }
+
+  private CompletableFuture<BackupManifest> openBackup() {
+    String backupId = HexFormat.of().toHexDigits(runtime.getRandom().nextLong());
+    BackupManifest.Builder manifest =
+        BackupManifest.newBuilder()
+            .setFormatVersion(BackupFiles.FORMAT_VERSION)
+            .setBackupId(backupId)
+            .setDeployment(deployment)
+            .setSite(topology.getLocalNode().site())
+            .setPartitionCount(topology.getPartitionCount())
+            .setCreateTime(Timestamps.fromMillis(runtime.getClock().getWallClockMillis()));
+    SnapshotId.Builder id = SnapshotId.newBuilder().setBackupId(backupId);
+    List<SnapshotId> partitionIds =
+        IntStream.range(0, topology.getPartitionCount())
+            .mapToObj(partition -> id.setPartition(partition).build())
+            .toList();
+    List<SnapshotId> globalIds = List.of(id.setGlobalMetadata(true).build());
+    return openTogether(partitionIds)
+        .thenApply(manifest::addAllSnapshots)
+        .thenCompose(_ -> openTogether(globalIds))
+        .thenApply(snapshots -> manifest.addAllSnapshots(snapshots).build())
+        .exceptionallyCompose(failure -> abandonBackup(backupId, failure));
+  }
+
+  private CompletableFuture<List<SnapshotInfo>> openTogether(List<SnapshotId> ids) {
+    return collectResults(ids.stream().map(this::openSnapshot).toList())
+        .thenCompose(
+            snapshots -> collectResults(snapshots.stream().map(this::resumeGroup).toList()));
+  }
+
+  private CompletableFuture<SnapshotInfo> openSnapshot(SnapshotId id) {
+    GroupId group = BackupFiles.getGroup(id);
+    var method =
+        id.hasPartition() ? SnapshotService.OPEN_PARTITION : SnapshotService.OPEN_GLOBAL_METADATA;
+    return router.callLeader(topology.getLocalNode().site(), group, method, id, OPEN_TIMEOUT);
+  }
+
+  private CompletableFuture<SnapshotInfo> resumeGroup(SnapshotInfo snapshot) {
+    NodeId node = GroupMembers.decodeMember(snapshot.getNode());
+    return transport
+        .call(node, SnapshotService.RESUME_GROUP, snapshot.getId(), OPEN_TIMEOUT)
+        .thenApply(_ -> snapshot);
+  }
+
+  /** Asks every node that can hold a snapshot to close it. One that is missed lets it expire. */
+  private CompletableFuture<BackupManifest> abandonBackup(String backupId, Throwable failure) {
+    List<NodeId> nodes = new ArrayList<>(topology.getLiveNodes());
+    nodes.addAll(topology.getGlobalVoters());
+    var request = HoldBackupRequest.newBuilder().setBackupId(backupId).setClose(true).build();
+    return holdBackup(request, nodes)
+        .handle(
+            (_, _) -> {
+              throw ApiException.fromFailure(failure);
+            });
+  }
+
+  private CompletableFuture<StateChunk> readChunk(BackupChunkRequest request) {
+    NodeId node = resolveNode(request.getSnapshot().getNode());
+    return transport.call(node, SnapshotService.READ_CHUNK, request, CHUNK_TIMEOUT);
+  }
+
+  private CompletableFuture<HoldBackupResponse> holdBackup(
+      HoldBackupRequest request, List<NodeId> nodes) {
+    return collectResults(
+            nodes.stream()
+                .distinct()
+                .map(
+                    node ->
+                        transport.call(node, SnapshotService.HOLD_BACKUP, request, OPEN_TIMEOUT))
+                .toList())
+        .thenApply(_ -> HoldBackupResponse.getDefaultInstance());
+  }
+
+  private NodeId resolveNode(Member member) {
+    NodeId node = GroupMembers.decodeMember(member);
+    if (!topology.getSites().contains(node.site())
+        || !topology.getNodes(node.site()).contains(node)) {
+      throw new ApiException(Code.INVALID_ARGUMENT, node + " is not a node of this deployment");
+    }
+    return node;
+  }
+
+  /** Completes when all {@code futures} have, even if one of them fails earlier. */
+  private static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> futures.stream().map(CompletableFuture::resultNow).toList());
+  }
+}

@@ -1,0 +1,82 @@
+package dev.anabranch.server.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.consensus.InitialState;
+import dev.anabranch.protocol.backup.BackupManifest;
+import dev.anabranch.protocol.backup.SnapshotInfo;
+import dev.anabranch.protocol.consensus.StateChunk;
+import dev.anabranch.server.config.NodeConfig;
+import java.io.IOException;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Founds a site's groups with the rows of a backup.
+ *
+ * <p>The site's metadata is not in a backup. The restored site therefore registers as a new
+ * incarnation, which revokes its failover versions, and it issues no transition ID twice.
+ */
+public final class RestoreSource implements InitialState {
+  private final BackupFiles files;
+  private final Map<GroupId, SnapshotInfo> snapshots = new TreeMap<>();
+  private final Map<GroupId, Long> readPositions = new ConcurrentHashMap<>();
+
+  private RestoreSource(BackupFiles files) {
+    this.files = files;
+  }
+
+  /**
+   * Checks that the backup belongs to the site of {@code config}.
+   *
+   * @param areAllSitesLost whether to restore the namespaces too. Other sites normally have newer
+   *     ones. It is implied if the deployment has one site.
+   */
+  public static RestoreSource openBackup(
+      BackupFiles files, NodeConfig config, boolean areAllSitesLost) throws IOException {
+    BackupManifest manifest = files.readManifest();
+    checkEqual("deployment", manifest.getDeployment(), config.deployment());
+    checkEqual("site", manifest.getSite(), config.site());
+    checkEqual("partitions", manifest.getPartitionCount(), config.partitions());
+    var source = new RestoreSource(files);
+    for (SnapshotInfo snapshot : manifest.getSnapshotsList()) {
+      if (snapshot.getId().hasPartition() || areAllSitesLost || config.sites().size() == 1) {
+        source.snapshots.put(BackupFiles.getGroup(snapshot.getId()), snapshot);
+      }
+    }
+    for (int partition = 0; partition < config.partitions(); partition++) {
+      if (!source.snapshots.containsKey(GroupId.forPartition(partition))) {
+        throw new IOException("the backup's manifest lacks partition " + partition);
+      }
+    }
+    return source;
+  }
+
+  @Override
+  public OptionalLong findAppliedIndex(GroupId group) {
+    SnapshotInfo snapshot = snapshots.get(group);
+    return snapshot == null ? OptionalLong.empty() : OptionalLong.of(snapshot.getAppliedIndex());
+  }
+
+  @Override
+  public StateChunk readChunk(GroupId group, ByteString startKey) throws IOException {
+    long position = startKey.isEmpty() ? 0 : requireNonNull(readPositions.get(group));
+    BackupFiles.StoredChunk stored =
+        files.readChunk(requireNonNull(snapshots.get(group)).getId(), position);
+    readPositions.put(group, stored.endPosition());
+    return stored.chunk();
+  }
+
+  private static void checkEqual(String key, Object backupValue, Object configValue)
+      throws IOException {
+    if (!backupValue.equals(configValue)) {
+      throw new IOException(
+          "the backup has %s %s, but the configuration has %s"
+              .formatted(key, backupValue, configValue));
+    }
+  }
+}
