@@ -76,6 +76,7 @@ public final class Coverage {
         "history.updates",
         winners,
         record -> record.getEvent().hasWorkflowExecutionUpdateCompletedEventAttributes());
+    countRecords("history.runs-deleted", winners, TransitionRecord::hasRunDeleted);
     countRecords("history.steps", winners, TransitionRecord::hasStep);
     countRecords("history.steps-salvaged", winners, record -> record.getStep().getSalvaged());
     countRecords("history.inputs", winners, TransitionRecord::hasInput);

@@ -88,6 +88,7 @@ final class FaultSchedule {
   void stop() {
     isStopped = true;
     scenario.healFaults();
+    workers.endTaskFailures();
     long maxDriftNanos = scheduler.getNowNanos() / 1_000_000 * MAX_DRIFT_PARTS_PER_MILLION;
     for (SimulatedNode node : scenario.getNodes()) {
       VirtualClock clock = node.getMachine().getClock();

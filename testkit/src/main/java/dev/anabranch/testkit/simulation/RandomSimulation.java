@@ -2,8 +2,6 @@ package dev.anabranch.testkit.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.anabranch.cluster.consensus.ConsensusOptions;
-import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.testkit.simulation.client.ApiChannel;
 import dev.anabranch.testkit.simulation.environment.Scheduler;
 import dev.anabranch.testkit.simulation.environment.SimulationFailure;
@@ -87,7 +85,8 @@ public final class RandomSimulation {
   }
 
   private Scenario startScenario() {
-    ScenarioOptions options = drawOptions();
+    ScenarioOptions options =
+        DeploymentGenerator.generateOptions(random).withSeed(scheduler.getSeed());
     getLog().logAction(options.toString().replace('\n', ' '));
     for (String firstSite : options.sites()) {
       for (String secondSite : options.sites()) {
@@ -102,26 +101,6 @@ public final class RandomSimulation {
       scenario.createNamespace("second", options.sites().getLast(), options.settings());
     }
     return scenario;
-  }
-
-  /**
-   * Sites of one node are cheap and exercise the protocols between sites as well as larger ones.
-   */
-  private ScenarioOptions drawOptions() {
-    int segmentBytes = 16 << (10 + random.nextInt(4));
-    return ScenarioOptions.DEFAULT
-        .withSeed(scheduler.getSeed())
-        .withNodesPerSite(
-            WeightedChoice.drawUniformly(random, List.of(1, 1, 1, 1, 1, 3, 3, 3, 3, 4)))
-        .withPartitionCount(random.nextInt(1, 4))
-        .withConsensus(
-            new ConsensusOptions(
-                segmentBytes, (long) segmentBytes * random.nextInt(2, 10), 1 << 20, false))
-        .withConfigValue("membership.dead-node-timeout", random.nextBoolean() ? "8s" : "5m")
-        .withSettings(
-            SettingsUpdate.newBuilder()
-                .setAutomaticFailover(random.nextInt(4) > 0)
-                .setForwardWrites(random.nextInt(4) == 0));
   }
 
   /**
@@ -147,7 +126,7 @@ public final class RandomSimulation {
     String workflowId = tree.getWorkflowId();
     RunEvent lastEvent = requireNonNull(tree.getWinningTip().findLastEvent());
     String signalName = scenario.getScripts().findAwaitedSignal(workflowId, lastEvent.getHistory());
-    if (signalName != null && lastEvent.getEvent().hasWorkflowTaskCompletedEventAttributes()) {
+    if (signalName != null) {
       String namespace =
           namespaces.stream().filter(workflowId::startsWith).findFirst().orElseThrow();
       var request = scenario.getContext(namespace).requests().createSignal(workflowId, signalName);

@@ -2,6 +2,7 @@ package dev.anabranch.testkit.simulation;
 
 import dev.anabranch.testkit.simulation.worker.Step;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -36,7 +37,11 @@ final class ScriptGenerator {
   }
 
   List<Step> generateScript() {
-    return generateSteps(maxStepCount);
+    List<Step> steps = new ArrayList<>(generateSteps(maxStepCount));
+    if (random.nextInt(8) == 0) {
+      steps.add(new Step.Fail());
+    }
+    return steps;
   }
 
   private List<Step> generateSteps(int maxCount) {

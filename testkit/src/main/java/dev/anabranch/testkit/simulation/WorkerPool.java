@@ -38,6 +38,10 @@ final class WorkerPool {
     startMissingWorkers();
   }
 
+  void endTaskFailures() {
+    members.forEach(member -> member.worker().setTaskFailureProbability(0));
+  }
+
   private void startMissingWorkers() {
     for (SimulatedSite site : scenario.getSites()) {
       for (String namespace : namespaces) {
@@ -59,6 +63,8 @@ final class WorkerPool {
             random.nextInt(1, 3),
             WeightedChoice.drawUniformly(random, List.of(0, 2, 100, 100)),
             random.nextBoolean());
-    members.add(new Member(site.startWorker(scenario.getContext(namespace), options), namespace));
+    SimulatedWorker worker = site.startWorker(scenario.getContext(namespace), options);
+    worker.setTaskFailureProbability(random.nextInt(4) == 0 ? random.nextDouble(0.3) : 0);
+    members.add(new Member(worker, namespace));
   }
 }

@@ -1,5 +1,6 @@
 package dev.anabranch.testkit.simulation;
 
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getListWorkflowExecutionsMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getQueryWorkflowMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod;
@@ -11,6 +12,7 @@ import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getTerminat
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod;
 
 import com.google.protobuf.Message;
+import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.testkit.simulation.client.ApiChannel;
@@ -23,9 +25,12 @@ import dev.anabranch.testkit.simulation.scenario.Scenario;
 import dev.anabranch.testkit.simulation.worker.Commands;
 import io.grpc.MethodDescriptor;
 import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.common.v1.RetryPolicy;
 import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -37,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 final class Workload {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(4);
   private static final int MAX_ATTEMPT_COUNT = 4;
+  private static final RetryPolicy RETRY_POLICY =
+      RetryPolicy.newBuilder().setMaximumAttempts(2).build();
 
   private final Scenario scenario;
   private final Scheduler scheduler;
@@ -62,7 +69,8 @@ final class Workload {
     UPDATE(8, false),
     CANCEL(1, false),
     TERMINATE(2, false),
-    RESET(2, false);
+    RESET(2, false),
+    DELETE(2, false);
 
     private final int weight;
     private final boolean isAlwaysEnabled;
@@ -114,9 +122,7 @@ final class Workload {
 
   private void runOperation(Operation operation, String workflowId) {
     switch (operation) {
-      case START ->
-          sendWrite(
-              getStartWorkflowExecutionMethod(), requests.createStart(workflowId, drawInput()));
+      case START -> sendWrite(getStartWorkflowExecutionMethod(), drawStart(workflowId));
       case SIGNAL ->
           sendWrite(
               getSignalWorkflowExecutionMethod(),
@@ -142,15 +148,17 @@ final class Workload {
       case TERMINATE ->
           sendWrite(getTerminateWorkflowExecutionMethod(), requests.createTerminate(workflowId));
       case RESET -> resetWorkflow(workflowId);
+      case DELETE ->
+          sendWrite(
+              getDeleteWorkflowExecutionMethod(), requests.createDelete(drawExecution(workflowId)));
     }
   }
 
   /** Reads the current run or any earlier one, in pages of random size. */
   private void readHistory(String workflowId, boolean waitsForClose) {
-    RunEvent event = drawEvent(workflowId, _ -> true);
-    String runId = event == null || random.nextBoolean() ? "" : event.getRunId();
+
     var request =
-        requests.createHistoryRequest(RequestFactory.createExecution(workflowId, runId)).toBuilder()
+        requests.createHistoryRequest(drawExecution(workflowId)).toBuilder()
             .setMaximumPageSize(random.nextBoolean() ? 0 : random.nextInt(3, 20))
             .setWaitNewEvent(waitsForClose);
     HistoryPages.readEvents(channels.get(random.nextInt(channels.size())), request.build());
@@ -195,6 +203,33 @@ final class Workload {
                 });
           }
         });
+  }
+
+  private StartWorkflowExecutionRequest drawStart(String workflowId) {
+    var request = requests.createStart(workflowId, drawInput()).toBuilder();
+    switch (random.nextInt(12)) {
+      case 0 -> request.setWorkflowStartDelay(Durations.fromMillis(random.nextInt(1, 3000)));
+      case 1 -> request.setWorkflowExecutionTimeout(Durations.fromSeconds(random.nextInt(3, 12)));
+      case 2 ->
+          request
+              .setWorkflowRunTimeout(Durations.fromSeconds(random.nextInt(3, 12)))
+              .setRetryPolicy(RETRY_POLICY);
+      case 3 -> request.setRetryPolicy(RETRY_POLICY);
+      case 4 ->
+          request.setWorkflowIdConflictPolicy(
+              WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_USE_EXISTING);
+      case 5 ->
+          request.setWorkflowIdConflictPolicy(
+              WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING);
+      default -> {}
+    }
+    return request.build();
+  }
+
+  /** Names the current run, or a run of any branch. */
+  private WorkflowExecution drawExecution(String workflowId) {
+    RunEvent event = random.nextBoolean() ? null : drawEvent(workflowId, _ -> true);
+    return RequestFactory.createExecution(workflowId, event == null ? "" : event.getRunId());
   }
 
   /** Draws an event of any branch, at any site. */

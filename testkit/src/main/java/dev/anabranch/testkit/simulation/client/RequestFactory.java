@@ -12,6 +12,7 @@ import io.temporal.api.update.v1.Input;
 import io.temporal.api.update.v1.Meta;
 import io.temporal.api.update.v1.Request;
 import io.temporal.api.update.v1.WaitPolicy;
+import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
@@ -104,6 +105,13 @@ public final class RequestFactory {
         .setNamespace(namespace)
         .setWorkflowExecution(createExecution(workflowId, ""))
         .setReason(createRequestId())
+        .build();
+  }
+
+  public DeleteWorkflowExecutionRequest createDelete(WorkflowExecution execution) {
+    return DeleteWorkflowExecutionRequest.newBuilder()
+        .setNamespace(namespace)
+        .setWorkflowExecution(execution)
         .build();
   }
 

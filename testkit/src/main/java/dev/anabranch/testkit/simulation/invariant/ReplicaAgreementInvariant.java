@@ -19,15 +19,15 @@ final class ReplicaAgreementInvariant implements Invariant {
   }
 
   private static void checkPartition(FinalState.SiteState site, int partitionIndex) {
-    Map<ByteString, Map<ByteString, ByteString>> rowsByPosition = new HashMap<>();
+    Map<ByteString, Long> checksumsByPosition = new HashMap<>();
     site.stores()
         .forEach(
             (node, store) -> {
               ByteString position = PartitionRows.findAppliedState(store, partitionIndex);
               if (position != null) {
-                var rows = PartitionRows.readRows(store, partitionIndex, new byte[0]);
+                long checksum = PartitionRows.computeChecksum(store, partitionIndex);
                 verify(
-                    rowsByPosition.computeIfAbsent(position, _ -> rows).equals(rows),
+                    checksumsByPosition.computeIfAbsent(position, _ -> checksum) == checksum,
                     "%s differs from another replica of partition %s at the same log position",
                     node,
                     partitionIndex);

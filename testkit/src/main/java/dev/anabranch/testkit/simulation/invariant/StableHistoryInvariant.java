@@ -92,17 +92,13 @@ final class StableHistoryInvariant implements Invariant {
         tree.getWorkflowId() + " run " + runId);
   }
 
-  /** A run that is not on the winning branch reads as a losing branch and a termination. */
+  /** A run that is not on the winning branch reads as started and then terminated. */
   private static boolean isLostRun(WorkflowTree tree, String runId, List<HistoryEvent> events) {
-    List<HistoryEvent> storedEvents =
-        events.getLast().hasWorkflowExecutionTerminatedEventAttributes()
-            ? events.subList(0, events.size() - 1)
-            : events;
-    return storedEvents.isEmpty()
-        || tree.getTransitions().stream()
+    return events.size() <= 2
+        && events.getLast().hasWorkflowExecutionTerminatedEventAttributes()
+        && tree.getTransitions().stream()
             .flatMap(transition -> transition.getEvents().stream())
-            .filter(event -> event.getRunId().equals(runId))
-            .anyMatch(event -> containsEvents(event, storedEvents, false));
+            .anyMatch(event -> event.getRunId().equals(runId));
   }
 
   private static boolean containsEvents(RunEvent run, List<HistoryEvent> events, boolean isWhole) {

@@ -17,8 +17,7 @@ import dev.anabranch.server.partition.PartitionTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Locates the rows of partitions in a node's store, where each group has a 16-bit key prefix. */
@@ -53,23 +52,19 @@ public final class PartitionRows {
     return new KeyParser(Arrays.copyOfRange(storeKey, PREFIX_BYTES + 1, storeKey.length));
   }
 
-  /** Returns a partition's rows whose keys start with {@code keyPrefix}, by their whole key. */
-  public static SortedMap<ByteString, ByteString> readRows(
-      KeyValueReader store, int partitionIndex, byte[] keyPrefix) {
-    byte[] groupPrefix = Shorts.toByteArray((short) (FIRST_PARTITION_PREFIX + partitionIndex));
-    byte[] startKey = Bytes.concat(groupPrefix, keyPrefix);
-    SortedMap<ByteString, ByteString> rows =
-        new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+  /** Returns a checksum of the keys and values of a partition. */
+  public static long computeChecksum(KeyValueReader store, int partitionIndex) {
+    byte[] prefix = Shorts.toByteArray((short) (FIRST_PARTITION_PREFIX + partitionIndex));
+    CRC32C checksum = new CRC32C();
     store.scan(
-        startKey,
-        KeyBuilder.getPrefixEnd(startKey),
+        prefix,
+        KeyBuilder.getPrefixEnd(prefix),
         (key, value) -> {
-          rows.put(
-              ByteString.copyFrom(key, PREFIX_BYTES, key.length - PREFIX_BYTES),
-              ByteString.copyFrom(value));
+          checksum.update(key);
+          checksum.update(value);
           return true;
         });
-    return rows;
+    return checksum.getValue();
   }
 
   /** Returns the replica's serialized log position, or null if the store has no such replica. */

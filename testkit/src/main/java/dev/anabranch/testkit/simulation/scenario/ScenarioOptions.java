@@ -7,6 +7,7 @@ import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.server.config.Address;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.config.NodeConfigBuilder;
+import dev.anabranch.server.partition.PartitionOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -28,6 +29,7 @@ public record ScenarioOptions(
     int nodesPerSite,
     int partitionCount,
     ConsensusOptions consensus,
+    PartitionOptions partition,
     SortedMap<String, Object> configValues,
     SettingsUpdate settings) {
   /**
@@ -41,46 +43,52 @@ public record ScenarioOptions(
           3,
           2,
           new ConsensusOptions(64 << 10, 1 << 20, 64 << 20, false),
+          PartitionOptions.DEFAULTS,
           ImmutableSortedMap.of(),
           SettingsUpdate.newBuilder().setAutomaticFailover(false).build());
 
   public ScenarioOptions withSeed(long seed) {
     return new ScenarioOptions(
-        seed, sites, nodesPerSite, partitionCount, consensus, configValues, settings);
+        seed, sites, nodesPerSite, partitionCount, consensus, partition, configValues, settings);
   }
 
   public ScenarioOptions withSites(List<String> sites) {
     return new ScenarioOptions(
-        seed, sites, nodesPerSite, partitionCount, consensus, configValues, settings);
+        seed, sites, nodesPerSite, partitionCount, consensus, partition, configValues, settings);
   }
 
   public ScenarioOptions withNodesPerSite(int nodesPerSite) {
     return new ScenarioOptions(
-        seed, sites, nodesPerSite, partitionCount, consensus, configValues, settings);
+        seed, sites, nodesPerSite, partitionCount, consensus, partition, configValues, settings);
   }
 
   public ScenarioOptions withPartitionCount(int partitionCount) {
     return new ScenarioOptions(
-        seed, sites, nodesPerSite, partitionCount, consensus, configValues, settings);
+        seed, sites, nodesPerSite, partitionCount, consensus, partition, configValues, settings);
   }
 
   public ScenarioOptions withConsensus(ConsensusOptions consensus) {
     return new ScenarioOptions(
-        seed, sites, nodesPerSite, partitionCount, consensus, configValues, settings);
+        seed, sites, nodesPerSite, partitionCount, consensus, partition, configValues, settings);
+  }
+
+  public ScenarioOptions withPartition(PartitionOptions partition) {
+    return new ScenarioOptions(
+        seed, sites, nodesPerSite, partitionCount, consensus, partition, configValues, settings);
   }
 
   public ScenarioOptions withConfigValue(String keyPath, Object value) {
     SortedMap<String, Object> values = new TreeMap<>(configValues);
     values.put(keyPath, value);
     return new ScenarioOptions(
-        seed, sites, nodesPerSite, partitionCount, consensus, values, settings);
+        seed, sites, nodesPerSite, partitionCount, consensus, partition, values, settings);
   }
 
   /** Overrides the namespace settings that are present in {@code update}. */
   public ScenarioOptions withSettings(SettingsUpdate.Builder update) {
     SettingsUpdate merged = settings.toBuilder().mergeFrom(update.build()).build();
     return new ScenarioOptions(
-        seed, sites, nodesPerSite, partitionCount, consensus, configValues, merged);
+        seed, sites, nodesPerSite, partitionCount, consensus, partition, configValues, merged);
   }
 
   public ScenarioOptions withAutomaticFailover(boolean isEnabled) {

@@ -23,6 +23,7 @@ public final class SimulatedNode {
   private final VirtualMachine machine;
   private final NodeConfig config;
   private final ConsensusOptions consensus;
+  private final PartitionOptions partition;
   private final SiteBalancer balancer;
   private final List<MeterRegistry> meterRegistries = new ArrayList<>();
   private @Nullable VirtualProcess process;
@@ -33,6 +34,7 @@ public final class SimulatedNode {
     this.machine = machine;
     this.config = options.createConfig(machine.getNodeId());
     this.consensus = options.consensus();
+    this.partition = options.partition();
     this.balancer = balancer;
   }
 
@@ -121,7 +123,7 @@ public final class SimulatedNode {
             process.getStore(),
             process.getPeerNetwork(),
             options,
-            PartitionOptions.DEFAULTS);
+            partition);
     process
         .createSerialExecutor("main")
         .execute(

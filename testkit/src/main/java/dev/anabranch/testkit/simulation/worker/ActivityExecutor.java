@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.anabranch.testkit.simulation.client.ApiChannel;
 import dev.anabranch.testkit.simulation.client.TextPayloads;
-import io.temporal.api.failure.v1.ApplicationFailureInfo;
-import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RecordActivityTaskHeartbeatRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
@@ -70,10 +68,7 @@ final class ActivityExecutor {
               .setNamespace(context.getNamespace())
               .setTaskToken(task.getTaskToken())
               .setIdentity(identity)
-              .setFailure(
-                  Failure.newBuilder()
-                      .setMessage("scripted failure")
-                      .setApplicationFailureInfo(ApplicationFailureInfo.getDefaultInstance()))
+              .setFailure(Commands.SCRIPTED_FAILURE)
               .build();
       channel.callWithRetries(WorkflowServiceGrpc.getRespondActivityTaskFailedMethod(), request);
       return;

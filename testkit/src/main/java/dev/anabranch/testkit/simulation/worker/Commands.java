@@ -9,6 +9,7 @@ import io.temporal.api.command.v1.CancelWorkflowExecutionCommandAttributes;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.command.v1.CompleteWorkflowExecutionCommandAttributes;
 import io.temporal.api.command.v1.ContinueAsNewWorkflowExecutionCommandAttributes;
+import io.temporal.api.command.v1.FailWorkflowExecutionCommandAttributes;
 import io.temporal.api.command.v1.ProtocolMessageCommandAttributes;
 import io.temporal.api.command.v1.ScheduleActivityTaskCommandAttributes;
 import io.temporal.api.command.v1.SignalExternalWorkflowExecutionCommandAttributes;
@@ -19,6 +20,7 @@ import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.common.v1.RetryPolicy;
 import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.enums.v1.ParentClosePolicy;
+import io.temporal.api.failure.v1.ApplicationFailureInfo;
 import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.protocol.v1.Message;
 import io.temporal.api.update.v1.Acceptance;
@@ -35,6 +37,12 @@ public final class Commands {
   public static final String REJECTED_UPDATE_NAME = "invalid";
 
   static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+
+  static final Failure SCRIPTED_FAILURE =
+      Failure.newBuilder()
+          .setMessage("scripted failure")
+          .setApplicationFailureInfo(ApplicationFailureInfo.getDefaultInstance())
+          .build();
 
   private static final Duration TIMEOUT_MARGIN = Duration.ofSeconds(3);
   private static final RetryPolicy RETRY_POLICY =
@@ -79,6 +87,13 @@ public final class Commands {
     return startCommand(CommandType.COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION)
         .setCompleteWorkflowExecutionCommandAttributes(
             CompleteWorkflowExecutionCommandAttributes.newBuilder().setResult(result))
+        .build();
+  }
+
+  static Command createFailWorkflow() {
+    return startCommand(CommandType.COMMAND_TYPE_FAIL_WORKFLOW_EXECUTION)
+        .setFailWorkflowExecutionCommandAttributes(
+            FailWorkflowExecutionCommandAttributes.newBuilder().setFailure(SCRIPTED_FAILURE))
         .build();
   }
 

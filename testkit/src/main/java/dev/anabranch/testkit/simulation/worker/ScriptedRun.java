@@ -31,6 +31,7 @@ final class ScriptedRun {
   private int outcomeCount;
   private int signalHash;
   private boolean isCancelRequested;
+  private boolean needsTask = true;
 
   ScriptedRun(ScriptRegistry scripts, String workflowId) {
     this.scripts = scripts;
@@ -47,6 +48,7 @@ final class ScriptedRun {
 
   @Nullable String findAwaitedSignal() {
     return !isCancelRequested
+            && !needsTask
             && scripts.findStep(position) instanceof Step.AwaitSignal wait
             && !signalNames.contains(wait.signalName())
         ? wait.signalName()
@@ -59,6 +61,8 @@ final class ScriptedRun {
       case EVENT_TYPE_WORKFLOW_EXECUTION_STARTED ->
           position =
               Position.decodeInput(event.getWorkflowExecutionStartedEventAttributes().getInput());
+      case EVENT_TYPE_WORKFLOW_TASK_SCHEDULED -> needsTask = true;
+      case EVENT_TYPE_WORKFLOW_TASK_COMPLETED -> needsTask = false;
       case EVENT_TYPE_WORKFLOW_TASK_STARTED -> skipFinishedSteps();
       case EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED -> {
         var signal = event.getWorkflowExecutionSignaledEventAttributes();
@@ -117,6 +121,7 @@ final class ScriptedRun {
               .toList();
       case Step.Sleep sleep -> List.of(Commands.createStartTimer(stepId, sleep.duration()));
       case Step.AwaitSignal _ -> List.of();
+      case Step.Fail _ -> List.of(Commands.createFailWorkflow());
       case Step.ContinueAsNew _ ->
           List.of(Commands.createContinueAsNew(position.getNext().encodeInput()));
       case Step.RunChild child ->

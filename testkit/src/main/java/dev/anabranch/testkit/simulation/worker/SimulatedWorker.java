@@ -47,6 +47,11 @@ public final class SimulatedWorker {
     return channel.getSite();
   }
 
+  /** Makes workflow code throw in this fraction of its tasks, which causes transient tasks. */
+  public void setTaskFailureProbability(double probability) {
+    workflowExecutor.setTaskFailureProbability(probability);
+  }
+
   /** Ends the process. Its polls are cancelled and its running tasks never report. */
   public void kill() {
     channel.close();

@@ -33,6 +33,9 @@ public sealed interface Step {
   /** Runs the remaining steps in a new run. */
   record ContinueAsNew() implements Step {}
 
+  /** Fails the run, which its retry policy can start again. */
+  record Fail() implements Step {}
+
   /** Starts a child with the ID {@code <workflow ID>/<step index>} and waits until it closes. */
   record RunChild(List<Step> steps) implements Step {}
 

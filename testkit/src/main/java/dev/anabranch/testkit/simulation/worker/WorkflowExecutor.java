@@ -45,6 +45,8 @@ final class WorkflowExecutor {
   /** For each run ID, completes when the worker has finished the run's queued tasks. */
   private final Map<String, CompletableFuture<Boolean>> runLocks = new HashMap<>();
 
+  private double taskFailureProbability;
+
   WorkflowExecutor(
       WorkerContext context,
       WorkerOptions options,
@@ -57,6 +59,10 @@ final class WorkflowExecutor {
     this.channel = channel;
     this.activityExecutor = activityExecutor;
     this.random = context.scheduler().splitRandom();
+  }
+
+  void setTaskFailureProbability(double probability) {
+    taskFailureProbability = probability;
   }
 
   TaskQueue getStickyQueue() {
@@ -98,6 +104,8 @@ final class WorkflowExecutor {
                 failTask(task, releaseRun);
               } else if (task.hasQuery()) {
                 answerQuery(task, run, releaseRun);
+              } else if (random.nextDouble() < taskFailureProbability) {
+                failTask(task, releaseRun);
               } else {
                 completeTask(task, run, releaseRun);
               }
@@ -204,7 +212,7 @@ final class WorkflowExecutor {
   }
 
   private void failTask(PollWorkflowTaskQueueResponse task, Runnable releaseRun) {
-    String message = "the history is unavailable or does not continue the cached run";
+    String message = "the worker could not run the task";
     if (task.hasQuery()) {
       var request =
           startQueryReply(task)
@@ -244,6 +252,7 @@ final class WorkflowExecutor {
 
   private static boolean closesRun(Command command) {
     return command.hasCompleteWorkflowExecutionCommandAttributes()
+        || command.hasFailWorkflowExecutionCommandAttributes()
         || command.hasCancelWorkflowExecutionCommandAttributes()
         || command.hasContinueAsNewWorkflowExecutionCommandAttributes();
   }
