@@ -153,7 +153,7 @@ final class FaultSchedule {
       case SLOW_DISK -> diskFaults.slowDisk(machine.getDisk(), duration);
       case FAIL_DISK -> diskFaults.failDisk(node, duration);
       case DAMAGE_DISK -> diskFaults.damageDisk(site, node);
-      case STOP_NODE -> node.stopGracefully(() -> scheduleAction(duration, node::start));
+      case STOP_NODE -> node.stopGracefully(() -> scheduler.schedule(duration, node::start));
       case CHANGE_MEMBERS -> memberChanges.changeMembers(site, node);
       case KILL_WORKER -> workers.replaceWorker();
       case MOVE_WORKER -> workers.moveWorker(site);
