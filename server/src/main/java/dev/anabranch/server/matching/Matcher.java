@@ -32,6 +32,7 @@ public final class Matcher {
   private final Rendezvous rendezvous;
   private final Map<QueueKey, PollQueue> queues = new ConcurrentHashMap<>();
   private final AtomicInteger pollCount = new AtomicInteger();
+  private final AtomicInteger offeredTaskCount = new AtomicInteger();
 
   public Matcher(
       NodeRuntime runtime,
@@ -47,6 +48,7 @@ public final class Matcher {
     transport.register(MatchingMethods.ANNOUNCE_TASKS, this::receiveAnnouncement);
     transport.register(MatchingMethods.DESCRIBE_QUEUE, (source, queue) -> describeLocally(queue));
     runtime.getMeterRegistry().gauge("anabranch.matching.polls", pollCount);
+    runtime.getMeterRegistry().gauge("anabranch.matching.backlog", offeredTaskCount);
   }
 
   /** Holds a poll on this node until a task is started for it or it expires. */
@@ -118,6 +120,11 @@ public final class Matcher {
 
   public NodeId getRendezvousNode(QueueKey key) {
     return context.selector().getPrimaryNode(key);
+  }
+
+  /** Returns the number of tasks that this node's partition leaders have on offer. */
+  AtomicInteger getOfferedTaskCount() {
+    return offeredTaskCount;
   }
 
   MatchingContext getContext() {

@@ -50,6 +50,10 @@ final class QueueBacklog {
     return window.isEmpty() && unloadedKey == null;
   }
 
+  int getOfferedCount() {
+    return window.size();
+  }
+
   /** Records that rows from {@code key} onwards can exist outside the window. */
   void markUnloaded(byte[] key) {
     unloadedKey = getLesserKey(unloadedKey, key);

@@ -21,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -38,10 +39,13 @@ public final class TaskBacklog implements StateListener {
   private final Set<String> activeNamespaceIds = new LinkedHashSet<>();
   private final Map<QueueKey, QueueBacklog> queues = new LinkedHashMap<>();
   private final Counter indexedTasks;
+  private final AtomicInteger nodeOfferedCount;
+  private int reportedCount;
   private boolean isSweepScheduled;
 
   public TaskBacklog(Matcher matcher, LeaderSession session, WriteGate writeGate) {
     this.context = matcher.getContext();
+    this.nodeOfferedCount = matcher.getOfferedTaskCount();
     this.session = session;
     this.writeGate = writeGate;
     this.indexedTasks = context.runtime().getMeterRegistry().counter("anabranch.matching.indexed");
@@ -75,6 +79,11 @@ public final class TaskBacklog implements StateListener {
     if (queue != null) {
       queue.removeRow(row.key());
     }
+  }
+
+  /** Call it when the session has closed. */
+  public void close() {
+    reportOfferedCount(0);
   }
 
   /** Returns the task's priority. Lower values are dispatched first. */
@@ -126,6 +135,12 @@ public final class TaskBacklog implements StateListener {
     queues.keySet().removeIf(key -> !activeNamespaceIds.contains(key.namespaceId()));
     queues.values().forEach(QueueBacklog::checkRendezvousNode);
     List.copyOf(queues.keySet()).forEach(this::offerDueTasks);
+    reportOfferedCount(queues.values().stream().mapToInt(QueueBacklog::getOfferedCount).sum());
+  }
+
+  private void reportOfferedCount(int count) {
+    nodeOfferedCount.addAndGet(count - reportedCount);
+    reportedCount = count;
   }
 
   private void activateNamespace(String namespaceId) {

@@ -188,13 +188,13 @@ final class ExecutionHandlers {
 
   private static CompletableFuture<GetWorkflowExecutionHistoryResponse> getHistory(
       LeaderCall call, GetWorkflowExecutionHistoryRequest request) {
-    return call.getPartition()
+    Partition partition = call.getPartition();
+    String namespaceId = call.getKey().namespaceId();
+    // Only a worker of the active site needs the events of a task that may never be stored.
+    boolean includesTransientEvents = partition.getWriteGate().isWritable(namespaceId);
+    return partition
         .getHistoryReader()
-        .readHistory(
-            call.getKey().namespaceId(),
-            request,
-            call.getWaitTime(),
-            /* includesTransientEvents= */ true);
+        .readHistory(namespaceId, request, call.getWaitTime(), includesTransientEvents);
   }
 
   private static CompletableFuture<GetWorkflowExecutionHistoryReverseResponse> getHistoryReverse(

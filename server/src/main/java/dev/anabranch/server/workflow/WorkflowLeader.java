@@ -24,6 +24,7 @@ record WorkflowLeader(
 
   @Override
   public void close() {
+    backlog.close();
     queries.failAllQueries();
   }
 }
