@@ -40,7 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("external")
 class DifferentialIT {
   private static final int FIRST_SEED = Integer.getInteger("differential.firstSeed", 0);
-  private static final int SEED_COUNT = Integer.getInteger("differential.seedCount", 52);
+  private static final int SEED_COUNT = Integer.getInteger("differential.seedCount", 54);
   private static final int CONCURRENT_PROGRAM_COUNT = 26;
 
   @TempDir private Path directory;

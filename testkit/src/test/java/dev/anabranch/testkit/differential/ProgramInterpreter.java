@@ -41,6 +41,7 @@ public final class ProgramInterpreter implements ProgramWorkflow {
         case CLIENT_SIGNAL,
             CLIENT_SIGNAL_WITH_START,
             CLIENT_UPDATES,
+            CLIENT_UPDATE_WITH_START,
             CLIENT_CANCEL,
             CLIENT_TERMINATE -> {
           Workflow.upsertMemo(Map.of(REMAINING_COUNT_KEY, remainingSteps.size()));

@@ -32,6 +32,7 @@ public enum Step {
   CLIENT_SIGNAL,
   CLIENT_SIGNAL_WITH_START,
   CLIENT_UPDATES,
+  CLIENT_UPDATE_WITH_START,
   CONTINUE_AS_NEW,
   /** This and the following steps end a program. */
   COMPLETE,
