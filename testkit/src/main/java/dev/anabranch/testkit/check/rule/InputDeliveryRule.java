@@ -53,6 +53,11 @@ final class InputDeliveryRule implements Rule {
     return violations;
   }
 
+  static boolean isReset(HistoryEvent event) {
+    return event.getWorkflowTaskFailedEventAttributes().getCause()
+        == WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_RESET_WORKFLOW;
+  }
+
   private static String getInputId(HistoryEvent event) {
     return event.hasWorkflowExecutionSignaledEventAttributes()
         ? TextPayloads.decodeText(event.getWorkflowExecutionSignaledEventAttributes().getInput())
@@ -69,8 +74,7 @@ final class InputDeliveryRule implements Rule {
           successorByRunId.put(
               run.runId(),
               event.getWorkflowExecutionContinuedAsNewEventAttributes().getNewExecutionRunId());
-        } else if (event.getWorkflowTaskFailedEventAttributes().getCause()
-            == WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_RESET_WORKFLOW) {
+        } else if (isReset(event)) {
           baseRunIds.add(event.getWorkflowTaskFailedEventAttributes().getBaseRunId());
         }
       }

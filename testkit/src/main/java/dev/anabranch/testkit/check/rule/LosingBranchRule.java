@@ -23,14 +23,7 @@ final class LosingBranchRule implements Rule {
   public List<String> findViolations(CheckRecord record) {
     Set<ScheduledStep> winningSteps = new HashSet<>();
     for (FinalRun run : record.getFinalRuns()) {
-      for (HistoryEvent event : run.events()) {
-        if (event.hasActivityTaskScheduledEventAttributes()) {
-          String input =
-              TextPayloads.decodeText(event.getActivityTaskScheduledEventAttributes().getInput());
-          winningSteps.add(
-              new ScheduledStep(run.runId(), input, Timestamps.toMillis(event.getEventTime())));
-        }
-      }
+      addScheduledSteps(run, winningSteps);
     }
     List<ActivePeriod> periods = ActivePeriods.listActivePeriods(record);
     return record.getObservations(StepDispatch.class).stream()
@@ -41,6 +34,24 @@ final class LosingBranchRule implements Rule {
         .filter(step -> periods.stream().noneMatch(period -> hasLostLater(record, step, period)))
         .map(step -> "dispatched from a branch that had already lost: " + step)
         .toList();
+  }
+
+  private static void addScheduledSteps(FinalRun run, Set<ScheduledStep> steps) {
+    String lastInput = "";
+    for (HistoryEvent event : run.events()) {
+      boolean isScheduled = event.hasActivityTaskScheduledEventAttributes();
+      if (isScheduled) {
+        lastInput =
+            TextPayloads.decodeText(event.getActivityTaskScheduledEventAttributes().getInput());
+      } else if (event.hasActivityTaskCompletedEventAttributes()) {
+        lastInput = "";
+      }
+      // A reset schedules the pending step of the copied history again, without a new event.
+      if (isScheduled || InputDeliveryRule.isReset(event)) {
+        steps.add(
+            new ScheduledStep(run.runId(), lastInput, Timestamps.toMillis(event.getEventTime())));
+      }
+    }
   }
 
   private static boolean hasLostLater(CheckRecord record, StepDispatch step, ActivePeriod period) {

@@ -98,8 +98,7 @@ final class ClientTraffic implements AutoCloseable {
       var request = requests.createSignalWithStart(shortLivedId, inputId, SHORT_LIVED_PARAMETERS);
       return () -> sendWrite(site, service -> service.signalWithStartWorkflowExecution(request));
     } else if (percentile < 60) {
-      var request = requests.createUpdate(longLivedId, inputId);
-      return () -> sendWrite(site, service -> service.updateWorkflowExecution(request));
+      return () -> runCalls(site, client -> sendUpdate(site, client, longLivedId, inputId));
     } else if (percentile < 61) {
       return () -> runCalls(site, client -> resetOnce(client, longLivedId));
     } else if (percentile < 65) {
@@ -137,6 +136,13 @@ final class ClientTraffic implements AutoCloseable {
     } catch (StatusRuntimeException failure) {
       recordIfUnexpected(failure);
     }
+  }
+
+  /** An update ID is unique only within a run, so a retry must name the same run. */
+  private void sendUpdate(String site, SiteClient client, String workflowId, String inputId) {
+    WorkflowExecution run = createExecution(workflowId, describeRun(client, workflowId, ""));
+    var request = requests.createUpdate(run, inputId);
+    sendWrite(site, service -> service.updateWorkflowExecution(request));
   }
 
   /** A second reset of the same ID could rightly discard the inputs of the first reset's run. */

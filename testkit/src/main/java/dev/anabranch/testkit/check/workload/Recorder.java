@@ -38,6 +38,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Turns the successful calls of clients and workers into observations. Thread-safe. */
 public final class Recorder {
+  /** Marks the events of a running workflow task that are shown but not stored. */
+  private static final long UNSTORED_TASK_ID = -1;
+
   private final Queue<Observation> observations = new ConcurrentLinkedQueue<>();
   private final Map<ByteString, StepDispatch> dispatchesByToken = new ConcurrentHashMap<>();
   private final RunIndex runs = new RunIndex();
@@ -174,6 +177,9 @@ public final class Recorder {
       // A worker's task can end with a Scheduled and a Started event that are never stored.
       storedCount = Math.max(0, storedCount - 2);
     } else if (isRollbackNotice(events.getLast())) {
+      storedCount--;
+    }
+    while (storedCount > 0 && events.get(storedCount - 1).getTaskId() == UNSTORED_TASK_ID) {
       storedCount--;
     }
     ImmutableIntArray hashes =

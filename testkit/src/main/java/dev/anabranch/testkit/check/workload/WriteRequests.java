@@ -67,10 +67,10 @@ record WriteRequests(String namespace, String taskQueue) {
         .build();
   }
 
-  UpdateWorkflowExecutionRequest createUpdate(String workflowId, String inputId) {
+  UpdateWorkflowExecutionRequest createUpdate(WorkflowExecution run, String inputId) {
     return UpdateWorkflowExecutionRequest.newBuilder()
         .setNamespace(namespace)
-        .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId))
+        .setWorkflowExecution(run)
         .setWaitPolicy(
             WaitPolicy.newBuilder()
                 .setLifecycleStage(
