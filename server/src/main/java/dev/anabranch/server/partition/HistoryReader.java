@@ -85,7 +85,7 @@ public final class HistoryReader {
   /**
    * Serves {@code GetWorkflowExecutionHistory}.
    *
-   * @param includesTransientEvents whether a history that ends in a transient workflow task shows
+   * @param includesTransientEvents whether a history that ends in a sticky transient task shows
    *     that task's events, which a worker needs and which may never be stored
    */
   public CompletableFuture<GetWorkflowExecutionHistoryResponse> readHistory(
@@ -313,7 +313,8 @@ public final class HistoryReader {
         return completedFuture(createLastPage(LostRuns.getEvents(run), List.of()));
       }
       List<HistoryEvent> transientEvents = run.getWorkflowTask().getTransientEventsList();
-      if (includesTransientEvents && !token.hasPositionId() && !transientEvents.isEmpty()) {
+      // Only a sticky task lacks the full history, which its worker then fetches.
+      if (includesTransientEvents && !token.hasPositionId() && run.getWorkflowTask().getSticky() && !transientEvents.isEmpty()) {
         return readTaskHistory(snapshot, 1, run.getNextEventId() - 1, transientEvents);
       }
       return readForward(
