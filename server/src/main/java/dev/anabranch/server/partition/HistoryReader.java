@@ -314,7 +314,10 @@ public final class HistoryReader {
       }
       List<HistoryEvent> transientEvents = run.getWorkflowTask().getTransientEventsList();
       // Only a sticky task lacks the full history, which its worker then fetches.
-      if (includesTransientEvents && !token.hasPositionId() && run.getWorkflowTask().getSticky() && !transientEvents.isEmpty()) {
+      if (includesTransientEvents
+          && !token.hasPositionId()
+          && run.getWorkflowTask().getSticky()
+          && !transientEvents.isEmpty()) {
         return readTaskHistory(snapshot, 1, run.getNextEventId() - 1, transientEvents);
       }
       return readForward(

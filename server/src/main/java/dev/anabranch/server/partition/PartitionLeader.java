@@ -74,6 +74,7 @@ public final class PartitionLeader implements GroupLeader {
   @Override
   public void close() {
     services.reversed().forEach(GroupLeader::close);
+    reconciliation.close();
     store.close();
     replication.close();
   }

@@ -2,8 +2,12 @@ package dev.anabranch.server.partition;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** The counters of a node's partitions. They count staged work, which a lost session can repeat. */
+/**
+ * The meters of the partitions that a node leads. Counters count staged work, which a lost session
+ * can repeat.
+ */
 public record PartitionMetrics(
     Counter decidedTransitions,
     Counter replicatedTransitions,
@@ -18,7 +22,9 @@ public record PartitionMetrics(
     Counter lateSignals,
     Counter refusedInputs,
     Counter salvagedSteps,
-    Counter purges) {
+    Counter purges,
+    AtomicLong rebuildingWorkflows,
+    AtomicLong pendingInputs) {
 
   PartitionMetrics(MeterRegistry registry) {
     this(
@@ -35,6 +41,14 @@ public record PartitionMetrics(
         registry.counter("anabranch.reconciliation.signals.late"),
         registry.counter("anabranch.reconciliation.inputs.refused"),
         registry.counter("anabranch.reconciliation.steps.salvaged"),
-        registry.counter("anabranch.retention.purges"));
+        registry.counter("anabranch.retention.purges"),
+        createGauge(registry, "anabranch.reconciliation.backlog"),
+        createGauge(registry, "anabranch.reconciliation.inputs.pending"));
+  }
+
+  private static AtomicLong createGauge(MeterRegistry registry, String name) {
+    AtomicLong value = new AtomicLong();
+    registry.gauge(name, value);
+    return value;
   }
 }

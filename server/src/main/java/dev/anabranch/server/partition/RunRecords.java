@@ -37,20 +37,21 @@ public final class RunRecords {
   /** Returns the superseded or lost run that the rows of one run ID describe on {@code branch}. */
   public static @Nullable RunRecord selectRecord(
       List<RunRecord> records, Branch branch, TransitionId purgeBoundaryId) {
-    RunRecord selected = null;
-    for (RunRecord record : records) {
-      boolean isOnBranch = branch.contains(record.getTransitionId());
-      if (record.getFate() == RunFate.RUN_FATE_DELETED && isOnBranch) {
-        return null;
-      }
-      if (record.getFate() == RunFate.RUN_FATE_SUPERSEDED && isOnBranch) {
-        selected = isPurged(record, branch, purgeBoundaryId) ? null : record;
-      }
-      if (record.getFate() == RunFate.RUN_FATE_LOST && !isOnBranch) {
-        selected = record;
-      }
+    if (!filterRecords(records, RunFate.RUN_FATE_DELETED, branch).isEmpty()) {
+      return null;
     }
-    return selected;
+    // A child that the winner starts again has the run ID of the one that was lost.
+    List<RunRecord> superseded = filterRecords(records, RunFate.RUN_FATE_SUPERSEDED, branch);
+    if (!superseded.isEmpty()) {
+      return isPurged(superseded.getLast(), branch, purgeBoundaryId) ? null : superseded.getLast();
+    }
+    return records.stream()
+        .filter(
+            record ->
+                record.getFate() == RunFate.RUN_FATE_LOST
+                    && !branch.contains(record.getTransitionId()))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the runs that {@code branch} has superseded and not deleted, by run ID. */

@@ -82,18 +82,23 @@ final class BranchReport {
       response.setNextAfterId(transition.getParentId());
       return false;
     }
-    Transitions.getEventsByRun(transition)
-        .forEach(
-            (runId, events) -> {
-              for (HistoryEvent event : events) {
-                pageByteCount += event.getSerializedSize();
-                response.addEvents(
-                    BranchEvent.newBuilder()
-                        .setTransitionId(transition.getId())
-                        .setRunId(runId)
-                        .setEvent(event));
-              }
-            });
+    Transitions.visitRecords(
+        transition,
+        (runId, record) -> {
+          if (record.hasEvent() || record.hasInheritedEvent()) {
+            HistoryEvent event = record.hasEvent() ? record.getEvent() : record.getInheritedEvent();
+            pageByteCount += event.getSerializedSize();
+            BranchEvent.Builder added =
+                response
+                    .addEventsBuilder()
+                    .setTransitionId(transition.getId())
+                    .setRunId(runId)
+                    .setEvent(event);
+            if (record.hasInput()) {
+              added.setInput(record.getInput().toBuilder().clearStart());
+            }
+          }
+        });
     return true;
   }
 

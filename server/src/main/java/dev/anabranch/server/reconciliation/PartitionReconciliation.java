@@ -46,6 +46,10 @@ public final class PartitionReconciliation {
     reconciler.start();
   }
 
+  public void close() {
+    reconciler.close();
+  }
+
   public TransitionSink getTransitionSink() {
     return transitionSink;
   }

@@ -34,6 +34,7 @@ final class Reconciler {
   private final WorkflowStore store;
   private final LeaderSession session;
   private final MarkedWorkflows markedWorkflows;
+  private final BacklogGauges gauges;
   private final Map<WorkflowKey, RunningRebuild> rebuilds = new HashMap<>();
 
   private record RunningRebuild(Rebuild rebuild, CompletableFuture<Void> finished) {}
@@ -41,6 +42,7 @@ final class Reconciler {
   Reconciler(WorkflowStore store) {
     this.store = store;
     this.session = store.getSession();
+    this.gauges = new BacklogGauges(store);
     this.markedWorkflows =
         new MarkedWorkflows(store, PartitionTable.RECONCILIATION, this::reconcileWorkflow);
   }
@@ -49,6 +51,10 @@ final class Reconciler {
     store.getQueues().setRebuildRequestHandler(this::expediteRebuild);
     store.getWriteGate().addWritableListener(_ -> markedWorkflows.scanMarks());
     markedWorkflows.scanMarks();
+  }
+
+  void close() {
+    gauges.close();
   }
 
   /** Blocks the workflow until its state is the fold of the winning branch again. */
@@ -97,7 +103,8 @@ final class Reconciler {
         .acquire(PASS_COST)
         .thenCompose(_ -> store.getCache().useEntry(key, this::rebuildIfRequired))
         .thenCompose(_ -> Reinjection.drainInputs(store, key))
-        .thenCompose(isDrained -> salvageAndUnmark(key, isDrained));
+        .thenCompose(isDrained -> salvageAndUnmark(key, isDrained))
+        .thenRun(gauges::scheduleRecount);
   }
 
   private CompletableFuture<Void> rebuildIfRequired(WorkflowEntry entry) {
@@ -180,6 +187,7 @@ final class Reconciler {
             .setQuarantineReason(entry.getHead().getQuarantineReason())
             .build();
     session.put(PartitionTable.RECONCILIATION.startKey(entry.getKey()).build(), mark.toByteArray());
+    gauges.scheduleRecount();
     entry.getHead().setReconciling(true);
     store.getWriter().writeHead(entry);
   }

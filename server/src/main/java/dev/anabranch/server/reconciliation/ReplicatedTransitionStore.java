@@ -204,8 +204,8 @@ final class ReplicatedTransitionStore implements TransitionSink {
         .getInputsList()
         .forEach(
             input -> writer.writeInputOccurrence(entry, input.getInputId(), input.getOccurrence()));
-    writer.writeTransitionRows(entry, transition.toBuilder().clearPurgedHistory().build());
     writer.writeCheckpoint(entry.getKey(), purged.getState());
+    writer.writeTransitionRows(entry, transition.toBuilder().clearPurgedHistory().build());
     writer.requestPurge(entry.getKey(), id);
     switchBranch(entry, oldTipId, read.resultNow());
     return STORED;

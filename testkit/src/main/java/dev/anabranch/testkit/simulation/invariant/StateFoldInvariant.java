@@ -8,6 +8,7 @@ import dev.anabranch.engine.state.TransitionApplier;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.testkit.simulation.ledger.PartitionRows;
 import dev.anabranch.testkit.simulation.ledger.StoredTransition;
@@ -33,6 +34,13 @@ final class StateFoldInvariant implements Invariant {
 
   @Override
   public void observeTransition(StoredTransition transition) {
+    // A record of an unknown kind has no fold, nor do its descendants: the workflow is quarantined.
+    if (transition.getRecords().stream()
+            .anyMatch(record -> record.getKindCase() == TransitionRecord.KindCase.KIND_NOT_SET)
+        || (transition.findParent() != null
+            && !foldedStates.containsKey(transition.findParent()))) {
+      return;
+    }
     WorkflowState parentState =
         foldedStates.getOrDefault(transition.findParent(), WorkflowState.getDefaultInstance());
     foldedStates.put(transition, TransitionApplier.apply(parentState, transition.getTransition()));

@@ -5,6 +5,7 @@ import static com.google.common.base.Verify.verifyNotNull;
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.server.partition.WorkflowKey;
@@ -54,6 +55,10 @@ public final class TransitionLedger {
    * @throws VerifyException if an ID is reused, or the site lacks the parent (R5)
    */
   public @Nullable StoredTransition recordPut(String site, byte[] key, byte[] value) {
+    if (PartitionRows.isInTable(key, PartitionTable.CHECKPOINT)) {
+      recordPurgedHistory(
+          site, PartitionRows.parseRow(WorkflowState.parser(), ByteString.copyFrom(value)));
+    }
     if (!PartitionRows.isInTable(key, PartitionTable.TRANSITION)) {
       return null;
     }
@@ -75,6 +80,21 @@ public final class TransitionLedger {
         parent == null || parent.isStoredAt(site), "%s stores %s before its parent", site, stored);
     stored.getTree().updateTip(site, stored, scheduler.getNowNanos());
     return stored;
+  }
+
+  /**
+   * A checkpoint that precedes its transition replaces the earlier ones, which its sender freed.
+   */
+  private void recordPurgedHistory(String site, WorkflowState checkpoint) {
+    WorkflowTree tree = findTree(checkpoint.getWorkflowId());
+    StoredTransition boundary = tree == null ? null : tree.findTransition(checkpoint.getTipId());
+    if (boundary != null && !boundary.isStoredAt(site)) {
+      for (StoredTransition transition : boundary.getTree().getTransitions()) {
+        if (boundary.outranks(transition)) {
+          transition.addSite(site);
+        }
+      }
+    }
   }
 
   private StoredTransition addTransition(String site, byte[] key, ByteString content) {

@@ -1,0 +1,85 @@
+package dev.anabranch.server.reconciliation;
+
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.protocol.reconciliation.ReconciliationMark;
+import dev.anabranch.server.partition.Failures;
+import dev.anabranch.server.partition.PartitionMetrics;
+import dev.anabranch.server.partition.PartitionTable;
+import dev.anabranch.server.partition.WorkflowRows;
+import dev.anabranch.server.partition.WorkflowStore;
+import java.time.Duration;
+import java.util.function.Predicate;
+
+/** Adds one partition's unfinished work to the node's gauges, recounted after it has changed. */
+final class BacklogGauges {
+  private static final Duration RECOUNT_DELAY = Duration.ofSeconds(2);
+
+  private final LeaderSession session;
+  private final PartitionMetrics metrics;
+  private Backlog published = new Backlog(0, 0);
+  private boolean isRecountScheduled;
+
+  private record Backlog(long rebuildingCount, long pendingInputCount) {}
+
+  BacklogGauges(WorkflowStore store) {
+    this.session = store.getSession();
+    this.metrics = store.getContext().getMetrics();
+  }
+
+  void scheduleRecount() {
+    if (!isRecountScheduled) {
+      isRecountScheduled = true;
+      session.getLoop().schedule(RECOUNT_DELAY, this::recountBacklog);
+    }
+  }
+
+  void close() {
+    publishBacklog(new Backlog(0, 0));
+  }
+
+  private void recountBacklog() {
+    isRecountScheduled = false;
+    session
+        .awaitCommit()
+        .thenCompose(_ -> session.read(BacklogGauges::readBacklog))
+        .whenComplete(
+            (backlog, failure) -> {
+              if (failure != null) {
+                Failures.reportFailure("the reconciliation backlog", failure);
+              } else if (session.isOpen()) {
+                publishBacklog(backlog);
+              }
+            });
+  }
+
+  private void publishBacklog(Backlog backlog) {
+    metrics
+        .rebuildingWorkflows()
+        .addAndGet(backlog.rebuildingCount() - published.rebuildingCount());
+    metrics.pendingInputs().addAndGet(backlog.pendingInputCount() - published.pendingInputCount());
+    published = backlog;
+  }
+
+  private static Backlog readBacklog(KeyValueReader reader) {
+    return new Backlog(
+        countRows(
+            reader,
+            PartitionTable.RECONCILIATION,
+            value -> WorkflowRows.parseRow(ReconciliationMark.parser(), value).getRebuilding()),
+        countRows(reader, PartitionTable.PENDING_INPUT, _ -> true));
+  }
+
+  private static long countRows(
+      KeyValueReader reader, PartitionTable table, Predicate<byte[]> filter) {
+    long[] rowCount = {0};
+    reader.scan(
+        table.startKey().build(),
+        table.startKey().buildPrefixEnd(),
+        (_, value) -> {
+          rowCount[0] += filter.test(value) ? 1 : 0;
+          return true;
+        });
+    return rowCount[0];
+  }
+}

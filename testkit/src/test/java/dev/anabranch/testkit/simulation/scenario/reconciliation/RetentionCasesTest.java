@@ -1,0 +1,208 @@
+package dev.anabranch.testkit.simulation.scenario.reconciliation;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.util.Durations;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.server.partition.PartitionTable;
+import dev.anabranch.testkit.simulation.client.RequestFactory;
+import dev.anabranch.testkit.simulation.ledger.PartitionRows;
+import dev.anabranch.testkit.simulation.scenario.Scenario;
+import dev.anabranch.testkit.simulation.scenario.SimulatedSite;
+import dev.anabranch.testkit.simulation.worker.Step;
+import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Deleted runs free their rows at every site, and never return. */
+class RetentionCasesTest extends ThreeSiteFixture {
+  private static final Duration RETENTION = Duration.ofSeconds(20);
+
+  RetentionCasesTest() {
+    super(
+        OPTIONS
+            .withSettings(
+                SettingsUpdate.newBuilder()
+                    .setRetention(Durations.fromSeconds(RETENTION.toSeconds())))
+            .withConfigValue("replication.log-limit", "1KiB"));
+  }
+
+  @Test
+  void expiredRunIsFreedAtEverySiteWithItsLosingBranch() {
+    String runId = startReplicated(Step.runActivity(), AWAIT_RELEASE);
+    east.holdReplication();
+    sendSignal(east, "release");
+    central.getClient().failOverByForce();
+    central.startWorker();
+    awaitEvents(central, EVENT_TYPE_ACTIVITY_TASK_COMPLETED, 1);
+    scenario.healFaults();
+    central.getClient().awaitResult(WORKFLOW_ID);
+    scenario.runFor(RETENTION.minusSeconds(2));
+    assertThat(describeRun(west, runId).hasCloseTime()).isTrue();
+
+    scenario.getSites().forEach(this::awaitTombstone);
+    for (SimulatedSite site : scenario.getSites()) {
+      assertThat(catchApiException(() -> describeRun(site, runId)).getCode())
+          .isEqualTo(Code.NOT_FOUND);
+      for (PartitionTable table :
+          List.of(
+              PartitionTable.INPUT,
+              PartitionTable.RUN,
+              PartitionTable.RETENTION,
+              PartitionTable.TIMER,
+              PartitionTable.SALVAGEABLE_STEP)) {
+        assertThat(countRows(site, table)).as("%s at %s", table, site.getName()).isZero();
+      }
+    }
+    central.getClient().startWorkflow(WORKFLOW_ID, Step.runActivity());
+    assertThat(central.getClient().awaitResult(WORKFLOW_ID)).isEmpty();
+    finishScenario();
+  }
+
+  @Test
+  void earlierRunsOfAChainAreFreedAndTheOpenRunStillRebuilds() {
+    String firstRunId =
+        startReplicatedWithWorker(Step.runActivity(), new Step.ContinueAsNew(), AWAIT_RELEASE);
+    scenario.waitUntil(
+        "a purge at east", () -> east.getCounterTotal("anabranch.retention.purges") > 0);
+    scenario.runFor(Duration.ofSeconds(1));
+    assertThat(countRows(east, PartitionTable.TRANSITION))
+        .isLessThan(scenario.getLedger().getTransitionCount());
+    assertThat(catchApiException(() -> describeRun(east, firstRunId)).getCode())
+        .isEqualTo(Code.NOT_FOUND);
+
+    east.holdReplication();
+    String stranded = sendSignal(east, "stranded");
+    central.getClient().failOverByForce();
+    String rival = sendSignal(central, "rival");
+    finishScenario();
+    assertThat(getSignals(east)).containsExactly(rival, stranded);
+  }
+
+  @Test
+  void strandedDeletionThatLosesLeavesTheRunReadable() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    scenario.awaitReplication();
+    east.holdReplication();
+    deleteRun(east, runId);
+    scenario.runFor(Duration.ofSeconds(6));
+    central.getClient().failOverByForce();
+    central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    finishScenario();
+
+    assertThat(east.getClient().getHistory(WORKFLOW_ID, runId)).hasSize(3);
+  }
+
+  @Test
+  void restartedIdGetsNoSignalThatItsDeletedRunHadReceived() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    var retried = east.getClient().signalWorkflow(WORKFLOW_ID, "retried");
+    east.killNodes();
+    central.getClient().failOverByForce();
+    central.getClient().sendSignal(retried);
+    deleteRun(central, runId);
+    fallBehindTheLog();
+    awaitTombstone(central);
+    central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    scenario.healFaults();
+    awaitSameCurrentRun();
+    finishScenario();
+
+    scenario.getSites().forEach(site -> assertThat(getSignals(site)).isEmpty());
+  }
+
+  @Test
+  void siteThatOutlastsRetentionAndTheLogHandsOverItsTailAndNoDeletedRunReturns() {
+    String deletedRunId = startReplicated(new Step.ContinueAsNew(), AWAIT_RELEASE);
+    east.holdReplication();
+    String stranded = sendSignal(east, "stranded");
+    east.killNodes();
+    central.getClient().failOverByForce();
+    central.startWorker();
+    fallBehindTheLog();
+    scenario.waitUntil(
+        "a purge while east is down",
+        () -> central.getCounterTotal("anabranch.retention.purges") > 0);
+    scenario.healFaults();
+    awaitSameCurrentRun();
+    finishScenario();
+
+    assertThat(getSignals(east)).containsExactly(stranded);
+    assertThat(catchApiException(() -> describeRun(east, deletedRunId)).getCode())
+        .isEqualTo(Code.NOT_FOUND);
+    var listed =
+        east.getClient()
+            .call(
+                WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
+                scenario.getRequests().createList());
+    assertThat(listed.getExecutionsList())
+        .extracting(info -> info.getExecution().getRunId())
+        .doesNotContain(deletedRunId);
+  }
+
+  @Test
+  void unmatchedSignalOfATailThatForksInsideDeletedDataIsLate() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    sendSignal(east, "stranded");
+    east.killNodes();
+    central.getClient().failOverByForce();
+    deleteRun(central, runId);
+    fallBehindTheLog();
+    awaitTombstone(central);
+    scenario.healFaults();
+
+    east.getClient()
+        .pollUntil(
+            "a late signal", () -> getStatus(east), status -> status.getLateSignalCount() == 1);
+    finishScenario();
+  }
+
+  /** Writes more than the log limit at central, and waits until the log has been trimmed. */
+  private void fallBehindTheLog() {
+    central.getClient().startWorkflow("filler", AWAIT_RELEASE);
+    IntStream.range(0, 20).forEach(_ -> central.getClient().signalWorkflow("filler", "filler"));
+    scenario.runFor(Duration.ofSeconds(65));
+  }
+
+  private void awaitSameCurrentRun() {
+    String runId = getCurrentRunId(central);
+    east.getClient().pollUntil("the copy at east", () -> getCurrentRunId(east), runId::equals);
+  }
+
+  private void awaitTombstone(SimulatedSite site) {
+    byte[] prefix =
+        PartitionTable.TRANSITION
+            .startKey(scenario.getLedger().getTree(WORKFLOW_ID).getKey())
+            .build();
+    scenario.waitUntil(
+        "one remaining transition at " + site.getName(), () -> countRows(site, prefix) == 1);
+  }
+
+  private static void deleteRun(SimulatedSite site, String runId) {
+    site.getClient()
+        .call(
+            WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
+            DeleteWorkflowExecutionRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setWorkflowExecution(RequestFactory.createExecution(WORKFLOW_ID, runId))
+                .build());
+  }
+
+  private static int countRows(SimulatedSite site, PartitionTable table) {
+    return countRows(site, table.startKey().build());
+  }
+
+  private static int countRows(SimulatedSite site, byte[] keyPrefix) {
+    return PartitionRows.readRows(
+            site.getNodes().getFirst().getMachine().getDisk().getRows(), 0, keyPrefix)
+        .size();
+  }
+}
