@@ -3,6 +3,7 @@ package dev.anabranch.server.partition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.HistoryPageToken;
 import dev.anabranch.protocol.partition.RunFate;
@@ -36,6 +37,9 @@ public final class HistoryReader {
   private static final int EVENTS_PER_COST_UNIT = 8;
   // A worker must fetch up to 200 pages within one workflow task timeout of 10 s.
   private static final Duration MAX_PAGE_DELAY = Duration.ofMillis(10);
+
+  // Marks an event that is not stored, and may never be.
+  private static final long TRANSIENT_TASK_ID = -1;
 
   private final WorkflowStore store;
 
@@ -260,6 +264,16 @@ public final class HistoryReader {
         ByteString.EMPTY);
   }
 
+  /** Only the worker of a started sticky task lacks the full history, and so has to fetch it. */
+  private static List<HistoryEvent> getVisibleTransientEvents(RunState run) {
+    if (!Runs.hasStartedTask(run) || !run.getWorkflowTask().getSticky()) {
+      return List.of();
+    }
+    return run.getWorkflowTask().getTransientEventsList().stream()
+        .map(event -> event.toBuilder().setTaskId(TRANSIENT_TASK_ID).build())
+        .toList();
+  }
+
   private static int getPageSize(int requestedSize) {
     return requestedSize <= 0 ? DEFAULT_PAGE_SIZE : Math.min(requestedSize, MAX_PAGE_SIZE);
   }
@@ -312,12 +326,11 @@ public final class HistoryReader {
       if (record.getFate() == RunFate.RUN_FATE_LOST) {
         return completedFuture(createLastPage(LostRuns.getEvents(run), List.of()));
       }
-      List<HistoryEvent> transientEvents = run.getWorkflowTask().getTransientEventsList();
-      // Only a sticky task lacks the full history, which its worker then fetches.
-      if (includesTransientEvents
-          && !token.hasPositionId()
-          && run.getWorkflowTask().getSticky()
-          && !transientEvents.isEmpty()) {
+      List<HistoryEvent> transientEvents =
+          includesTransientEvents && !token.hasPositionId()
+              ? getVisibleTransientEvents(run)
+              : List.of();
+      if (!transientEvents.isEmpty()) {
         return readTaskHistory(snapshot, 1, run.getNextEventId() - 1, transientEvents);
       }
       return readForward(

@@ -3,9 +3,11 @@ package dev.anabranch.testkit.simulation.scenario.reconciliation;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.testkit.simulation.client.RequestFactory;
 import dev.anabranch.testkit.simulation.ledger.PartitionRows;
@@ -15,6 +17,7 @@ import dev.anabranch.testkit.simulation.worker.Step;
 import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -178,12 +181,14 @@ class RetentionCasesTest extends ThreeSiteFixture {
   }
 
   private void awaitTombstone(SimulatedSite site) {
-    byte[] prefix =
-        PartitionTable.TRANSITION
-            .startKey(scenario.getLedger().getTree(WORKFLOW_ID).getKey())
-            .build();
     scenario.waitUntil(
-        "one remaining transition at " + site.getName(), () -> countRows(site, prefix) == 1);
+        "one remaining transition at " + site.getName(),
+        () ->
+            readRows(site, PartitionTable.TRANSITION).stream()
+                    .map(value -> PartitionRows.parseRow(Transition.parser(), value))
+                    .filter(transition -> transition.getWorkflowId().equals(WORKFLOW_ID))
+                    .count()
+                == 1);
   }
 
   private static void deleteRun(SimulatedSite site, String runId) {
@@ -197,12 +202,21 @@ class RetentionCasesTest extends ThreeSiteFixture {
   }
 
   private static int countRows(SimulatedSite site, PartitionTable table) {
-    return countRows(site, table.startKey().build());
+    return readRows(site, table).size();
   }
 
-  private static int countRows(SimulatedSite site, byte[] keyPrefix) {
-    return PartitionRows.readRows(
-            site.getNodes().getFirst().getMachine().getDisk().getRows(), 0, keyPrefix)
-        .size();
+  private static List<ByteString> readRows(SimulatedSite site, PartitionTable table) {
+    List<ByteString> values = new ArrayList<>();
+    site.getNodes()
+        .getFirst()
+        .getMachine()
+        .getDisk()
+        .getRows()
+        .scan(
+            new byte[] {0},
+            new byte[] {-1},
+            (key, value) ->
+                !PartitionRows.isInTable(key, table) || values.add(ByteString.copyFrom(value)));
+    return values;
   }
 }
