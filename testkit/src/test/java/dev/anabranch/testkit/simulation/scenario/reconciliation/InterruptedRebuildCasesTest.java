@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** Rebuilds that take several slices, because they start at the first transition. */
 class InterruptedRebuildCasesTest extends ThreeSiteFixture {
-  private static final int SHARED_SIGNAL_COUNT = 1200;
+  private static final int SHARED_SIGNAL_COUNT = 2500;
   private static final String REBUILDS = "anabranch.reconciliation.rebuilds";
   private static final String SWITCHES = "anabranch.reconciliation.switches";
 
@@ -55,9 +55,7 @@ class InterruptedRebuildCasesTest extends ThreeSiteFixture {
     scenario.runFor(Duration.ofSeconds(3));
     centralHold.heal();
     awaitFirstSlice();
-    // The rebuild waits for the commit of each checkpoint, so a slow disk prolongs it.
-    east.getNodes().getFirst().getMachine().getDisk().setSyncLatency(Duration.ofMillis(300));
-    scenario.getNetwork().healAll();
+    scenario.healFaults();
     scenario.getScheduler().runUntil("a second switch", () -> east.getCounterTotal(SWITCHES) == 2);
     assertThat(east.getCounterTotal(REBUILDS)).isZero();
     finishScenario();
