@@ -16,6 +16,10 @@ final class EntryCache {
     return entries.isEmpty() ? Long.MAX_VALUE : entries.getFirst().getIndex();
   }
 
+  long getCachedBytes() {
+    return cachedBytes;
+  }
+
   /** Adds {@code entry} after removing the entries from its index on. */
   void addEntry(LogEntry entry) {
     while (!entries.isEmpty() && entries.getLast().getIndex() >= entry.getIndex()) {

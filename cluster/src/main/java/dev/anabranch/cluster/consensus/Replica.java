@@ -7,7 +7,6 @@ import dev.anabranch.cluster.consensus.raft.RaftContext;
 import dev.anabranch.cluster.consensus.raft.RaftReplica;
 import dev.anabranch.cluster.consensus.raft.ReplicatedLog;
 import dev.anabranch.cluster.runtime.EventLoop;
-import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.cluster.storage.StorageCorruptionException;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.consensus.AppliedState;
@@ -30,22 +29,22 @@ import org.slf4j.LoggerFactory;
  */
 final class Replica {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
-  private static final int MAX_APPLY_BYTES = 512 << 10;
 
   private final GroupId group;
   private final HostContext host;
   private final ReplicaLoop replicaLoop;
   private final ReplicaLog log;
   private final ReplicaRows rows;
+  private final EntryApplier applier;
   private final StateTransfer transfer;
   private final ReplicatedLog replicatedLog;
   private final SessionController sessions;
-  private List<LogEntry> committedEntries = List.of();
+
   private boolean isQueued;
   private boolean isBeforeProposal;
   private boolean isClosed;
   private boolean isRewriteDue;
-  private int applyPauseCount;
+
   private @Nullable GroupMembers publishedMembers;
   private volatile @Nullable ReplicaStatus status;
 
@@ -59,6 +58,7 @@ final class Replica {
             host.writeAheadLog(), getLoop(), this::requestCycle, this::handleReadFailure);
     log = new ReplicaLog(recovered, host.writeAheadLog(), loader);
     reconcileDisk(recovered);
+    applier = new EntryApplier(group, log, rows, this::requestCycle);
     transfer = new StateTransfer(host, this, log, rows);
     var context =
         new RaftContext(
@@ -106,6 +106,7 @@ final class Replica {
     }
     replicatedLog.handleTick(tickNumber);
     sessions.handleTick();
+    applier.handleTick(tickNumber);
     log.discardUnusedReads();
     publishStatus();
     requestCycle();
@@ -128,31 +129,17 @@ final class Replica {
     requestCycle();
   }
 
-  /** Starts a cycle. Returns whether {@link #applyEntries} has anything to write. */
+  /** Starts a cycle. Returns whether the applier has anything to write. */
   boolean collectCommittedEntries() {
     isQueued = false;
     isBeforeProposal = true;
     replicatedLog.advanceCommit();
-    long appliedIndex = getAppliedIndex();
-    long pendingCount = replicatedLog.getCommitIndex() - appliedIndex;
-    if (pendingCount > 0 && applyPauseCount == 0 && !transfer.isApplyPaused()) {
-      List<LogEntry> entries = log.readEntries(appliedIndex + 1, MAX_APPLY_BYTES);
-      committedEntries = entries.subList(0, (int) Math.min(entries.size(), pendingCount));
-      if (!entries.isEmpty() && entries.size() < pendingCount) {
-        requestCycle();
-      }
-    }
-    return !committedEntries.isEmpty();
+    boolean isFollowing = replicatedLog.isFollowing() && transfer.isComplete();
+    return !transfer.isApplyPaused()
+        && applier.collectEntries(replicatedLog.getCommitIndex(), isFollowing);
   }
 
-  void applyEntries(KeyValueWriter batch) {
-    if (!committedEntries.isEmpty()) {
-      rows.applyEntries(committedEntries, batch);
-      committedEntries = List.of();
-    }
-  }
-
-  /** Follows the write of the batch that {@link #applyEntries} added to. */
+  /** Follows the write of the applier's entries to the store. */
   void reportApplied() {
     sessions.handleApplied(getAppliedIndex());
     transfer.advanceTransfer(replicatedLog.getLeader(), replicatedLog.getCommitIndex());
@@ -221,13 +208,8 @@ final class Replica {
     requestCycle();
   }
 
-  void pauseApply() {
-    applyPauseCount++;
-  }
-
-  void resumeApply() {
-    applyPauseCount--;
-    requestCycle();
+  EntryApplier getApplier() {
+    return applier;
   }
 
   SessionController getSessions() {

@@ -171,6 +171,11 @@ final class ReplicaLog implements RaftStorage {
     return isSyncNeeded;
   }
 
+  /** Returns whether the cache starts by {@code firstIndex} and has at most {@code maxBytes}. */
+  boolean isCachedWithin(long firstIndex, long maxBytes) {
+    return cache.getFirstIndex() <= firstIndex && cache.getCachedBytes() <= maxBytes;
+  }
+
   void evictEntries(long unneededIndex) {
     cache.evictEntries(unneededIndex, getDurableIndex());
   }

@@ -150,7 +150,9 @@ final class ReplicaLoop {
       hasEntries |= replica.collectCommittedEntries();
     }
     if (hasEntries) {
-      host.store().write(batch -> cycleReplicas.forEach(replica -> replica.applyEntries(batch)));
+      host.store()
+          .write(
+              batch -> cycleReplicas.forEach(replica -> replica.getApplier().applyEntries(batch)));
     }
   }
 }

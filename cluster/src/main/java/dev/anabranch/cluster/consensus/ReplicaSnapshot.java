@@ -25,7 +25,7 @@ final class ReplicaSnapshot implements GroupSnapshot {
     session = replica.getSessions().getOpenSession();
     snapshot = store.openSnapshot();
     appliedIndex = replica.getAppliedEntry().getIndex();
-    replica.pauseApply();
+    replica.getApplier().pauseApply();
     replica.getLoop().schedule(MAX_PAUSE, this::endPause);
   }
 
@@ -64,7 +64,7 @@ final class ReplicaSnapshot implements GroupSnapshot {
   private void endPause() {
     if (isPaused) {
       isPaused = false;
-      replica.resumeApply();
+      replica.getApplier().resumeApply();
     }
   }
 }

@@ -132,6 +132,11 @@ public final class RaftReplica implements ReplicatedLog {
   }
 
   @Override
+  public boolean isFollowing() {
+    return leader == null && state.getLeader() != null;
+  }
+
+  @Override
   public boolean canPropose() {
     return leader != null && !leader.isTransferring();
   }

@@ -35,6 +35,9 @@ public interface ReplicatedLog {
 
   @Nullable NodeId getLeader();
 
+  /** Returns whether another replica is known to lead the group. */
+  boolean isFollowing();
+
   /** Returns whether this replica leads the group and is not handing leadership over. */
   boolean canPropose();
 

@@ -1,0 +1,80 @@
+package dev.anabranch.cluster.consensus;
+
+import com.google.common.hash.Hashing;
+import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.protocol.consensus.LogEntry;
+import java.util.List;
+
+/**
+ * Decides when a replica's committed entries are written to its rows.
+ *
+ * <p>Nobody reads the rows of a partition's follower, so it lets entries accumulate and applies
+ * them together, which costs less per entry. It catches up as soon as it has no leader.
+ */
+final class EntryApplier {
+  private static final int MAX_BATCH_BYTES = 512 << 10;
+  private static final int MAX_DEFERRED_BYTES = 96 << 10;
+  private static final int MAX_DEFERRED_TICKS = 8;
+
+  private final GroupId group;
+  private final ReplicaLog log;
+  private final ReplicaRows rows;
+  private final Runnable cycleRequester;
+  private final int phase;
+  private List<LogEntry> batchEntries = List.of();
+  private int pauseCount;
+  private boolean isDeferralExpired;
+
+  EntryApplier(GroupId group, ReplicaLog log, ReplicaRows rows, Runnable cycleRequester) {
+    this.group = group;
+    // The groups of one loop have equally spaced indexes, which the hash spreads over all ticks.
+    phase = Hashing.consistentHash(group.index(), MAX_DEFERRED_TICKS);
+    this.log = log;
+    this.rows = rows;
+    this.cycleRequester = cycleRequester;
+  }
+
+  void pauseApply() {
+    pauseCount++;
+  }
+
+  void resumeApply() {
+    pauseCount--;
+    cycleRequester.run();
+  }
+
+  /** The groups of a loop take turns, so that no tick has to apply all of them. */
+  void handleTick(long tickNumber) {
+    isDeferralExpired |= (tickNumber + phase) % MAX_DEFERRED_TICKS == 0;
+  }
+
+  /** Chooses the entries for {@link #applyEntries}. Returns whether there are any. */
+  boolean collectEntries(long commitIndex, boolean isFollowing) {
+    long firstIndex = rows.getApplied().getIndex() + 1;
+    long pendingCount = commitIndex - firstIndex + 1;
+    if (pendingCount <= 0 || pauseCount > 0 || (isFollowing && canDefer(firstIndex))) {
+      return false;
+    }
+    List<LogEntry> entries = log.readEntries(firstIndex, MAX_BATCH_BYTES);
+    if (entries.size() >= pendingCount) {
+      isDeferralExpired = false;
+    } else if (!entries.isEmpty()) {
+      cycleRequester.run();
+    }
+    batchEntries = entries.subList(0, (int) Math.min(entries.size(), pendingCount));
+    return !batchEntries.isEmpty();
+  }
+
+  void applyEntries(KeyValueWriter batch) {
+    if (!batchEntries.isEmpty()) {
+      rows.applyEntries(batchEntries, batch);
+      batchEntries = List.of();
+    }
+  }
+
+  private boolean canDefer(long firstIndex) {
+    return group.kind() == GroupKind.PARTITION
+        && !isDeferralExpired
+        && log.isCachedWithin(firstIndex, MAX_DEFERRED_BYTES);
+  }
+}
