@@ -66,7 +66,7 @@ public final class DevCommand implements Callable<Integer> {
           output.printf("Anabranch is ready. Ctrl-C stops it.%n");
           output.printf("  Clients:    %s:%d%n", HOST, server.getClientPort());
           output.printf("  Namespace:  default%n");
-          output.printf("  HTTP:       http://%s:%d%n", HOST, server.getHttpPort());
+          output.printf("  Console:    http://%s:%d%n", HOST, server.getHttpPort());
           output.printf("  Data:       %s%n", config.dataDirectory()).flush();
         });
     return 0;

@@ -94,7 +94,7 @@ public final class NodeCommand {
     writer.printf(
         "Site %s: %d partitions, %d groups moving, %d without a leader%n",
         status.getSite(),
-        status.getPartitionCount(),
+        status.getPartitionsCount(),
         status.getMovingGroupCount(),
         status.getLeaderlessGroupCount());
   }

@@ -206,7 +206,9 @@ final class MemberAgent {
           group,
           replicaHost.dropReplica(group).thenRun(() -> view.removeReplicaStatus(group)));
     }
-    if (!ready && !view.getState().getFounding() && !response.getLacksReplica()) {
+    boolean joined =
+        !view.getState().getFounding() && response.getLiveNodesList().contains(localNode.name());
+    if (!ready && joined && !response.getLacksReplica()) {
       ready = replicaHost.getStatuses().stream().noneMatch(this::isRecoveringSiteVoter);
     }
   }

@@ -13,7 +13,6 @@ import dev.anabranch.cluster.transport.PeerTransport;
 import dev.anabranch.protocol.membership.MemberState;
 import dev.anabranch.protocol.membership.SetMemberStateRequest;
 import dev.anabranch.protocol.membership.SiteStatus;
-import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -51,11 +50,7 @@ public final class Membership {
     for (GroupKind kind : GroupKind.values()) {
       hostReconciler(kind, runtime.getClock());
     }
-    Gauge.builder("anabranch.membership.nodes.live", () -> view.getLiveNodes().size())
-        .register(runtime.getMeterRegistry());
-    Gauge.builder(
-            "anabranch.membership.nodes", () -> view.getNodes(options.localNode().site()).size())
-        .register(runtime.getMeterRegistry());
+    MembershipMetrics.registerGauges(runtime.getMeterRegistry(), view, replicaHost);
   }
 
   public GroupRouter getRouter() {

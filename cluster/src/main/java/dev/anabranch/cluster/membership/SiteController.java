@@ -93,8 +93,7 @@ final class SiteController implements GroupLeader {
       response.setState(committedState);
     }
     for (Member member : committedState.getMembersList()) {
-      if (member.getState() == MemberState.MEMBER_STATE_ACTIVE
-          && tracker.isAvailable(member.getName())) {
+      if (tracker.isAvailable(member.getName())) {
         response.addLiveNodes(member.getName());
       }
     }

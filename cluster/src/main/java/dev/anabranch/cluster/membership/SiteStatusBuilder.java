@@ -1,12 +1,15 @@
 package dev.anabranch.cluster.membership;
 
+import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.membership.Member;
 import dev.anabranch.protocol.membership.MemberStatus;
+import dev.anabranch.protocol.membership.PartitionPlacement;
 import dev.anabranch.protocol.membership.SiteState;
 import dev.anabranch.protocol.membership.SiteStatus;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Summarizes a site's placements and heartbeats for operators. */
 final class SiteStatusBuilder {
@@ -14,8 +17,10 @@ final class SiteStatusBuilder {
 
   static SiteStatus buildStatus(SiteState state, ClusterView view, MemberTracker tracker) {
     String site = view.getLocalNode().site();
-    SiteStatus.Builder status =
-        SiteStatus.newBuilder().setSite(site).setPartitionCount(view.getPartitionCount());
+    SiteStatus.Builder status = SiteStatus.newBuilder().setSite(site);
+    for (int index = 0; index < view.getPartitionCount(); index++) {
+      status.addPartitions(buildPlacement(index, tracker.findReport(GroupId.forPartition(index))));
+    }
     for (Member member : state.getMembersList()) {
       status.addNodes(buildMemberStatus(member, new NodeId(site, member.getName()), tracker));
     }
@@ -47,6 +52,20 @@ final class SiteStatusBuilder {
                         && reported.reporter().equals(node)))
         .setLaggingReplicaCount(countGroups(tracker, reported -> reported.isLagging(node)))
         .build();
+  }
+
+  private static PartitionPlacement buildPlacement(int index, @Nullable ReportedGroup reported) {
+    PartitionPlacement.Builder placement = PartitionPlacement.newBuilder().setIndex(index);
+    if (reported != null) {
+      placement.setLeader(reported.reporter().name());
+      reported.report().getVotersList().forEach(node -> placement.addVoters(node.getName()));
+      reported.report().getLearnersList().forEach(node -> placement.addLearners(node.getName()));
+      reported
+          .report()
+          .getLaggingMembersList()
+          .forEach(node -> placement.addLaggingMembers(node.getName()));
+    }
+    return placement.build();
   }
 
   private static int countGroups(MemberTracker tracker, Predicate<ReportedGroup> condition) {

@@ -16,7 +16,10 @@ public interface Topology {
   /** Returns the known members of {@code site}, sorted. */
   List<NodeId> getNodes(String site);
 
-  /** Returns the members of the local site that are believed to be running, sorted. */
+  /**
+   * Returns the nodes of the local site that are believed to be running and not stopping, sorted.
+   * It includes drained and removed nodes, which hold no replicas but can still have clients.
+   */
   List<NodeId> getLiveNodes();
 
   /** Returns the voters of the global metadata group: up to three per site. */

@@ -16,6 +16,7 @@ import dev.anabranch.server.backup.SnapshotService;
 import dev.anabranch.server.batch.BatchCalls;
 import dev.anabranch.server.batch.BatchStep;
 import dev.anabranch.server.config.NodeConfig;
+import dev.anabranch.server.console.ConsoleGateway;
 import dev.anabranch.server.control.ControlCalls;
 import dev.anabranch.server.failover.FailoverModule;
 import dev.anabranch.server.frontend.ApiDispatcher;
@@ -51,6 +52,7 @@ public final class Node implements AutoCloseable {
   private final Membership membership;
   private final FailoverModule failover;
   private final ApiDispatcher api;
+  private final ConsoleGateway consoleGateway;
   private final WorkflowApi workflowApi;
 
   private Node(NodeConfig config, NodeEnvironment environment) throws IOException {
@@ -105,6 +107,7 @@ public final class Node implements AutoCloseable {
     new NodeApi(membership).registerHandlers(api);
     new SnapshotService(runtime, transport, replicaHost).registerHandlers(router);
     new BackupApi(runtime, transport, router, topology, config.deployment()).registerCalls(api);
+    consoleGateway = new ConsoleGateway(runtime.getClock(), transport, topology, api);
   }
 
   private void wireJobs(NodeClock clock, PartitionHost partitionHost) {
@@ -136,6 +139,10 @@ public final class Node implements AutoCloseable {
 
   public WorkflowApi getWorkflowApi() {
     return workflowApi;
+  }
+
+  ConsoleGateway getConsoleGateway() {
+    return consoleGateway;
   }
 
   public Membership getMembership() {

@@ -15,6 +15,7 @@ import dev.anabranch.protocol.node.NodeServiceGrpc;
 import dev.anabranch.server.backup.BackupFiles;
 import dev.anabranch.server.backup.RestoreSource;
 import dev.anabranch.server.config.NodeConfig;
+import dev.anabranch.server.console.ConsoleRoutes;
 import dev.anabranch.server.frontend.grpc.GrpcListener;
 import dev.anabranch.server.http.HttpListener;
 import dev.anabranch.server.http.StatusRoutes;
@@ -94,6 +95,7 @@ public final class ServerProcess implements Closeable {
     resources.register(grpcListener::close);
     httpListener = resources.register(HttpListener.start(config.listen().http(), security));
     StatusRoutes.addRoutes(httpListener, node::isReady, registry::scrape);
+    ConsoleRoutes.addRoutes(httpListener, node.getConsoleGateway(), config);
     runtime.getControlLoop().execute(this::checkReadiness);
   }
 

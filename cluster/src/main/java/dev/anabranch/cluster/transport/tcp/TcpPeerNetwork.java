@@ -159,10 +159,14 @@ public final class TcpPeerNetwork implements PeerNetwork {
     PeerConnection connection = new PeerConnection(loop, link.getTrafficClass(), this, link);
     // Name resolution blocks, so it runs neither on the sender's loop nor on Netty's.
     Thread.startVirtualThread(
-        () ->
+        () -> {
+          SocketAddress resolved = resolveAddress(address);
+          if (!loop.isShuttingDown()) {
             createBootstrap(loop)
-                .connect(resolveAddress(address))
-                .addListener((ChannelFuture attempt) -> finishDial(attempt, link, connection)));
+                .connect(resolved)
+                .addListener((ChannelFuture attempt) -> finishDial(attempt, link, connection));
+          }
+        });
     return connection;
   }
 

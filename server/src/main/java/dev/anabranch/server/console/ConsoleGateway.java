@@ -1,0 +1,117 @@
+package dev.anabranch.server.console;
+
+import com.google.common.collect.ImmutableList;
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.Message;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.PeerMethod;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.cluster.transport.Transport;
+import dev.anabranch.cluster.transport.UndeliveredRequests;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.console.ConsoleCall;
+import dev.anabranch.protocol.node.NodeServiceGrpc;
+import dev.anabranch.server.frontend.ApiDispatcher;
+import dev.anabranch.server.frontend.CallContext;
+import dev.anabranch.server.frontend.CallHeaders;
+import io.grpc.MethodDescriptor;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Makes the console's API calls at any site, with the user's credential. Thread-safe. */
+public final class ConsoleGateway {
+  private static final MethodDescriptor<?, ?> FAILOVER_METHOD =
+      AdminServiceGrpc.getFailoverNamespaceMethod();
+  private static final ImmutableList<MethodDescriptor<?, ?>> METHODS =
+      ImmutableList.of(
+          AdminServiceGrpc.getListNamespacesMethod(),
+          AdminServiceGrpc.getDescribeNamespaceMethod(),
+          AdminServiceGrpc.getDescribeBranchesMethod(),
+          AdminServiceGrpc.getReadBranchMethod(),
+          AdminServiceGrpc.getListRollbacksMethod(),
+          NodeServiceGrpc.getListNodesMethod(),
+          WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
+          FAILOVER_METHOD);
+  private static final PeerMethod<ConsoleCall, BytesValue> RELAY =
+      new PeerMethod<>(
+          "console.Relay", TrafficClass.DATA, ConsoleCall.parser(), BytesValue.parser());
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration RELAY_MARGIN = Duration.ofSeconds(1);
+
+  private final NodeClock clock;
+  private final Transport transport;
+  private final Topology topology;
+  private final ApiDispatcher api;
+
+  public ConsoleGateway(
+      NodeClock clock, Transport transport, Topology topology, ApiDispatcher api) {
+    this.clock = clock;
+    this.transport = transport;
+    this.topology = topology;
+    this.api = api;
+    transport.register(RELAY, (_, call) -> serveCall(call));
+  }
+
+  /** Returns the method that the console calls {@code name}, or throws {@code NOT_FOUND}. */
+  @SuppressWarnings("unchecked") // Generated services have only protobuf messages.
+  static MethodDescriptor<Message, Message> getMethod(String name) {
+    return (MethodDescriptor<Message, Message>)
+        METHODS.stream()
+            .filter(method -> name.equals(method.getBareMethodName()))
+            .findFirst()
+            .orElseThrow(
+                () -> new ApiException(Code.NOT_FOUND, "the console has no method " + name));
+  }
+
+  /** Returns the serialized response. */
+  CompletableFuture<BytesValue> callSite(String site, ConsoleCall call) {
+    if (!topology.getSites().contains(site)) {
+      throw new ApiException(Code.NOT_FOUND, "unknown site " + site);
+    }
+    NodeId localNode = topology.getLocalNode();
+    return relayCall(
+        site.equals(localNode.site()) ? List.of(localNode) : topology.getNodes(site), call);
+  }
+
+  /** Tries each node until one has received the request. */
+  private CompletableFuture<BytesValue> relayCall(List<NodeId> nodes, ConsoleCall call) {
+    return transport
+        .call(nodes.getFirst(), RELAY, call, getTimeout(call).plus(RELAY_MARGIN))
+        .exceptionallyCompose(
+            failure -> {
+              if (!UndeliveredRequests.isUndelivered(ApiException.fromFailure(failure))) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              if (nodes.size() == 1) {
+                throw new ApiException(
+                    Code.UNAVAILABLE,
+                    "no node of site " + nodes.getFirst().site() + " is reachable");
+              }
+              return relayCall(nodes.subList(1, nodes.size()), call);
+            });
+  }
+
+  private CompletableFuture<BytesValue> serveCall(ConsoleCall call) {
+    MethodDescriptor<Message, Message> method = getMethod(call.getMethod());
+    CallContext context =
+        new CallContext(
+            clock,
+            getTimeout(call),
+            new CallHeaders("anabranch-console", false, call.getAuthorization(), false));
+    return api.call(method, method.parseRequest(call.getRequest().newInput()), context)
+        .thenApply(response -> BytesValue.of(response.toByteString()));
+  }
+
+  private static Duration getTimeout(ConsoleCall call) {
+    return call.getMethod().equals(FAILOVER_METHOD.getBareMethodName())
+        ? FAILOVER_TIMEOUT
+        : READ_TIMEOUT;
+  }
+}

@@ -1,0 +1,114 @@
+// Every string becomes a text node or an attribute value, so no data is ever parsed as HTML.
+
+/**
+ * @template {keyof HTMLElementTagNameMap} T
+ * @param {T} tag
+ * @param {Partial<HTMLElementTagNameMap[T]>} properties
+ * @param {Content[]} children
+ * @returns {HTMLElementTagNameMap[T]}
+ */
+export function createElement(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+/**
+ * @param {string} text
+ * @param {Tone} tone
+ */
+export function createBadge(text, tone) {
+  return createElement("span", { className: `badge ${tone}` }, text);
+}
+
+/** @param {string} text */
+export function createNote(text) {
+  return createElement("p", { className: "muted" }, text);
+}
+
+/** @param {string} text */
+export function createHeading(text) {
+  return createElement("h2", {}, text);
+}
+
+/** @param {[string, Content][]} facts */
+export function createFactList(facts) {
+  const items = facts.flatMap(([name, value]) => [
+    createElement("dt", {}, name),
+    createElement("dd", {}, value),
+  ]);
+  return createElement("dl", {}, ...items);
+}
+
+/** @param {Content[]} cells */
+export function createRow(cells) {
+  return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
+}
+
+/**
+ * @param {string[]} headers
+ * @param {Content[][]} rows
+ */
+export function createTable(headers, rows) {
+  const headerCells = headers.map((header) => createElement("th", {}, header));
+  return createElement(
+    "table",
+    {},
+    createElement("thead", {}, createElement("tr", {}, ...headerCells)),
+    createElement("tbody", {}, ...rows.map(createRow)),
+  );
+}
+
+/**
+ * @param {string} label
+ * @param {string[]} options
+ * @param {string} selected
+ * @param {(value: string) => void} handleChange
+ */
+export function createSelector(label, options, selected, handleChange) {
+  const choices = options.map((option) => new Option(option, option, false, option === selected));
+  const select = createElement(
+    "select",
+    { onchange: () => handleChange(select.value) },
+    ...choices,
+  );
+  return createElement("label", {}, `${label} `, select);
+}
+
+/**
+ * Loads the first page of a list, and returns a button that loads each further page.
+ *
+ * @param {() => Promise<boolean>} loadPage returns whether another page follows
+ */
+export async function createPager(loadPage) {
+  const button = createElement("button", { hidden: !(await loadPage()) }, "Load more");
+  button.onclick = async () => {
+    button.disabled = true;
+    try {
+      button.hidden = !(await loadPage());
+    } finally {
+      button.disabled = false;
+    }
+  };
+  return button;
+}
+
+/**
+ * Returns the URL of a page, for the site and namespace of `view`.
+ *
+ * @param {View} view
+ * @param {string} page
+ * @param {Record<string, string>} [parameters]
+ */
+export function formatUrl(view, page, parameters) {
+  const query = new URLSearchParams({ site: view.site, namespace: view.namespace, ...parameters });
+  return `#${page}?${query}`;
+}
+
+/**
+ * @param {View} view
+ * @param {string} workflowId
+ */
+export function createWorkflowLink(view, workflowId) {
+  return createElement("a", { href: formatUrl(view, "history", { id: workflowId }) }, workflowId);
+}

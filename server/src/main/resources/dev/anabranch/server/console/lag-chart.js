@@ -1,0 +1,96 @@
+import { createBadge, createElement } from "./dom.js";
+import { formatDuration } from "./format.js";
+
+const MAX_SPAN_MILLIS = 15 * 60_000;
+const MIN_SPAN_MILLIS = 30_000;
+const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [1100, 230, 64, 10, 200];
+/** @type {Tone[]} */
+const SITE_TONES = ["good", "accent", "warning", "bad"];
+
+/** @type {{time: number, namespace: string, site: string, ageMillis: number}[]} */
+let samples = [];
+
+/**
+ * @param {string} namespace
+ * @param {PeerLag[]} lags
+ */
+export function recordLags(namespace, lags) {
+  const time = Date.now();
+  samples = samples.filter((sample) => time - sample.time < MAX_SPAN_MILLIS);
+  for (const lag of lags) {
+    samples.push({ time, namespace, site: lag.site, ageMillis: Number(lag.ageMillis) });
+  }
+}
+
+/**
+ * @param {string} namespace
+ * @param {string[]} sites
+ */
+export function createLagChart(namespace, sites) {
+  const shown = samples.filter((sample) => sample.namespace === namespace);
+  const now = Date.now();
+  const span = Math.max(MIN_SPAN_MILLIS, now - (shown[0]?.time ?? now));
+  const limit = roundUp(Math.max(100, ...shown.map((sample) => sample.ageMillis)));
+  const attributes = { class: "chart", viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img" };
+  const chart = createShape("svg", { ...attributes, "aria-label": "Replication lag over time" });
+  const legend = createElement("div", { className: "toolbar" });
+  chart.append(...createAxes(limit, span));
+  sites.forEach((site, index) => {
+    const tone = SITE_TONES[index % SITE_TONES.length] ?? "muted";
+    const points = shown
+      .filter((sample) => sample.site === site)
+      .map((sample) => [
+        WIDTH - ((now - sample.time) / span) * (WIDTH - LEFT),
+        BOTTOM - (sample.ageMillis / limit) * (BOTTOM - TOP),
+      ]);
+    if (points.length > 0) {
+      chart.append(createShape("polyline", { class: tone, points: points.join(" ") }));
+      legend.append(createBadge(site, tone));
+    }
+  });
+  return createElement("div", { className: "card" }, legend, chart);
+}
+
+/**
+ * @param {number} limit
+ * @param {number} span
+ */
+function createAxes(limit, span) {
+  const gridLines = [0, 0.5, 1].flatMap((fraction) => {
+    const y = BOTTOM - fraction * (BOTTOM - TOP);
+    const label = formatDuration(fraction * limit);
+    return [
+      createShape("line", { x1: LEFT, x2: WIDTH, y1: y, y2: y }),
+      createShape("text", { x: LEFT - 8, y: y + 4, "text-anchor": "end" }, label),
+    ];
+  });
+  return [
+    ...gridLines,
+    createShape("text", { x: LEFT, y: HEIGHT - 8 }, `${formatDuration(span)} ago`),
+    createShape("text", { x: WIDTH, y: HEIGHT - 8, "text-anchor": "end" }, "now"),
+  ];
+}
+
+/**
+ * Rounds up to one significant digit.
+ *
+ * @param {number} value
+ */
+function roundUp(value) {
+  const magnitude = 10 ** Math.floor(Math.log10(value));
+  return Math.ceil(value / magnitude) * magnitude;
+}
+
+/**
+ * @param {string} tag
+ * @param {Record<string, string | number>} attributes
+ * @param {string} [text]
+ */
+function createShape(tag, attributes, text = "") {
+  const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) {
+    shape.setAttribute(name, String(value));
+  }
+  shape.append(text);
+  return shape;
+}

@@ -1,0 +1,112 @@
+import { callSite, captureFailure, fetchDeployment } from "./api.js";
+import { createElement, createSelector, formatUrl } from "./dom.js";
+import { historyPage } from "./history-page.js";
+import { namespacesPage } from "./namespaces-page.js";
+import { nodesPage } from "./nodes-page.js";
+import { rollbacksPage } from "./rollbacks-page.js";
+import { sitesPage } from "./sites-page.js";
+import { workflowsPage } from "./workflows-page.js";
+
+const REFRESH_INTERVAL_MILLIS = 2000;
+const MENU = new Map([
+  ["sites", sitesPage],
+  ["namespaces", namespacesPage],
+  ["nodes", nodesPage],
+  ["workflows", workflowsPage],
+  ["rollbacks", rollbacksPage],
+]);
+const PAGES = new Map([...MENU, ["history", historyPage]]);
+
+/** Counts navigations, so that the late response of a page that was left is discarded. */
+let navigationCount = 0;
+
+/** @param {string} selector */
+function getElement(selector) {
+  return /** @type {HTMLElement} */ (document.querySelector(selector));
+}
+
+/** @param {Error | null} failure */
+function showFailure(failure) {
+  getElement("#error").textContent = failure?.message ?? "";
+  getElement("#error").hidden = failure === null;
+}
+
+/**
+ * @param {View} view
+ * @param {string} pageName
+ * @param {string[] | null} namespaces null if the caller may not list them
+ */
+function renderHeader(view, pageName, namespaces) {
+  const links = [...MENU].map(([name, page]) => {
+    const ariaCurrent = name === pageName ? "page" : null;
+    return createElement("a", { href: formatUrl(view, name), ariaCurrent }, page.title);
+  });
+  /** @param {Record<string, string>} change */
+  const changeView = (change) => {
+    const parameters = { ...Object.fromEntries(view.parameters), ...change };
+    location.hash = formatUrl(view, pageName, parameters);
+  };
+  const nameInput = createElement("input", { value: view.namespace });
+  nameInput.onchange = () => changeView({ namespace: nameInput.value });
+  getElement("nav").replaceChildren(...links);
+  getElement("#selectors").replaceChildren(
+    namespaces
+      ? createSelector("Namespace", namespaces, view.namespace, (name) =>
+          changeView({ namespace: name }),
+        )
+      : createElement("label", {}, "Namespace ", nameInput),
+    createSelector("As seen from", view.deployment.sites, view.site, (site) =>
+      changeView({ site }),
+    ),
+  );
+}
+
+/**
+ * @param {Page} page
+ * @param {View} view
+ * @param {number} navigation
+ */
+async function renderPage(page, view, navigation) {
+  const content = await captureFailure(page.render(view));
+  if (navigation !== navigationCount) {
+    return;
+  }
+  showFailure(content instanceof Error ? content : null);
+  if (!(content instanceof Error)) {
+    getElement("main").replaceChildren(...content);
+  }
+  if (page.refreshes) {
+    setTimeout(() => {
+      if (navigation === navigationCount) {
+        renderPage(page, view, navigation);
+      }
+    }, REFRESH_INTERVAL_MILLIS);
+  }
+}
+
+async function showLocation() {
+  const navigation = ++navigationCount;
+  const [pageName, query] = location.hash.slice(1).split("?");
+  const parameters = new URLSearchParams(query);
+  getElement("main").replaceChildren(createElement("p", { className: "muted" }, "Loading…"));
+  const deployment = await fetchDeployment();
+  const list = await captureFailure(callSite(deployment.site, "ListNamespaces", {}));
+  if (navigation !== navigationCount) {
+    return;
+  }
+  const namespaces = list instanceof Error ? null : list.namespaces.map((record) => record.name);
+  const view = {
+    deployment,
+    site: parameters.get("site") ?? deployment.site,
+    namespace: parameters.get("namespace") ?? namespaces?.[0] ?? "default",
+    parameters,
+  };
+  const page = PAGES.get(pageName ?? "") ?? sitesPage;
+  document.title = `${page.title} - Anabranch ${deployment.name}`;
+  renderHeader(view, pageName || "sites", namespaces);
+  await renderPage(page, view, navigation);
+}
+
+addEventListener("unhandledrejection", (event) => showFailure(event.reason));
+addEventListener("hashchange", showLocation);
+showLocation();

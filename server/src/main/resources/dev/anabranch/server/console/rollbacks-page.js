@@ -1,0 +1,98 @@
+import { callSite } from "./api.js";
+import {
+  createBadge,
+  createElement,
+  createNote,
+  createPager,
+  createRow,
+  createTable,
+  createWorkflowLink,
+} from "./dom.js";
+import { formatConstant, formatTime, getWriterSite } from "./format.js";
+
+const PAGE_SIZE = 100;
+const MAX_LISTED_ITEMS = 5;
+/** @type {Record<string, Tone>} */
+const OUTCOME_TONES = {
+  salvaged: "good",
+  accepted: "good",
+  "re-injected": "accent",
+  repeated: "bad",
+  late: "bad",
+};
+
+/** @type {Page} */
+export const rollbacksPage = {
+  title: "Rollbacks",
+  refreshes: false,
+  async render(view) {
+    return [
+      createElement("h1", {}, `Rollbacks known at ${view.site}`),
+      createNote(
+        "Each row is a part of a history that lost to another branch. A salvaged step kept its " +
+          "result; a repeated step ran on both branches. A late signal found no open run.",
+      ),
+      ...(await createRollbackList(view, "")),
+    ];
+  },
+};
+
+/**
+ * @param {View} view
+ * @param {string} workflowId empty for all workflows
+ */
+export async function createRollbackList(view, workflowId) {
+  const headers = ["Recorded", "Workflow ID", "Lost", "Won", "Events", "Steps", "Inputs"];
+  const table = createTable(headers, []);
+  const request = { namespace: view.namespace, workflowId, pageSize: PAGE_SIZE };
+  let cursor = "";
+  const pager = await createPager(async () => {
+    const page = await callSite(view.site, "ListRollbacks", { ...request, cursor });
+    table.tBodies[0]?.append(...page.rollbacks.map((record) => createRollbackRow(view, record)));
+    cursor = page.cursor;
+    return page.hasMore;
+  });
+  return [table.rows.length > 1 ? table : createNote("Nothing has rolled back."), pager];
+}
+
+/**
+ * @param {View} view
+ * @param {RollbackRecord} record
+ */
+function createRollbackRow(view, record) {
+  return createRow([
+    formatTime(record.recordTime),
+    createWorkflowLink(view, record.workflowId),
+    getWriterSite(view.deployment, record.losingTipId),
+    getWriterSite(view.deployment, record.winningTipId),
+    record.eventCount,
+    createOutcomeList(record.steps.map((step) => [step.activityType, step.outcome])),
+    createOutcomeList(
+      record.inputs.map((input) => [
+        input.signalName || formatConstant(input.eventType),
+        input.outcome,
+      ]),
+    ),
+  ]);
+}
+
+/** @param {[name: string, outcome: string][]} items */
+function createOutcomeList(items) {
+  const lines = items.map(([name, constant]) => {
+    const outcome = formatConstant(constant);
+    return createElement(
+      "div",
+      {},
+      `${name} `,
+      createBadge(outcome, OUTCOME_TONES[outcome] ?? "warning"),
+    );
+  });
+  const rest = lines.slice(MAX_LISTED_ITEMS);
+  const more = createElement(
+    "details",
+    { hidden: rest.length === 0 },
+    createElement("summary", {}, `${rest.length} more`),
+    ...rest,
+  );
+  return createElement("div", {}, ...lines.slice(0, MAX_LISTED_ITEMS), more);
+}

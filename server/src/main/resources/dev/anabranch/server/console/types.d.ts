@@ -1,0 +1,150 @@
+// The fields that the console reads, in protobuf's JSON form. A 64-bit integer is a string.
+
+interface Deployment {
+  name: string;
+  site: string;
+  node: string;
+  sites: string[];
+  versionIncrement: number;
+}
+
+/** What a page shows. `parameters` come from the URL fragment. */
+interface View {
+  deployment: Deployment;
+  site: string;
+  namespace: string;
+  parameters: URLSearchParams;
+}
+
+interface Page {
+  title: string;
+  /** Whether the page is rendered again every few seconds. */
+  refreshes: boolean;
+  render(view: View): Promise<Content[]>;
+}
+
+type Content = Node | string;
+type Tone = "good" | "warning" | "bad" | "accent" | "muted";
+
+interface FailoverRecord {
+  kind: string;
+  state: string;
+  sourceSite: string;
+  targetSite: string;
+  targetVersion: string;
+  startTime?: string;
+  reason: string;
+  abortReason: string;
+}
+
+interface NamespaceRecord {
+  name: string;
+  sites: string[];
+  activeSite: string;
+  failoverVersion: string;
+  settings: { automaticFailover: boolean; retention: string };
+  pendingFailover?: FailoverRecord;
+  failovers: FailoverRecord[];
+}
+
+interface PeerLag {
+  site: string;
+  eventCount: string;
+  ageMillis: string;
+  reachable: boolean;
+}
+
+interface NamespaceStatus {
+  namespace: NamespaceRecord;
+  role: string;
+  lease?: { remainingMillis: string; grantCount: number; voterCount: number };
+  partitionCount: number;
+  unavailablePartitions: number[];
+  lags: PeerLag[];
+  windows: {
+    targetVersion: string;
+    openPartitionCount: number;
+    startTime?: string;
+    strandedEventCount: string;
+  }[];
+  reconciliation?: {
+    rebuildingCount: string;
+    pendingInputCount: string;
+    lateSignalCount: string;
+    quarantinedCount: string;
+  };
+}
+
+interface MemberStatus {
+  member: { name: string; peerAddress: string; zone: string; state: string };
+  live: boolean;
+  replicaCount: number;
+  leaderCount: number;
+  laggingReplicaCount: number;
+}
+
+interface PartitionPlacement {
+  index: number;
+  leader: string;
+  voters: string[];
+  learners: string[];
+  laggingMembers: string[];
+}
+
+interface SiteStatus {
+  nodes: MemberStatus[];
+  partitions: PartitionPlacement[];
+  movingGroupCount: number;
+  leaderlessGroupCount: number;
+}
+
+interface WorkflowList {
+  executions: {
+    execution: { workflowId: string; runId: string };
+    type: { name: string };
+    status: string;
+    startTime?: string;
+    closeTime?: string;
+  }[];
+  nextPageToken: string;
+}
+
+interface TransitionId {
+  failoverVersion: string;
+  originSequence: string;
+}
+
+interface BranchSection {
+  lastId: TransitionId;
+  parentId?: TransitionId;
+  winning: boolean;
+  eventCount: string;
+}
+
+interface BranchEvent {
+  /** Besides these fields, an event has one whose name ends in `EventAttributes`. */
+  event: { eventId: string; eventType: string; eventTime: string };
+  input?: { originId?: TransitionId; disposition: string };
+}
+
+interface RollbackRecord {
+  workflowId: string;
+  recordTime: string;
+  losingTipId: TransitionId;
+  winningTipId: TransitionId;
+  eventCount: string;
+  steps: { activityType: string; outcome: string }[];
+  inputs: { eventType: string; signalName: string; outcome: string }[];
+}
+
+/** The response of each method that the console can call. */
+interface Responses {
+  ListNamespaces: { namespaces: NamespaceRecord[] };
+  DescribeNamespace: NamespaceStatus;
+  FailoverNamespace: { namespace: NamespaceRecord };
+  ListNodes: SiteStatus;
+  ListWorkflowExecutions: WorkflowList;
+  DescribeBranches: { sections: BranchSection[]; quarantineReason: string };
+  ReadBranch: { events: BranchEvent[]; nextAfterId?: TransitionId };
+  ListRollbacks: { rollbacks: RollbackRecord[]; cursor: string; hasMore: boolean };
+}
