@@ -68,7 +68,7 @@ public final class ChildCommandHandler {
               .setParentLineage(run.getOrigin().getLineage()));
     }
     decision.appendEvent(event, record);
-    enqueueStart(decision, messageId, event.build());
+    enqueueStart(decision, messageId, event.build(), /* adoptOnly= */ false);
   }
 
   /**
@@ -77,12 +77,19 @@ public final class ChildCommandHandler {
    */
   public static void resendPendingStarts(Decision decision, List<HistoryEvent> events) {
     for (PendingChild child : decision.getRun().getChildrenList()) {
+      boolean isStartConfirmed =
+          !child.getRunId().isEmpty()
+              && Outbox.findIndex(decision.getState(), child.getMessageId()) < 0;
       enqueueStart(
-          decision, child.getMessageId(), events.get((int) child.getInitiatedEventId() - 1));
+          decision,
+          child.getMessageId(),
+          events.get((int) child.getInitiatedEventId() - 1),
+          isStartConfirmed);
     }
   }
 
-  private static void enqueueStart(Decision decision, String messageId, HistoryEvent initiated) {
+  private static void enqueueStart(
+      Decision decision, String messageId, HistoryEvent initiated, boolean adoptOnly) {
     RunState run = decision.getRun();
     StartWorkflowExecutionRequest.Builder request =
         toStartRequest(run, initiated).setRequestId(messageId);
@@ -95,6 +102,7 @@ public final class ChildCommandHandler {
             .setChildStart(
                 ChildStart.newBuilder()
                     .setRequest(request)
+                    .setAdoptOnly(adoptOnly)
                     .setRootExecution(
                         run.getStart().hasRootWorkflowExecution()
                             ? run.getStart().getRootWorkflowExecution()

@@ -81,7 +81,7 @@ public final class ChildResults {
     } else if (isAccepted) {
       return;
     } else {
-      // The child's start rolled back, and another workflow has taken its ID.
+      // The child was deleted, or its start rolled back and another workflow has taken its ID.
       HistoryEvent result =
           ChildResultEvents.createTerminatedEvent(
               decision.getContext().namespaceId(),

@@ -6,8 +6,10 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.RunStarted;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
@@ -16,12 +18,20 @@ import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 public final class ChildStartHandler {
   private ChildStartHandler() {}
 
-  public static MessageReply startChild(Decision decision, WorkflowMessage message) {
+  /**
+   * Never starts a child twice on one branch, even if its runs have been deleted.
+   *
+   * @param isDuplicate whether the branch has the input of {@code receipt}
+   */
+  public static MessageReply startChild(
+      Decision decision, WorkflowMessage message, InputReceipt receipt, boolean isDuplicate) {
     if (isStartedBy(decision.getRun(), message)) {
       return adoptChild(decision.getWorkflowId(), decision.getRun());
     }
     StartWorkflowExecutionRequest request = message.getChildStart().getRequest();
-    if (StartHandler.findConflict(decision, request) != null) {
+    if (isDuplicate
+        || message.getChildStart().getAdoptOnly()
+        || StartHandler.findConflict(decision, request) != null) {
       return MessageReply.newBuilder()
           .setOutcome(MessageReply.Outcome.OUTCOME_ALREADY_EXISTS)
           .build();
@@ -38,7 +48,8 @@ public final class ChildStartHandler {
         decision,
         request,
         RunStarted.newBuilder().setRunId(message.getId()).setParentMessageId(message.getId()),
-        event);
+        event,
+        TransitionRecord.newBuilder().setInput(receipt));
     WorkflowTaskScheduler.notifyWorkflow(decision);
     return MessageReply.getDefaultInstance();
   }

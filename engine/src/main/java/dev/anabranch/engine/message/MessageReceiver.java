@@ -31,7 +31,8 @@ public final class MessageReceiver {
     InputReceipt.Builder receipt =
         InputReceipt.newBuilder().setInputId(InputIds.forMessage(message.getId()));
     return switch (message.getBodyCase()) {
-      case CHILD_START -> ChildStartHandler.startChild(decision, message);
+      case CHILD_START ->
+          ChildStartHandler.startChild(decision, message, receipt.build(), isDuplicate);
       case CHILD_RESULT_EVENT -> {
         receipt.setChildMessageId(message.getChildMessageId());
         boolean isAwaited =

@@ -49,7 +49,8 @@ public final class Outbox {
     }
   }
 
-  static int findIndex(WorkflowStateOrBuilder state, String messageId) {
+  /** Returns the index of the message {@code messageId} in the outbox, or -1. */
+  public static int findIndex(WorkflowStateOrBuilder state, String messageId) {
     return Runs.findIndex(state.getOutboxList(), message -> message.getId().equals(messageId));
   }
 

@@ -104,6 +104,10 @@ public final class ReinjectionHandler {
       ParentClosePolicies.recordOrphan(decision, input);
       return false;
     }
+    if (event.hasWorkflowExecutionStartedEventAttributes()) {
+      // The start of a child lost to another run. The parent learns of it by resending the start.
+      return false;
+    }
     if (!receipt.getChildMessageId().isEmpty()) {
       return ChildResults.deliverResult(decision, event, receipt);
     }

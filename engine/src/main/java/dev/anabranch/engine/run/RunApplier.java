@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
+import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunStateOrBuilder;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -133,6 +134,11 @@ public final class RunApplier {
   }
 
   private static void applyClosed(RunState.Builder run, HistoryEvent event) {
+    for (PendingActivity activity : run.getActivitiesList()) {
+      run.addAbandonedActivities(
+          activity.toBuilder()
+              .setAttributes(activity.getAttributes().toBuilder().clearInput().clearHeader()));
+    }
     run.setStatus(CloseEvents.getStatus(event))
         .setCloseEvent(event)
         .setReopenable(isReopenable(run, event))

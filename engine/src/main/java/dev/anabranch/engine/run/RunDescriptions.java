@@ -40,7 +40,8 @@ public final class RunDescriptions {
             .setExecutionConfig(config)
             .setWorkflowExecutionInfo(buildExecutionInfo(workflowId, run))
             .setWorkflowExtendedInfo(buildExtendedInfo(run));
-    for (PendingActivity activity : run.getActivitiesList()) {
+    for (PendingActivity activity :
+        Runs.isOpen(run) ? run.getActivitiesList() : run.getAbandonedActivitiesList()) {
       response.addPendingActivities(ActivityDescriptions.describeActivity(activity));
     }
     for (PendingChild child : run.getChildrenList()) {

@@ -66,15 +66,20 @@ public final class StartHandler {
         decision,
         request,
         RunStarted.newBuilder().setRunId(decision.generateUuid()),
-        StartRequests.createStartedEvent(decision, request));
+        StartRequests.createStartedEvent(decision, request),
+        TransitionRecord.newBuilder());
   }
 
-  /** As {@link #beginChain(Decision, StartWorkflowExecutionRequest)}, with a given run ID. */
+  /**
+   * As {@link #beginChain(Decision, StartWorkflowExecutionRequest)}, with a given run ID and
+   * receipt.
+   */
   public static void beginChain(
       Decision decision,
       StartWorkflowExecutionRequest request,
       RunStarted.Builder origin,
-      HistoryEvent.Builder startedEvent) {
+      HistoryEvent.Builder startedEvent,
+      TransitionRecord.Builder record) {
     ApiException conflict = findConflict(decision, request);
     if (conflict != null) {
       throw conflict;
@@ -92,7 +97,7 @@ public final class StartHandler {
         .setOriginalExecutionRunId(origin.getRunId())
         .setFirstExecutionRunId(origin.getRunId());
     decision.appendRecord(TransitionRecord.newBuilder().setRunStarted(origin));
-    decision.appendEvent(startedEvent);
+    decision.appendEvent(startedEvent, record);
   }
 
   /** Returns the error if the policies of {@code request} forbid replacing the current run. */

@@ -57,12 +57,12 @@ public final class EventBuffer {
       if (EventReferences.isOutcome(event)) {
         outcomes.add(event);
       } else {
-        long eventId = decision.appendEvent(event.toBuilder());
+        long eventId = decision.appendEvent(copyEvent(decision, event));
         startedEventIds.put(EventReferences.getInitiatingEventId(event), eventId);
       }
     }
     for (HistoryEvent outcome : outcomes) {
-      HistoryEvent.Builder event = outcome.toBuilder();
+      HistoryEvent.Builder event = copyEvent(decision, outcome);
       long initiatingEventId = EventReferences.getInitiatingEventId(outcome);
       Long startedEventId = startedEventIds.get(initiatingEventId);
       if (startedEventId != null) {
@@ -71,5 +71,10 @@ public final class EventBuffer {
       decision.appendEvent(event);
     }
     return true;
+  }
+
+  /** An event takes the version under which it enters the history, so versions never decrease. */
+  private static HistoryEvent.Builder copyEvent(Decision decision, HistoryEvent event) {
+    return event.toBuilder().setVersion(decision.getFailoverVersion());
   }
 }

@@ -12,6 +12,8 @@ import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTIO
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.engine.message.Outbox;
+import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.testing.TestBranch;
 import io.temporal.api.command.v1.Command;
 import org.junit.jupiter.api.Test;
@@ -155,5 +157,30 @@ class BetweenWorkflowsTest {
             "SignalExternalWorkflowExecutionFailed",
             "WorkflowTaskScheduled",
             "RequestCancelExternalWorkflowExecutionFailed");
+  }
+
+  @Test
+  void neverStartsADeletedChildAgain() {
+    parent.completeTask(START_CHILD);
+    parent.deliverMessagesTo(child);
+    child.execute(decision -> DeletionHandler.deleteRun(decision, ""));
+    parent.deliverMessagesTo(child);
+
+    assertThat(child.getState().hasRun()).isFalse();
+    assertThat(parent.getEventTypes(8)).containsExactly("ChildWorkflowExecutionTerminated");
+  }
+
+  @Test
+  void doesNotStartAForgottenChildAgainAfterAReset() {
+    parent.completeTask(START_CHILD);
+    parent.deliverMessagesTo(child);
+    parent.execute(decision -> Outbox.confirmMessage(decision, parent.getState().getOutbox(0)));
+    parent.completeTask();
+    parent.reset(9);
+    TestBranch forgottenChild = new TestBranch("leg");
+    parent.deliverMessagesTo(forgottenChild);
+
+    assertThat(forgottenChild.getTransitions()).isEmpty();
+    assertThat(parent.getEventTypes(11)).containsExactly("ChildWorkflowExecutionTerminated");
   }
 }

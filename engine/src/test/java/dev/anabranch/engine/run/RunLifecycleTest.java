@@ -214,4 +214,14 @@ class RunLifecycleTest {
     branch.start(_ -> {});
     assertThat(branch.getTransitions().getLast().hasParentId()).isTrue();
   }
+
+  @Test
+  void describesButDoesNotDispatchTheActivitiesOfAClosedRun() {
+    branch.start(_ -> {});
+    branch.completeTask(scheduleActivity("book"), completeRun("done"));
+
+    assertThat(branch.getTasks()).isEmpty();
+    assertThat(RunDescriptions.describe("shipment", branch.getRun()).getPendingActivitiesList())
+        .hasSize(1);
+  }
 }

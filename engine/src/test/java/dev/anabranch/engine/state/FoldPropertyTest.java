@@ -46,6 +46,7 @@ class FoldPropertyTest {
     for (int index = 1; index < history.size(); index++) {
       HistoryEvent event = history.get(index);
       assertThat(event.getEventId()).isEqualTo(index + 1);
+      assertThat(event.getVersion()).isGreaterThanOrEqualTo(history.get(index - 1).getVersion());
       if (history.get(index - 1).hasWorkflowTaskStartedEventAttributes()) {
         assertThat(event.getEventType()).isIn(TASK_OUTCOMES);
       }
