@@ -33,6 +33,7 @@ final class LeaseAuthority implements NamespaceAuthority {
   private final ListenerList<String> listeners = new ListenerList<>();
   private final Map<String, Long> reportedVersions = new ConcurrentHashMap<>();
   private volatile long leaseExpiryNanos;
+  private volatile boolean siteRegistered;
   private @Nullable ScheduledTask expiryTask;
 
   LeaseAuthority(NodeRuntime runtime, NamespaceDirectory directory, String localSite) {
@@ -47,6 +48,7 @@ final class LeaseAuthority implements NamespaceAuthority {
   @Override
   public Authority getAuthority(String namespaceId) {
     boolean hasLease = getRemainingLeaseNanos() > 0;
+    boolean isRegistered = siteRegistered;
     NamespaceRecord namespace = directory.findById(namespaceId);
     if (namespace == null
         || namespace.getDeleted()
@@ -57,11 +59,11 @@ final class LeaseAuthority implements NamespaceAuthority {
       return new Authority.Standby(namespace.getActiveSite());
     }
     long version = namespace.getFailoverVersion();
-    if (namespace.getReplicated()
-        && (!hasLease || reportedVersions.getOrDefault(namespaceId, 0L) > version)) {
-      return Authority.UNCONFIRMED;
-    }
-    return new Authority.Active(version);
+    boolean isConfirmed =
+        namespace.getReplicated()
+            ? hasLease && reportedVersions.getOrDefault(namespaceId, 0L) <= version
+            : isRegistered;
+    return isConfirmed ? new Authority.Active(version) : Authority.UNCONFIRMED;
   }
 
   @Override
@@ -85,6 +87,17 @@ final class LeaseAuthority implements NamespaceAuthority {
     return Math.max(0, leaseExpiryNanos - nowNanos);
   }
 
+  /**
+   * Confirms the namespaces that need no lease. A restored site must not write for them before its
+   * registration has raised their versions. Call it like {@link #extendLease}.
+   */
+  void setSiteRegistered(boolean isRegistered) {
+    if (siteRegistered != isRegistered) {
+      siteRegistered = isRegistered;
+      notifyActiveNamespaces();
+    }
+  }
+
   /** Call it on the control loop, after the lease's directory has been merged. */
   void extendLease(long expiryNanos) {
     long previousExpiryNanos = leaseExpiryNanos;
@@ -102,18 +115,18 @@ final class LeaseAuthority implements NamespaceAuthority {
     expiryTask = controlLoop.schedule(Duration.ofNanos(expiryNanos - nowNanos), this::reportExpiry);
     if (previousExpiryNanos - nowNanos <= 0) {
       LOGGER.info("This node has the lease of site {}", localSite);
-      notifyLeaseChange();
+      notifyActiveNamespaces();
     }
   }
 
   private void reportExpiry() {
     LOGGER.warn("This node's lease has expired; it refuses writes for replicated namespaces");
-    notifyLeaseChange();
+    notifyActiveNamespaces();
   }
 
-  private void notifyLeaseChange() {
+  private void notifyActiveNamespaces() {
     for (NamespaceRecord namespace : directory.listNamespaces()) {
-      if (namespace.getReplicated() && namespace.getActiveSite().equals(localSite)) {
+      if (namespace.getActiveSite().equals(localSite)) {
         listeners.notifyListeners(namespace.getId());
       }
     }

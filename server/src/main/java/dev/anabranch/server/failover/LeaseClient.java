@@ -51,6 +51,7 @@ final class LeaseClient {
     lastUpdate = update;
     // The lease is valid only with this directory, so the directory goes first.
     context.cache().mergeDelta(update.getDelta());
+    authority.setSiteRegistered(update.getSiteRegistered());
     if (update.getLeaseNanos() > 0) {
       authority.extendLease(sendNanos + update.getLeaseNanos());
     }

@@ -54,6 +54,7 @@ final class LeaseHolder {
     this.session = session;
     this.siteDirectory = siteDirectory;
     this.identity = identity;
+    siteDirectory.expectIncarnation(context.getLocalSite(), identity.getIncarnation());
   }
 
   /** Returns the stored identity, whose incarnation is zero at a new site. */
@@ -64,7 +65,7 @@ final class LeaseHolder {
         : MetadataTable.SITE_IDENTITY.parseRow(SiteIdentity.parser(), row);
   }
 
-  /** Starts a renewal now, and one per interval until the session closes. */
+  /** Starts a renewal now, and one per interval. A single site only registers its incarnation. */
   void startRenewal() {
     if (identity.getIncarnation() == 0) {
       stageNewIncarnation();
@@ -77,8 +78,16 @@ final class LeaseHolder {
     continueInSession(
         session.confirmLeadership(),
         _ -> {
-          requestGrants(confirmedIdentity);
-          session.getLoop().schedule(LeaseProtocol.RENEWAL_INTERVAL, this::startRenewal);
+          boolean isRegistered = isRegistered(confirmedIdentity);
+          if (!isRegistered) {
+            registerIncarnation(confirmedIdentity);
+          }
+          if (context.isMultiSite()) {
+            requestGrants(confirmedIdentity);
+          }
+          if (context.isMultiSite() || !isRegistered) {
+            session.getLoop().schedule(LeaseProtocol.RENEWAL_INTERVAL, this::startRenewal);
+          }
         });
   }
 
@@ -94,9 +103,6 @@ final class LeaseHolder {
   }
 
   private void requestGrants(SiteIdentity requester) {
-    if (!isRegistered(requester)) {
-      registerIncarnation(requester);
-    }
     LeaseStatus status = getStatus();
     GrantRequest request =
         GrantRequest.newBuilder()
@@ -178,6 +184,7 @@ final class LeaseHolder {
 
   private void stageIdentity(SiteIdentity newIdentity) {
     identity = newIdentity;
+    siteDirectory.expectIncarnation(context.getLocalSite(), newIdentity.getIncarnation());
     session.put(MetadataTable.SITE_IDENTITY.startKey().build(), newIdentity.toByteArray());
   }
 

@@ -9,6 +9,7 @@ import dev.anabranch.protocol.lease.LeasePoll;
 import dev.anabranch.protocol.lease.LeaseUpdate;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.protocol.namespace.DirectoryRevision;
+import dev.anabranch.protocol.namespace.SiteRecord;
 import dev.anabranch.server.namespace.DirectoryCache;
 import dev.anabranch.server.namespace.DirectoryStore;
 import java.time.Duration;
@@ -32,6 +33,7 @@ final class SiteDirectory {
   private List<ParkedPoll> parkedPolls = new ArrayList<>();
   private @Nullable ScheduledTask pollTimeout;
   private long updateSequence;
+  private SiteRecord expectedSite = SiteRecord.getDefaultInstance();
   private boolean leaseAcquired;
   private long leaseExpiryNanos;
 
@@ -63,6 +65,11 @@ final class SiteDirectory {
               }
               return DirectoryRevision.newBuilder().setRevision(revision).build();
             });
+  }
+
+  /** Sets the incarnation that the directory must name before the site's nodes can write. */
+  void expectIncarnation(String site, long incarnation) {
+    expectedSite = SiteRecord.newBuilder().setName(site).setIncarnation(incarnation).build();
   }
 
   /** Publishes a lease. The site's copy must have reached the revision of each of its grants. */
@@ -120,8 +127,14 @@ final class SiteDirectory {
                 .setDelta(store.getCommitted().createDelta(poll.request().getKnownRevision()))
                 .setSessionEpoch(session.getEpoch())
                 .setUpdateSequence(updateSequence)
+                .setSiteRegistered(isSiteRegistered())
                 .setLeaseNanos(getRemainingLeaseNanos(poll.arrivalNanos()))
                 .build());
+  }
+
+  private boolean isSiteRegistered() {
+    long incarnation = store.getCommitted().getSite(expectedSite.getName()).getIncarnation();
+    return incarnation != 0 && incarnation == expectedSite.getIncarnation();
   }
 
   private record ParkedPoll(

@@ -42,7 +42,7 @@ final class SiteEditor {
     for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
       if (namespace.getRetiredSitesList().contains(site)) {
         change.putNamespace(setRetired(namespace, site, false));
-      } else if (namespace.getReplicated() && previous.getIncarnation() != 0) {
+      } else if (namespace.getSitesList().contains(site) && previous.getIncarnation() != 0) {
         discardPreviousIncarnation(change, namespace, site);
         markWindowsLost(change, namespace.getId(), site);
       }
@@ -96,6 +96,9 @@ final class SiteEditor {
               .setKind(FAILOVER_KIND_AUTOMATIC)
               .setTargetSite(site)
               .setReason(reason));
+      if (!namespace.getReplicated()) {
+        failoverEditor.completeAttempt(change, namespace.getId(), site);
+      }
     } else if (isDraining && pending.getTargetSite().equals(site)) {
       failoverEditor.abortAttempt(change, namespace.getId(), reason);
     }

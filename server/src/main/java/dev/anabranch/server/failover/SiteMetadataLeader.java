@@ -19,9 +19,7 @@ final class SiteMetadataLeader implements GroupLeader {
     siteDirectory =
         new SiteDirectory(context.runtime().getClock(), session, store, context.cache());
     leaseHolder = new LeaseHolder(context, session, siteDirectory, identity);
-    if (context.isMultiSite()) {
-      session.getLoop().execute(leaseHolder::startRenewal);
-    }
+    session.getLoop().execute(leaseHolder::startRenewal);
   }
 
   static void hostService(FailoverContext context) {

@@ -86,32 +86,31 @@ enum CalendarField {
   private Range parseRange(String item) {
     List<String> rangeAndStep = Splitter.on('/').limit(2).splitToList(item);
     List<String> bounds = Splitter.on('-').limit(2).splitToList(rangeAndStep.getFirst());
-    Range.Builder range = Range.newBuilder();
+    Range.Builder range = Range.newBuilder().setStep(1);
     if (rangeAndStep.size() == 2) {
       Integer step = Ints.tryParse(rangeAndStep.getLast());
       if (step == null || step < 1) {
         throw createFieldError(item);
       }
-      range.setStep(step).setEnd(maximum);
+      range.setStep(step);
     }
     if (rangeAndStep.getFirst().equals("*") || rangeAndStep.getFirst().equals("?")) {
       return range.setStart(minimum).setEnd(maximum).build();
     }
     range.setStart(parseValue(bounds.getFirst()));
-    if (bounds.size() == 2) {
-      range.setEnd(parseValue(bounds.getLast()));
-      if (range.getEnd() < range.getStart()) {
-        throw createFieldError(item);
-      }
+    boolean isOpenEnded = bounds.size() == 1 && rangeAndStep.size() == 2;
+    range.setEnd(isOpenEnded ? maximum : parseValue(bounds.getLast()));
+    if (range.getEnd() < range.getStart()) {
+      throw createFieldError(item);
     }
     return range.build();
   }
 
   private List<Range> replaceSundayAlias(Range range) {
-    if (this != DAY_OF_WEEK || Math.max(range.getStart(), range.getEnd()) != SUNDAY_ALIAS) {
+    if (this != DAY_OF_WEEK || range.getEnd() != SUNDAY_ALIAS) {
       return List.of(range);
     }
-    Range sunday = Range.getDefaultInstance();
+    Range sunday = Range.newBuilder().setStep(1).build();
     if (range.getStart() == SUNDAY_ALIAS) {
       return List.of(sunday);
     }

@@ -54,8 +54,8 @@ public final class SearchAttributeTypes {
   }
 
   /**
-   * Returns {@code attributes} with the registered type in each payload's metadata, which SDKs need
-   * to decode typed search attributes.
+   * Returns {@code attributes} with the registered type in each payload that has none, which SDKs
+   * need to decode typed search attributes.
    *
    * @throws ApiException {@code INVALID_ARGUMENT} for an unregistered name or a mistyped value
    */
@@ -112,7 +112,7 @@ public final class SearchAttributeTypes {
           Code.INVALID_ARGUMENT,
           "invalid value for search attribute %s of type %s".formatted(name, formatType(type)));
     }
-    return addTypeMetadata(payload, type);
+    return payload.containsMetadata("type") ? payload : addTypeMetadata(payload, type);
   }
 
   private static boolean hasType(JsonNode value, IndexedValueType type) {
