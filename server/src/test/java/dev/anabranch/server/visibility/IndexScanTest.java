@@ -78,7 +78,7 @@ final class IndexScanTest {
   void pagesHoldExactlyTheMatchesInEveryOrder(String condition, List<Integer> matches) {
     // The runs close in reverse order, and an open run sorts as if it closed last.
     List<Integer> byCloseTime =
-        matches.stream().sorted(Comparator.comparing(run -> run % 2 == 0 ? -run : run)).toList();
+        matches.stream().sorted(Comparator.comparingInt(run -> run % 2 == 0 ? -run : run)).toList();
 
     assertThat(listAllPages(condition)).isEqualTo(matches.reversed());
     assertThat(listAllPages(condition + " ORDER BY StartTime")).isEqualTo(matches);
