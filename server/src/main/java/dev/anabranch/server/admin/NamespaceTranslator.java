@@ -127,7 +127,8 @@ final class NamespaceTranslator {
             NamespaceInfo.Capabilities.newBuilder()
                 .setEagerWorkflowStart(true)
                 .setSyncUpdate(true)
-                .setAsyncUpdate(true))
+                .setAsyncUpdate(true)
+                .setWorkerHeartbeats(true))
         .setLimits(
             NamespaceInfo.Limits.newBuilder()
                 .setBlobSizeLimitError(MAX_PAYLOAD_BYTES)

@@ -17,6 +17,7 @@ import io.temporal.api.enums.v1.WorkerVersioningMode;
 import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.taskqueue.v1.TaskQueueMetadata;
 import io.temporal.api.taskqueue.v1.TaskQueuePartitionMetadata;
+import io.temporal.api.worker.v1.WorkerHeartbeat;
 import io.temporal.api.workflowservice.v1.DescribeTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.DescribeTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.ListTaskQueuePartitionsRequest;
@@ -29,6 +30,7 @@ import io.temporal.api.workflowservice.v1.ShutdownWorkerRequest;
 import io.temporal.api.workflowservice.v1.ShutdownWorkerResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 
@@ -41,12 +43,15 @@ final class PollCalls {
 
   private final NamespaceDirectory directory;
   private final Matcher matcher;
+  private final WorkerRegistry workers;
   private final NodeClock clock;
   private volatile boolean isRefusingPolls;
 
-  PollCalls(NamespaceDirectory directory, Matcher matcher, NodeClock clock) {
+  PollCalls(
+      NamespaceDirectory directory, Matcher matcher, WorkerRegistry workers, NodeClock clock) {
     this.directory = directory;
     this.matcher = matcher;
+    this.workers = workers;
     this.clock = clock;
   }
 
@@ -109,7 +114,11 @@ final class PollCalls {
     String namespaceId = directory.getByName(request.getNamespace()).getId();
     QueueKey stickyQueue = QueueKey.forWorkflowTasks(namespaceId, request.getStickyTaskQueue());
     matcher.endPolls(stickyQueue, request.getIdentity());
-    return completedFuture(ShutdownWorkerResponse.getDefaultInstance());
+    List<WorkerHeartbeat> heartbeats =
+        request.hasWorkerHeartbeat() ? List.of(request.getWorkerHeartbeat()) : List.of();
+    return workers
+        .recordHeartbeats(request.getNamespace(), heartbeats)
+        .thenApply(stored -> ShutdownWorkerResponse.getDefaultInstance());
   }
 
   private CompletableFuture<DescribeTaskQueueResponse> describeQueue(

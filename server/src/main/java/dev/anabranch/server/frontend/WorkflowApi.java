@@ -33,7 +33,9 @@ public final class WorkflowApi {
     matcher = new Matcher(runtime, topology, transport, groupRouter, authority);
     endpoint = new WorkflowEndpoint(partitionHost, matcher, directory, runtime);
     router = new WorkflowRouter(runtime, topology, groupRouter, directory, authority, matcher);
-    pollCalls = new PollCalls(directory, matcher, runtime.getClock());
+    WorkerRegistry workers = new WorkerRegistry(runtime, topology, transport, directory);
+    workers.registerHandlers(dispatcher);
+    pollCalls = new PollCalls(directory, matcher, workers, runtime.getClock());
     pollCalls.registerHandlers(dispatcher);
     new ExecutionCalls(router).registerHandlers(dispatcher);
     new WorkflowTaskCalls(router, matcher).registerHandlers(dispatcher);
