@@ -79,7 +79,7 @@ final class Activator {
     logs.listLogs(namespaceId).forEach(earlier -> activation.addWatermarks(earlier.getStaged()));
     LogEntry entry =
         LogEntry.newBuilder().setTimestampMillis(nowMillis).setActivation(activation).build();
-    logs.getOrCreateLog(namespaceId, version).append(entry, entry.toByteString());
+    logs.getOrCreateLog(namespaceId, version).appendActivation(entry);
   }
 
   /** Returns whether nothing more is expected from {@code peer}. */

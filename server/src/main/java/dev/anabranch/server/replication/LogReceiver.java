@@ -1,11 +1,11 @@
 package dev.anabranch.server.replication;
 
-import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.replication.LogEntry;
 import dev.anabranch.protocol.replication.LogSegment;
 import dev.anabranch.protocol.replication.ShipResponse;
+import dev.anabranch.protocol.transition.Transition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -43,13 +43,8 @@ final class LogReceiver {
     if (waitingSegments.size() >= MAX_WAITING_SEGMENTS) {
       return respond(ShipResponse.newBuilder());
     }
-    ReceivedSegment received = new ReceivedSegment(segment, parseEntries(segment));
-    sink.prefetch(
-        log.getNamespaceId(),
-        received.entries.stream()
-            .filter(LogEntry::hasTransition)
-            .map(LogEntry::getTransition)
-            .toList());
+    ReceivedSegment received = new ReceivedSegment(segment, parseTransitions(segment));
+    sink.prefetch(log.getNamespaceId(), received.transitions);
     waitingSegments.add(received);
     waitingSegments.sort(Comparator.comparingLong(ReceivedSegment::getFirstSequence));
     // In a task of its own, an exception from the sink halts the node instead of failing the call.
@@ -75,7 +70,7 @@ final class LogReceiver {
       if (nextIndex < 0) {
         return;
       }
-      if (nextIndex >= received.entries.size()) {
+      if (nextIndex >= received.segment.getEntriesCount()) {
         finish(received, false);
       } else {
         storeEntry(received, (int) nextIndex);
@@ -84,14 +79,14 @@ final class LogReceiver {
   }
 
   private void storeEntry(ReceivedSegment received, int index) {
-    LogEntry entry = received.entries.get(index);
-    TransitionSink.StoreResult result =
-        entry.hasTransition()
-            ? sink.store(log.getNamespaceId(), entry.getTransition())
-            : new TransitionSink.StoreResult.Stored();
-    switch (result) {
-      case TransitionSink.StoreResult.Stored _ ->
-          log.append(entry, received.segment.getEntries(index));
+    LogEntry entry = received.segment.getEntries(index);
+    if (entry.hasActivation()) {
+      log.appendActivation(entry);
+      return;
+    }
+    Transition transition = received.getTransition(index);
+    switch (sink.store(log.getNamespaceId(), transition)) {
+      case TransitionSink.StoreResult.Stored _ -> log.appendTransition(entry, transition);
       case TransitionSink.StoreResult.ParentMissing _ -> finish(received, true);
       case TransitionSink.StoreResult.Deferred(CompletableFuture<?> ready) -> {
         isDeferred = true;
@@ -119,39 +114,46 @@ final class LogReceiver {
     return session.leader().awaitCommit().thenApply(committed -> response.build());
   }
 
-  private List<LogEntry> parseEntries(LogSegment segment) {
-    List<LogEntry> entries = new ArrayList<>(segment.getEntriesCount());
+  /** The first entry of a log is its activation, and every other one is a transition. */
+  private List<Transition> parseTransitions(LogSegment segment) {
+    List<Transition> transitions = new ArrayList<>(segment.getEntriesCount());
     long sequence = OriginLog.getFirstSequence(segment);
-    for (ByteString encodedEntry : segment.getEntriesList()) {
-      LogEntry entry = MessageCodec.parse(LogEntry.parser(), encodedEntry);
-      TransitionId id = entry.getTransition().getId();
-      boolean isValid =
-          sequence == 1
-              ? entry.hasActivation()
-              : id.getFailoverVersion() == log.getVersion() && id.getOriginSequence() == sequence;
-      if (!isValid) {
-        throw MessageCodec.createMalformedError(
-            "entry %d of version %d has another ID or kind".formatted(sequence, log.getVersion()));
+    for (LogEntry entry : segment.getEntriesList()) {
+      if (sequence > 1 || !entry.hasActivation()) {
+        Transition transition = MessageCodec.parse(Transition.parser(), entry.getTransition());
+        TransitionId id = transition.getId();
+        if (sequence <= 1
+            || id.getFailoverVersion() != log.getVersion()
+            || id.getOriginSequence() != sequence) {
+          throw MessageCodec.createMalformedError(
+              "entry %d of version %d has another ID or kind"
+                  .formatted(sequence, log.getVersion()));
+        }
+        transitions.add(transition);
       }
-      entries.add(entry);
       sequence++;
     }
-    return entries;
+    return transitions;
   }
 
   /** A segment that waits to be stored. Two senders can deliver equal ones. */
   private static final class ReceivedSegment {
     private final LogSegment segment;
-    private final List<LogEntry> entries;
+    private final List<Transition> transitions;
     private final CompletableFuture<ShipResponse.Builder> outcome = new CompletableFuture<>();
 
-    ReceivedSegment(LogSegment segment, List<LogEntry> entries) {
+    ReceivedSegment(LogSegment segment, List<Transition> transitions) {
       this.segment = segment;
-      this.entries = entries;
+      this.transitions = transitions;
     }
 
     long getFirstSequence() {
       return OriginLog.getFirstSequence(segment);
+    }
+
+    Transition getTransition(int entryIndex) {
+      int activationCount = segment.getEntriesCount() - transitions.size();
+      return transitions.get(entryIndex - activationCount);
     }
   }
 }

@@ -167,7 +167,7 @@ final class LogShipper {
       ShipRequest request =
           ShipRequest.newBuilder()
               .setNamespaceId(log.getNamespaceId())
-              .setCompressedSegment(MessageCodec.compress(segment))
+              .setCompressedSegment(log.compress(segment))
               .build();
       session.continueWith(
           session.callPeer(peer.getSite(), ReplicationMethods.SHIP, request, CALL_TIMEOUT),

@@ -20,8 +20,9 @@ import java.util.function.Consumer;
  * the same at every site. A site stores a prefix of it, and trims what all sites have.
  *
  * <p>The entries of one proposal are one row, so the log adds one key per commit and its watermark
- * needs no row of its own. An entry commits with the transition that it carries, or after it. Only
- * committed entries are readable, so a sequence that another site has seen is never issued again.
+ * needs no row of its own. The row only names each transition, which commits with it, or before it.
+ * Only committed entries are readable, so a sequence that another site has seen is never issued
+ * again.
  */
 final class OriginLog {
   private static final int MAX_TAIL_BYTES = 512 << 10;
@@ -29,9 +30,10 @@ final class OriginLog {
   private final ReplicationSession session;
   private final String namespaceId;
   private final Consumer<OriginLog> commitListener;
-  private final List<ByteString> unsealedEntries = new ArrayList<>();
+  private final List<UnsealedEntry> unsealedEntries = new ArrayList<>();
   private final Deque<LogSegment> tail = new ArrayDeque<>();
   private long tailBytes;
+  private CompressedSegment lastCompressed = new CompressedSegment(0, 0, ByteString.EMPTY);
   private LogDescriptor descriptor;
   private Watermark staged;
   private Watermark committed;
@@ -80,23 +82,16 @@ final class OriginLog {
     return Math.max(session.getWallClockMillis(), staged.getCompleteThroughMillis());
   }
 
-  /** Stages the next entry. {@code encodedEntry} is the serialized {@code entry}. */
-  void append(LogEntry entry, ByteString encodedEntry) {
-    if (unsealedEntries.isEmpty()) {
-      session.leader().beforeProposal(this::sealSegment);
-    }
-    unsealedEntries.add(encodedEntry);
-    staged =
-        staged.toBuilder()
-            .setSequence(staged.getSequence() + 1)
-            .setEventCount(staged.getEventCount() + countEvents(entry.getTransition()))
-            .setByteCount(staged.getByteCount() + encodedEntry.size())
-            .setCompleteThroughMillis(
-                Math.max(staged.getCompleteThroughMillis(), entry.getTimestampMillis()))
-            .build();
-    if (entry.hasActivation()) {
-      storeDescriptor(descriptor.toBuilder().setActivation(entry.getActivation()).build());
-    }
+  /** Stages the first entry. */
+  void appendActivation(LogEntry entry) {
+    append(entry, entry, 0);
+    storeDescriptor(descriptor.toBuilder().setActivation(entry.getActivation()).build());
+  }
+
+  /** Stages the next entry, which holds the serialized {@code transition}. */
+  void appendTransition(LogEntry entry, Transition transition) {
+    LogEntry reference = entry.toBuilder().setWorkflowId(transition.getWorkflowId()).build();
+    append(entry, reference, countEvents(transition));
   }
 
   /** Notes the origin's report that its log ended at {@code originEnd} at the time given there. */
@@ -140,14 +135,14 @@ final class OriginLog {
    * {@code maxBytes}. The result starts later, or is empty, if that segment has been trimmed.
    */
   CompletableFuture<LogSegment> read(long firstSequence, int maxBytes) {
-    SegmentMerger merger = new SegmentMerger(maxBytes);
+    SegmentReader segments = new SegmentReader(maxBytes);
     if (!tail.isEmpty() && getFirstSequence(tail.getFirst()) <= firstSequence) {
       for (LogSegment segment : tail) {
-        if (segment.getEnd().getSequence() >= firstSequence && !merger.add(segment)) {
+        if (segment.getEnd().getSequence() >= firstSequence && !segments.addSegment(segment)) {
           break;
         }
       }
-      return CompletableFuture.completedFuture(merger.merged.build());
+      return CompletableFuture.completedFuture(segments.buildSegment());
     }
     byte[] startKey = buildKey(firstSequence);
     byte[] endKey = buildKey(committed.getSequence() + 1);
@@ -158,9 +153,24 @@ final class OriginLog {
               reader.scan(
                   startKey,
                   endKey,
-                  (key, value) -> merger.add(MessageCodec.parse(LogSegment.parser(), value)));
-              return merger.merged.build();
-            });
+                  (key, value) ->
+                      segments.addStoredSegment(
+                          reader, namespaceId, MessageCodec.parse(LogSegment.parser(), value)));
+              return segments;
+            })
+        .thenApply(this::finishRead);
+  }
+
+  /** Compresses {@code segment}. Both peers usually need the same one, so the last is cached. */
+  ByteString compress(LogSegment segment) {
+    long firstSequence = getFirstSequence(segment);
+    long lastSequence = segment.getEnd().getSequence();
+    if (lastCompressed.firstSequence() != firstSequence
+        || lastCompressed.lastSequence() != lastSequence) {
+      lastCompressed =
+          new CompressedSegment(firstSequence, lastSequence, MessageCodec.compress(segment));
+    }
+    return lastCompressed.bytes();
   }
 
   /** Drops the cached segments that end at or before {@code sequence}. */
@@ -171,20 +181,49 @@ final class OriginLog {
     }
   }
 
+  private void append(LogEntry entry, LogEntry storedEntry, int eventCount) {
+    if (unsealedEntries.isEmpty()) {
+      session.leader().beforeProposal(this::sealSegment);
+    }
+    unsealedEntries.add(new UnsealedEntry(entry, storedEntry));
+    staged =
+        staged.toBuilder()
+            .setSequence(staged.getSequence() + 1)
+            .setEventCount(staged.getEventCount() + eventCount)
+            .setByteCount(staged.getByteCount() + entry.getSerializedSize())
+            .setCompleteThroughMillis(
+                Math.max(staged.getCompleteThroughMillis(), entry.getTimestampMillis()))
+            .build();
+  }
+
+  /** A site that still needs a purged transition gets a full copy, as if it had been trimmed. */
+  private LogSegment finishRead(SegmentReader segments) {
+    Watermark unreadable = segments.getUnreadableThrough();
+    if (unreadable != null
+        && unreadable.getSequence() > descriptor.getTrimmedThrough().getSequence()) {
+      trim(unreadable);
+    }
+    return segments.buildSegment();
+  }
+
   private void sealSegment() {
     if (unsealedEntries.isEmpty()) {
       return;
     }
-    LogSegment segment =
-        LogSegment.newBuilder().setEnd(staged).addAllEntries(unsealedEntries).build();
+    LogSegment.Builder shipped = LogSegment.newBuilder().setEnd(staged);
+    LogSegment.Builder stored = LogSegment.newBuilder().setEnd(staged);
+    for (UnsealedEntry entry : unsealedEntries) {
+      shipped.addEntries(entry.shipped());
+      stored.addEntries(entry.stored());
+    }
     unsealedEntries.clear();
     NamespaceRecord namespace = session.context().directory().findById(namespaceId);
     if (namespace != null && !namespace.getReplicated()) {
       storeDescriptor(descriptor.toBuilder().setTrimmedThrough(staged).build());
     } else {
-      session.leader().put(buildKey(staged.getSequence()), segment.toByteArray());
+      session.leader().put(buildKey(staged.getSequence()), stored.build().toByteArray());
     }
-    session.runAfterCommit(() -> handleCommit(segment));
+    session.runAfterCommit(() -> handleCommit(shipped.build()));
   }
 
   private void handleCommit(LogSegment segment) {
@@ -223,20 +262,7 @@ final class OriginLog {
     return eventCount;
   }
 
-  /** Concatenates consecutive segments. */
-  private static final class SegmentMerger {
-    private final LogSegment.Builder merged = LogSegment.newBuilder();
-    private long remainingBytes;
+  private record UnsealedEntry(LogEntry shipped, LogEntry stored) {}
 
-    SegmentMerger(int maxBytes) {
-      this.remainingBytes = maxBytes;
-    }
-
-    /** Returns whether there is room for another segment. */
-    boolean add(LogSegment segment) {
-      merged.addAllEntries(segment.getEntriesList()).setEnd(segment.getEnd());
-      remainingBytes -= segment.getSerializedSize();
-      return remainingBytes > 0;
-    }
-  }
+  private record CompressedSegment(long firstSequence, long lastSequence, ByteString bytes) {}
 }

@@ -88,9 +88,9 @@ final class PartitionWriteGate implements WriteGate {
     LogEntry entry =
         LogEntry.newBuilder()
             .setTimestampMillis(log.getNextTimestampMillis())
-            .setTransition(transition)
+            .setTransition(transition.toByteString())
             .build();
-    log.append(entry, entry.toByteString());
+    log.appendTransition(entry, transition);
   }
 
   @Override

@@ -98,7 +98,13 @@ final class PeerSite {
   }
 
   Settlement getSettlement(String namespaceId, TransitionId id) {
-    if (Watermarks.contains(coveredWatermarks.getWatermarks(namespaceId), id)) {
+    List<OriginLog> namespaceLogs = logs.listLogs(namespaceId);
+    // A purge also frees stranded transitions, which the log must first have shipped.
+    boolean hasEarlierLogs =
+        namespaceLogs.stream()
+            .limit(Math.max(0, namespaceLogs.size() - 1))
+            .allMatch(log -> getShipper(log).isCaughtUp());
+    if (hasEarlierLogs && Watermarks.contains(coveredWatermarks.getWatermarks(namespaceId), id)) {
       return Settlement.ALL_SITES;
     }
     return reachability == Reachability.UNREACHABLE
