@@ -31,14 +31,14 @@ final class ThreadedEventLoop implements EventLoop {
   private final TimerHeap<Timer> timers = new TimerHeap<>();
   private final AtomicBoolean isParked = new AtomicBoolean();
   private final Thread thread;
-  private final long minCycleNanos;
+  private final CyclePacer pacer;
   private volatile boolean isStopped;
 
   /**
    * An exception that escapes a task ends the thread and goes to its uncaught-exception handler.
    */
-  ThreadedEventLoop(Thread.Builder threadBuilder, Duration minCycle) {
-    this.minCycleNanos = minCycle.toNanos();
+  ThreadedEventLoop(Thread.Builder threadBuilder, CyclePacer pacer) {
+    this.pacer = pacer;
     this.thread = threadBuilder.unstarted(this::runLoop);
   }
 
@@ -105,8 +105,7 @@ final class ThreadedEventLoop implements EventLoop {
     long cycleStartNanos = System.nanoTime();
     while (!isStopped) {
       if (runDueTimers() + runTasks() == 0) {
-        LockSupport.parkNanos(
-            minCycleNanos == 0 ? 0 : cycleStartNanos + minCycleNanos - System.nanoTime());
+        LockSupport.parkNanos(pacer.finishCycle(cycleStartNanos, System.nanoTime()));
         parkUntilNextEvent();
         cycleStartNanos = System.nanoTime();
       }

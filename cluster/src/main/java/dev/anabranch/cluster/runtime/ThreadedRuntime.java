@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
  * thread, because an interrupt closes the file channel that the thread is using.
  */
 public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
+  private static final Duration LOADED_LOOP_CYCLE = Duration.ofMillis(1);
   private static final Logger logger = LoggerFactory.getLogger(ThreadedRuntime.class);
   private static final Duration IDLE_THREAD_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
@@ -42,9 +43,9 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   /**
    * The thread counts of a node.
    *
-   * @param minLoopCycle the least time between two wake-ups of a data loop. Zero is the default,
-   *     since a cycle adds up to its length to each request. Set about 1 ms when many nodes share
-   *     few cores, where wake-ups dominate the CPU time. See journal/runtime.md.
+   * @param minLoopCycle the least time between two wake-ups of a lightly loaded data loop. Zero is
+   *     the default, since a cycle adds up to its length to each request. Set about 1 ms when many
+   *     nodes share few cores, where wake-ups dominate the CPU time. See journal/runtime.md.
    */
   public record Settings(int dataLoopCount, int backgroundThreadCount, Duration minLoopCycle) {
     public Settings {
@@ -67,10 +68,11 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
     this.meterRegistry = meterRegistry;
     this.haltHandler = haltHandler;
     this.backgroundPool = createBackgroundPool(settings.backgroundThreadCount());
-    this.controlLoop = startLoop("control", Duration.ZERO);
+    this.controlLoop = startLoop("control", Duration.ZERO, Duration.ZERO);
     this.dataLoops =
         IntStream.range(0, settings.dataLoopCount())
-            .mapToObj(index -> startLoop("data-" + index, settings.minLoopCycle()))
+            .mapToObj(
+                index -> startLoop("data-" + index, settings.minLoopCycle(), LOADED_LOOP_CYCLE))
             .toList();
   }
 
@@ -107,7 +109,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
 
   @Override
   public Executor createSerialExecutor(String name) {
-    return startLoop(name, Duration.ZERO);
+    return startLoop(name, Duration.ZERO, Duration.ZERO);
   }
 
   @Override
@@ -143,8 +145,9 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
     backgroundPool.shutdown();
   }
 
-  private EventLoop startLoop(String name, Duration minCycle) {
-    ThreadedEventLoop loop = new ThreadedEventLoop(createThreadBuilder().name(name), minCycle);
+  private EventLoop startLoop(String name, Duration minCycle, Duration loadedCycle) {
+    CyclePacer pacer = new CyclePacer(minCycle, loadedCycle, System.nanoTime());
+    ThreadedEventLoop loop = new ThreadedEventLoop(createThreadBuilder().name(name), pacer);
     Gauge.builder("anabranch.runtime.queued.tasks", loop::getQueuedTaskCount)
         .tag("executor", name)
         .register(meterRegistry);
