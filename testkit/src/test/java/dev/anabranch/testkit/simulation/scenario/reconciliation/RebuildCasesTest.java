@@ -109,8 +109,7 @@ class RebuildCasesTest extends ThreeSiteFixture {
                     .setSequence(lastId.getOriginSequence()));
     transitions.forEach(
         transition ->
-            segment.addEntries(
-                LogEntry.newBuilder().setTransition(transition).build().toByteString()));
+            segment.addEntries(LogEntry.newBuilder().setTransition(transition.toByteString())));
     ShipRequest request =
         ShipRequest.newBuilder()
             .setNamespaceId(scenario.getLedger().getTree(WORKFLOW_ID).getKey().namespaceId())
