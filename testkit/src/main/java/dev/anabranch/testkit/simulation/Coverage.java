@@ -77,6 +77,7 @@ public final class Coverage {
         winners,
         record -> record.getEvent().hasWorkflowExecutionUpdateCompletedEventAttributes());
     countRecords("history.runs-deleted", winners, TransitionRecord::hasRunDeleted);
+    addCount("history.scheduled-workflows", tree.getWorkflowId().contains("-schedule-") ? 1 : 0);
     countRecords("history.steps", winners, TransitionRecord::hasStep);
     countRecords("history.steps-salvaged", winners, record -> record.getStep().getSalvaged());
     countRecords("history.inputs", winners, TransitionRecord::hasInput);

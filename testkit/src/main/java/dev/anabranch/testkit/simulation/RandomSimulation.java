@@ -144,6 +144,7 @@ public final class RandomSimulation {
   private static List<WorkflowTree> findOpenTrees(Scenario scenario) {
     return scenario.getLedger().getTrees().stream()
         .filter(tree -> tree.getWinningTip().isOpen())
+        .filter(tree -> requireNonNull(tree.getWinningTip().findLastEvent()).isScripted())
         .toList();
   }
 }

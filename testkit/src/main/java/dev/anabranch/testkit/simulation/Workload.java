@@ -1,5 +1,6 @@
 package dev.anabranch.testkit.simulation;
 
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getCreateScheduleMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getListWorkflowExecutionsMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getQueryWorkflowMethod;
@@ -42,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class Workload {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(4);
   private static final int MAX_ATTEMPT_COUNT = 4;
+  private static final int SCHEDULE_ACTION_COUNT = 3;
   private static final RetryPolicy RETRY_POLICY =
       RetryPolicy.newBuilder().setMaximumAttempts(2).build();
 
@@ -70,7 +72,8 @@ final class Workload {
     CANCEL(1, false),
     TERMINATE(2, false),
     RESET(2, false),
-    DELETE(2, false);
+    DELETE(2, false),
+    CREATE_SCHEDULE(1, false);
 
     private final int weight;
     private final boolean isAlwaysEnabled;
@@ -148,6 +151,14 @@ final class Workload {
       case TERMINATE ->
           sendWrite(getTerminateWorkflowExecutionMethod(), requests.createTerminate(workflowId));
       case RESET -> resetWorkflow(workflowId);
+      case CREATE_SCHEDULE ->
+          sendWrite(
+              getCreateScheduleMethod(),
+              requests.createSchedule(
+                  workflowId + "-schedule",
+                  drawInput(),
+                  Duration.ofSeconds(random.nextInt(1, 5)),
+                  SCHEDULE_ACTION_COUNT));
       case DELETE ->
           sendWrite(
               getDeleteWorkflowExecutionMethod(), requests.createDelete(drawExecution(workflowId)));

@@ -7,11 +7,13 @@ import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.common.v1.WorkflowType;
 import io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage;
 import io.temporal.api.query.v1.WorkflowQuery;
+import io.temporal.api.schedule.v1.Schedule;
 import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.update.v1.Input;
 import io.temporal.api.update.v1.Meta;
 import io.temporal.api.update.v1.Request;
 import io.temporal.api.update.v1.WaitPolicy;
+import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
 import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
@@ -24,6 +26,7 @@ import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
+import java.time.Duration;
 
 /**
  * Creates the client requests of one namespace. Each has a new request ID, so sending the same
@@ -154,6 +157,31 @@ public final class RequestFactory {
         .setExecution(createExecution(workflowId, ""))
         .setQuery(WorkflowQuery.newBuilder().setQueryType("signals"))
         .build();
+  }
+
+  /** The schedule starts {@code actionCount} workflows whose IDs begin with {@code scheduleId}. */
+  public CreateScheduleRequest createSchedule(
+      String scheduleId, Payloads input, Duration interval, int actionCount) {
+    var request =
+        CreateScheduleRequest.newBuilder()
+            .setNamespace(namespace)
+            .setScheduleId(scheduleId)
+            .setRequestId(createRequestId());
+    Schedule.Builder schedule = request.getScheduleBuilder();
+    schedule
+        .getSpecBuilder()
+        .addIntervalBuilder()
+        .setInterval(Durations.fromMillis(interval.toMillis()));
+    schedule.getStateBuilder().setLimitedActions(true).setRemainingActions(actionCount);
+    schedule
+        .getActionBuilder()
+        .getStartWorkflowBuilder()
+        .setWorkflowId(scheduleId)
+        .setWorkflowType(WORKFLOW_TYPE)
+        .setTaskQueue(TASK_QUEUE)
+        .setWorkflowTaskTimeout(WORKFLOW_TASK_TIMEOUT)
+        .setInput(input);
+    return request.build();
   }
 
   public ListWorkflowExecutionsRequest createList() {

@@ -3,8 +3,10 @@ package dev.anabranch.testkit.simulation.invariant;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
+import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.testkit.simulation.ledger.WorkflowTree;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import java.util.List;
 import java.util.Map;
@@ -29,5 +31,7 @@ public record FinalState(List<WorkflowTree> trees, List<SiteState> sites) {
       DescribeNamespaceResponse description,
       Map<String, List<HistoryEvent>> histories,
       Map<String, DescribeWorkflowExecutionResponse> descriptions,
+      List<WorkflowExecutionInfo> listedRuns,
+      List<RollbackRecord> rollbacks,
       Map<NodeId, KeyValueReader> stores) {}
 }

@@ -86,7 +86,8 @@ final class SignalDeliveryInvariant implements Invariant {
         boolean isFirstInRun = runPayloads.add(payload);
         boolean isFirstOnBranch = deliveredPayloads.add(payload);
         verify(
-            payload.isEmpty() || (isFirstInRun && (isFirstOnBranch || isReset(event))),
+            payload.isEmpty()
+                || (isFirstInRun && (isFirstOnBranch || event.getTransition().isReset())),
             "%s delivers the signal %s twice",
             event,
             payload);
@@ -126,11 +127,6 @@ final class SignalDeliveryInvariant implements Invariant {
             input.getInputId());
       }
     }
-  }
-
-  private static boolean isReset(RunEvent event) {
-    return event.getTransition().getRecords().stream()
-        .anyMatch(record -> !record.getRunStarted().getBaseRunId().isEmpty());
   }
 
   private static List<TransitionRecord> getRecords(Collection<StoredTransition> transitions) {

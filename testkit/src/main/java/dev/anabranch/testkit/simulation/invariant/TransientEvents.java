@@ -29,8 +29,13 @@ final class TransientEvents {
             && lastStoredEvent.getEventById(event.getEventId()).getEvent().equals(event))) {
       return false;
     }
+    // A history response marks a transient event with a negative task ID.
+    HistoryEvent unmarkedEvent =
+        event.getTaskId() < 0 ? event.toBuilder().clearTaskId().build() : event;
     return lastStoredEvent.getTransition().getTree().getTransitions().stream()
         .flatMap(transition -> transition.getRecords().stream())
-        .anyMatch(record -> record.hasTransientEvent() && record.getTransientEvent().equals(event));
+        .anyMatch(
+            record ->
+                record.hasTransientEvent() && record.getTransientEvent().equals(unmarkedEvent));
   }
 }

@@ -42,11 +42,6 @@ public final class PartitionRows {
         && getPartitionIndex(storeKey) >= 0;
   }
 
-  /** Returns whether the key continues after the byte that names its table. */
-  public static boolean hasKeyFields(byte[] storeKey) {
-    return storeKey.length > PREFIX_BYTES + 1;
-  }
-
   /** Returns a parser that is positioned after the table's byte. */
   static KeyParser parseKey(byte[] storeKey) {
     return new KeyParser(Arrays.copyOfRange(storeKey, PREFIX_BYTES + 1, storeKey.length));

@@ -2,6 +2,7 @@ package dev.anabranch.testkit.simulation.ledger;
 
 import com.google.common.base.Verify;
 import com.google.common.hash.Hashing;
+import dev.anabranch.testkit.simulation.client.RequestFactory;
 import dev.anabranch.testkit.simulation.client.TextPayloads;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.ArrayList;
@@ -80,6 +81,15 @@ public final class RunEvent {
         .map(signal -> signal.getWorkflowExecutionSignaledEventAttributes().getInput())
         .map(TextPayloads::decodeText)
         .toList();
+  }
+
+  /** Returns whether the run is a scripted workflow, and not a job of the server. */
+  public boolean isScripted() {
+    return getEventById(1)
+        .event
+        .getWorkflowExecutionStartedEventAttributes()
+        .getWorkflowType()
+        .equals(RequestFactory.WORKFLOW_TYPE);
   }
 
   public boolean closesRun() {

@@ -113,6 +113,11 @@ public final class StoredTransition {
     return lastEvent != null && !lastEvent.closesRun();
   }
 
+  public boolean isReset() {
+    return getRecords().stream()
+        .anyMatch(record -> !record.getRunStarted().getBaseRunId().isEmpty());
+  }
+
   /** Returns the transitions from the root to this one. */
   public List<StoredTransition> getBranch() {
     List<StoredTransition> branch = new ArrayList<>();

@@ -59,7 +59,14 @@ final class FinalStateReader {
     site.getNodes().stream()
         .filter(SimulatedNode::isReady)
         .forEach(node -> stores.put(node.getNodeId(), node.getMachine().getDisk().getRows()));
-    return new FinalState.SiteState(site.getName(), description, histories, descriptions, stores);
+    return new FinalState.SiteState(
+        site.getName(),
+        description,
+        histories,
+        descriptions,
+        client.listRuns(),
+        client.listRollbacks(),
+        stores);
   }
 
   private static List<String> getRunIds(WorkflowTree tree) {

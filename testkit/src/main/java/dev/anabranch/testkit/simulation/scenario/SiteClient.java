@@ -7,8 +7,10 @@ import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DescribeNamespaceRequest;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
+import dev.anabranch.protocol.admin.ListRollbacksRequest;
 import dev.anabranch.protocol.admin.SiteRole;
 import dev.anabranch.protocol.namespace.FailoverRecord;
+import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.testkit.simulation.client.ApiChannel;
 import dev.anabranch.testkit.simulation.client.HistoryPages;
 import dev.anabranch.testkit.simulation.client.RequestFactory;
@@ -20,10 +22,12 @@ import dev.anabranch.testkit.simulation.worker.WorkerContext;
 import io.grpc.MethodDescriptor;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -33,6 +37,7 @@ import java.util.function.Supplier;
  * {@link ApiException}. All methods but {@link #callOnce} retry as an SDK does.
  */
 public final class SiteClient {
+  private static final int LIST_PAGE_SIZE = 20;
   private static final Duration LONG_CALL_TIMEOUT = Duration.ofSeconds(70);
   private static final Duration POLLING_INTERVAL = Duration.ofMillis(100);
 
@@ -120,6 +125,33 @@ public final class SiteClient {
         awaitEvents(workflowId, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED, 1).getLast();
     return TextPayloads.decodeText(
         lastEvent.getWorkflowExecutionCompletedEventAttributes().getResult());
+  }
+
+  public List<WorkflowExecutionInfo> listRuns() {
+    List<WorkflowExecutionInfo> runs = new ArrayList<>();
+    var request = requests.createList().toBuilder().setPageSize(LIST_PAGE_SIZE);
+    do {
+      var page = call(WorkflowServiceGrpc.getListWorkflowExecutionsMethod(), request.build());
+      runs.addAll(page.getExecutionsList());
+      request.setNextPageToken(page.getNextPageToken());
+    } while (!request.getNextPageToken().isEmpty());
+    return runs;
+  }
+
+  public List<RollbackRecord> listRollbacks() {
+    List<RollbackRecord> rollbacks = new ArrayList<>();
+    var request =
+        ListRollbacksRequest.newBuilder()
+            .setNamespace(requests.getNamespace())
+            .setPageSize(LIST_PAGE_SIZE);
+    while (true) {
+      var page = call(AdminServiceGrpc.getListRollbacksMethod(), request.build());
+      rollbacks.addAll(page.getRollbacksList());
+      if (!page.getHasMore()) {
+        return rollbacks;
+      }
+      request.setCursor(page.getCursor());
+    }
   }
 
   /** Returns the site's role, lag and windows, with the status of each partition. */
