@@ -35,6 +35,14 @@ Writing to the parent under the new version would make that tail lose, but it wo
 no reason. Instead the result stays in the outbox while the parent has not been written under the current version, has
 not closed, and its partition's lag window is open. `resultWaitsForAParentWhoseInitiationArrivesLate` covers it.
 
+The simulator then found the mirror image, which this reasoning had missed. The parent closes, its policy terminates the
+child, and the closed parent drops the result. The close rolls back but the termination does not, and the parent waits for
+ever. A message that has no effect only because of state that can roll back is therefore recorded as a refused input, and
+is confirmed like any other. Re-injection delivers it if the winning branch wants it.
+
+The simulator also found that resending a start could create a deleted child again under its old run ID. The start is now
+an input at the child, and after a reset it can only adopt.
+
 ## A child of the losing branch
 
 Terminating it at the branch switch would break adoption, because the winner may be about to start the same child. The

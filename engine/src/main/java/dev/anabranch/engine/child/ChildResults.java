@@ -43,7 +43,7 @@ public final class ChildResults {
     Outbox.enqueueMessage(
         decision,
         WorkflowMessage.newBuilder()
-            .setId(MessageIds.forChildResult(startMessageId))
+            .setId(MessageIds.forChildResult(run))
             .setTarget(run.getStart().getParentWorkflowExecution())
             .setChildMessageId(startMessageId)
             .setChildResultEvent(

@@ -2,6 +2,7 @@ package dev.anabranch.engine.message;
 
 import com.google.common.hash.Hasher;
 import dev.anabranch.engine.state.Fingerprints;
+import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunStateOrBuilder;
 import dev.anabranch.protocol.transition.Lineage;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -47,12 +48,12 @@ public final class MessageIds {
     return UUID.nameUUIDFromBytes(hasher.hash().asBytes()).toString();
   }
 
-  /** The ID of the message with the result of the child that {@code startMessageId} started. */
-  public static String forChildResult(String startMessageId) {
-    return startMessageId + "/result";
+  /** A child that is reset or rolled back closes again, and that result is another message. */
+  public static String forChildResult(RunState child) {
+    return child.getRunId() + "/result/" + child.getCloseEvent().getVersion();
   }
 
-  /** The ID of the message that applies the parent-close policy to that child. */
+  /** The ID of the message that applies the parent-close policy to a child. */
   public static String forParentClose(String startMessageId) {
     return startMessageId + "/close";
   }

@@ -1,5 +1,7 @@
 package dev.anabranch.engine.message;
 
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
+
 import dev.anabranch.engine.child.ChildResults;
 import dev.anabranch.engine.child.ChildStartHandler;
 import dev.anabranch.engine.run.CancelHandler;
@@ -14,6 +16,7 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.MessageReply.Outcome;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.history.v1.HistoryEvent;
 
@@ -28,13 +31,11 @@ public final class MessageReceiver {
    */
   public static MessageReply receiveMessage(
       Decision decision, WorkflowMessage message, boolean isDuplicate) {
-    InputReceipt.Builder receipt =
-        InputReceipt.newBuilder().setInputId(InputIds.forMessage(message.getId()));
+    InputReceipt.Builder receipt = createReceipt(message);
     return switch (message.getBodyCase()) {
       case CHILD_START ->
           ChildStartHandler.startChild(decision, message, receipt.build(), isDuplicate);
       case CHILD_RESULT_EVENT -> {
-        receipt.setChildMessageId(message.getChildMessageId());
         boolean isAwaited =
             ChildResults.deliverResult(decision, message.getChildResultEvent(), receipt.build());
         yield toReply(
@@ -48,6 +49,30 @@ public final class MessageReceiver {
     };
   }
 
+  /**
+   * Records a child's result that the parent does not wait for. If the parent rolls back to where
+   * it does, re-injection delivers the result.
+   */
+  public static void recordUnawaitedResult(Decision decision, WorkflowMessage message) {
+    recordRefusal(decision, message.getChildResultEvent(), createReceipt(message));
+  }
+
+  private static InputReceipt.Builder createReceipt(WorkflowMessage message) {
+    InputReceipt.Builder receipt =
+        InputReceipt.newBuilder().setInputId(InputIds.forMessage(message.getId()));
+    return message.hasChildResultEvent()
+        ? receipt.setChildMessageId(message.getChildMessageId())
+        : receipt;
+  }
+
+  private static void recordRefusal(
+      Decision decision, HistoryEvent event, InputReceipt.Builder receipt) {
+    decision.appendRecord(
+        TransitionRecord.newBuilder()
+            .setUndeliveredEvent(event)
+            .setInput(receipt.setDisposition(INPUT_DISPOSITION_REFUSED)));
+  }
+
   private static Outcome receiveRequest(
       Decision decision, WorkflowMessage message, InputReceipt.Builder receipt) {
     RunState run = decision.getRun();
@@ -59,12 +84,13 @@ public final class MessageReceiver {
       return receiveSignal(decision, event, receipt.build());
     }
     receipt.setFirstRunId(Runs.getFirstRunId(run));
-    if (event.hasWorkflowExecutionTerminatedEventAttributes()) {
-      if (Runs.isOpen(run)) {
-        TerminateHandler.deliverTermination(decision, event, receipt.build());
-      }
+    if (event.hasWorkflowExecutionTerminatedEventAttributes() && Runs.isOpen(run)) {
+      TerminateHandler.deliverTermination(decision, event, receipt.build());
     } else if (CancelHandler.isCancelable(run)) {
       CancelHandler.deliverCancel(decision, event, receipt.build());
+    } else {
+      // The request takes effect by re-injection if the close rolls back.
+      recordRefusal(decision, event.build(), receipt);
     }
     return Outcome.OUTCOME_ACCEPTED;
   }

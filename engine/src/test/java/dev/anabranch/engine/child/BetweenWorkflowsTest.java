@@ -5,6 +5,7 @@ import static dev.anabranch.engine.testing.Commands.completeRun;
 import static dev.anabranch.engine.testing.Commands.continueAsNew;
 import static dev.anabranch.engine.testing.Commands.signalWorkflow;
 import static dev.anabranch.engine.testing.Commands.startChild;
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
 import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON;
 import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_REQUEST_CANCEL;
 import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE;
@@ -12,6 +13,7 @@ import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTIO
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.testing.TestBranch;
@@ -182,5 +184,19 @@ class BetweenWorkflowsTest {
 
     assertThat(forgottenChild.getTransitions()).isEmpty();
     assertThat(parent.getEventTypes(11)).containsExactly("ChildWorkflowExecutionTerminated");
+  }
+
+  @Test
+  void reinjectsAResultThatReachedAParentWhoseCloseRollsBack() {
+    parent.completeTask(START_CHILD);
+    parent.deliverMessagesTo(child);
+    TestBranch winner = parent.fork();
+    parent.completeTask(completeRun("done"));
+    parent.deliverMessagesTo(child);
+    parent.execute(
+        decision -> MessageReceiver.recordUnawaitedResult(decision, child.getState().getOutbox(0)));
+
+    assertThat(winner.reinjectFrom(parent)).containsExactly(INPUT_DISPOSITION_DELIVERED);
+    assertThat(winner.getEventTypes(8)).containsExactly("ChildWorkflowExecutionTerminated");
   }
 }

@@ -44,52 +44,64 @@ final class MessageDelivery {
   }
 
   CompletableFuture<DeliverMessageResponse> deliverMessage() {
-    CompletableFuture<Optional<RunState>> earlierChild =
-        message.hasChildStart() ? findLastRun(message.getId()) : completedFuture(Optional.empty());
     String inputId = InputIds.forMessage(message.getId());
-    return earlierChild
+    return findAddressedRun()
         .thenCompose(
-            child ->
+            run ->
                 partition.updateWorkflow(
                     key,
                     List.of(inputId),
-                    update -> applyMessage(update.getDecision(), update.hasInput(inputId), child)))
-        .thenCompose(this::checkClosedParent)
+                    update ->
+                        applyMessage(
+                            update.getDecision(),
+                            update.hasInput(inputId),
+                            run.filter(each -> !Runs.isOpen(each)))))
         .thenApply(this::omitReplicatedId);
   }
 
+  /** Reads the child that a start has created before, or the parent run that a result is for. */
+  private CompletableFuture<Optional<RunState>> findAddressedRun() {
+    return switch (message.getBodyCase()) {
+      case CHILD_START -> findLastRun(message.getId());
+      case CHILD_RESULT_EVENT -> findRun(message.getTarget().getRunId());
+      case REQUEST_EVENT, BODY_NOT_SET -> completedFuture(Optional.empty());
+    };
+  }
+
+  /** {@code closedRun} is the result of {@link #findAddressedRun}, if that run is closed. */
   private DeliverMessageResponse.Builder applyMessage(
-      Decision decision, boolean isDuplicate, Optional<RunState> earlierChild) {
+      Decision decision, boolean isDuplicate, Optional<RunState> closedRun) {
     OutboxSender.requireVersion(decision, request.getFailoverVersion());
     // A child that has closed can have given its ID to another chain of runs.
+    boolean isEarlierChild =
+        message.hasChildStart()
+            && closedRun.isPresent()
+            && !ChildStartHandler.isStartedBy(decision.getRun(), message);
     MessageReply reply =
-        earlierChild
-            .filter(child -> !Runs.isOpen(child))
-            .filter(_ -> !ChildStartHandler.isStartedBy(decision.getRun(), message))
-            .map(child -> ChildStartHandler.adoptChild(key.workflowId(), child))
-            .orElseGet(() -> MessageReceiver.receiveMessage(decision, message, isDuplicate));
+        isEarlierChild
+            ? ChildStartHandler.adoptChild(key.workflowId(), closedRun.orElseThrow())
+            : MessageReceiver.receiveMessage(decision, message, isDuplicate);
     var response = DeliverMessageResponse.newBuilder().setReply(reply);
     if (reply.getOutcome() == Outcome.OUTCOME_ACCEPTED) {
       decision.claimVersion();
+      return response.setUnreplicatedId(decision.getState().getTipId());
+    }
+    if (reply.getOutcome() == Outcome.OUTCOME_NOT_FOUND
+        && closedRun.isEmpty()
+        && canReceiveTail(decision)) {
+      return response.setTargetMayBeStranded(true);
+    }
+    if (message.hasChildResultEvent() && decision.getState().hasTipId()) {
+      MessageReceiver.recordUnawaitedResult(decision, message);
       response.setUnreplicatedId(decision.getState().getTipId());
-    } else if (reply.getOutcome() == Outcome.OUTCOME_NOT_FOUND) {
-      long tipVersion = decision.getState().getTipId().getFailoverVersion();
-      response.setTargetMayBeStranded(
-          tipVersion < decision.getFailoverVersion()
-              && partition.getWriteGate().hasOpenLagWindow(key.namespaceId()));
     }
     return response;
   }
 
-  /** No tail can make a parent that has closed wait for a child's result again. */
-  private CompletableFuture<DeliverMessageResponse.Builder> checkClosedParent(
-      DeliverMessageResponse.Builder response) {
-    if (!response.getTargetMayBeStranded() || !message.hasChildResultEvent()) {
-      return completedFuture(response);
-    }
-    return findRun(message.getTarget().getRunId())
-        .thenApply(
-            parent -> response.setTargetMayBeStranded(parent.map(Runs::isOpen).orElse(true)));
+  /** Returns whether transitions of an earlier version can still extend the target's branch. */
+  private boolean canReceiveTail(Decision decision) {
+    return decision.getState().getTipId().getFailoverVersion() < decision.getFailoverVersion()
+        && partition.getWriteGate().hasOpenLagWindow(key.namespaceId());
   }
 
   /** Saves the sender a call and a transition if the namespace has one site. */

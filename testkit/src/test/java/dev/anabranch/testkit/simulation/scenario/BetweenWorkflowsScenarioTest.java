@@ -2,6 +2,7 @@ package dev.anabranch.testkit.simulation.scenario;
 
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_TERMINATED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_EXTERNAL_WORKFLOW_EXECUTION_SIGNALED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
@@ -127,6 +128,22 @@ class BetweenWorkflowsScenarioTest {
     west.awaitEvents(childId, EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED, 1);
     scenario.finish();
     assertThat(countEvents(parentId, EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED)).isZero();
+  }
+
+  @Test
+  void parentWhoseCloseRollsBackLearnsThatItsChildWasTerminated() {
+    startParent(new Step.RunChild(List.of(AWAIT_ARRIVAL)));
+    startChild();
+    scenario.awaitReplication();
+    NetworkFault hold = holdReplicationOf(parentId);
+    east.terminateWorkflow(parentId);
+    east.awaitEvents(childId, EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED, 1);
+    failOver();
+
+    west.awaitEvents(parentId, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_TERMINATED, 1);
+    hold.heal();
+    scenario.finish();
+    assertThat(countEvents(parentId, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_TERMINATED)).isOne();
   }
 
   @Test
