@@ -1,9 +1,9 @@
 package dev.anabranch.cluster.consensus;
 
-import com.google.common.hash.Hashing;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.protocol.consensus.LogEntry;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides when a replica's committed entries are written to its rows.
@@ -20,15 +20,14 @@ final class EntryApplier {
   private final ReplicaLog log;
   private final ReplicaRows rows;
   private final Runnable cycleRequester;
-  private final int phase;
+
   private List<LogEntry> batchEntries = List.of();
   private int pauseCount;
   private boolean isDeferralExpired;
 
   EntryApplier(GroupId group, ReplicaLog log, ReplicaRows rows, Runnable cycleRequester) {
     this.group = group;
-    // The groups of one loop have equally spaced indexes, which the hash spreads over all ticks.
-    phase = Hashing.consistentHash(group.index(), MAX_DEFERRED_TICKS);
+
     this.log = log;
     this.rows = rows;
     this.cycleRequester = cycleRequester;
@@ -43,16 +42,24 @@ final class EntryApplier {
     cycleRequester.run();
   }
 
-  /** The groups of a loop take turns, so that no tick has to apply all of them. */
   void handleTick(long tickNumber) {
-    isDeferralExpired |= (tickNumber + phase) % MAX_DEFERRED_TICKS == 0;
+    isDeferralExpired |= tickNumber % MAX_DEFERRED_TICKS == 0;
   }
 
-  /** Chooses the entries for {@link #applyEntries}. Returns whether there are any. */
-  boolean collectEntries(long commitIndex, boolean isFollowing) {
+  /**
+   * Chooses the entries for {@link #applyEntries}. Returns whether there are any.
+   *
+   * @param followerBudget takes one of the batches that the cycle allows to followers, if any is
+   *     left
+   */
+  boolean collectEntries(long commitIndex, boolean isFollowing, BooleanSupplier followerBudget) {
     long firstIndex = rows.getApplied().getIndex() + 1;
     long pendingCount = commitIndex - firstIndex + 1;
     if (pendingCount <= 0 || pauseCount > 0 || (isFollowing && canDefer(firstIndex))) {
+      return false;
+    }
+    if (isFollowing && !followerBudget.getAsBoolean()) {
+      cycleRequester.run();
       return false;
     }
     List<LogEntry> entries = log.readEntries(firstIndex, MAX_BATCH_BYTES);

@@ -11,7 +11,8 @@ import java.util.TreeMap;
 
 /**
  * The term and write-ahead log position of each entry of one replica: 16 bytes per entry. The
- * entries are consecutive and follow a base, of which only the index and term are known.
+ * entries are consecutive and follow a base, of which only the index and term are known. Their
+ * positions ascend.
  */
 final class EntryIndex {
   private static final int MIN_CAPACITY = 16;
@@ -22,6 +23,7 @@ final class EntryIndex {
   private long[] positions = new long[MIN_CAPACITY];
   private long baseIndex;
   private long baseTerm;
+  private int firstSlot;
   private int entryCount;
 
   long getBaseIndex() {
@@ -52,9 +54,10 @@ final class EntryIndex {
     return Arrays.copyOfRange(positions, getSlot(firstIndex), getSlot(lastIndex) + 1);
   }
 
-  /** Returns the least position of any entry, or {@link Long#MAX_VALUE} without entries. */
-  long getMinPosition() {
-    return Arrays.stream(positions, 0, entryCount).min().orElse(Long.MAX_VALUE);
+  /** Returns the last entry whose position is less than {@code position}, or else the base. */
+  long findLastIndexBefore(long position) {
+    int slot = Arrays.binarySearch(positions, firstSlot, firstSlot + entryCount, position);
+    return baseIndex + (slot >= 0 ? slot : -slot - 1) - firstSlot;
   }
 
   void setBaseTerm(long term) {
@@ -68,15 +71,15 @@ final class EntryIndex {
   /** Adds {@code entry} after removing the entries from its index on. */
   void addEntry(LogEntry entry, long position) {
     if (entry.getIndex() != getLastIndex() + 1) {
-      entryCount = getSlot(entry.getIndex());
+      entryCount = getSlot(entry.getIndex()) - firstSlot;
       membersByIndex.tailMap(entry.getIndex(), true).clear();
       updateLatestMembers();
     }
-    if (entryCount == terms.length) {
-      moveEntries(0);
+    if (firstSlot + entryCount == terms.length) {
+      resizeArrays();
     }
-    terms[entryCount] = entry.getTerm();
-    positions[entryCount++] = position;
+    terms[firstSlot + entryCount] = entry.getTerm();
+    positions[firstSlot + entryCount++] = position;
     if (entry.hasMembers()) {
       setMembers(entry.getIndex(), GroupMembers.decode(entry.getMembers()));
     }
@@ -92,25 +95,33 @@ final class EntryIndex {
   void advanceBase(long index) {
     if (index > baseIndex) {
       baseTerm = getTerm(index);
-      moveEntries(getSlot(index) + 1);
+      removeOldestEntries((int) (index - baseIndex));
       baseIndex = index;
     }
   }
 
   /** Forgets all entries and members. */
   void resetBase(long index, long term) {
-    moveEntries(entryCount);
+    removeOldestEntries(entryCount);
     baseIndex = index;
     baseTerm = term;
     membersByIndex.clear();
     updateLatestMembers();
   }
 
-  private void moveEntries(int firstSlot) {
-    entryCount -= firstSlot;
+  private void removeOldestEntries(int count) {
+    firstSlot += count;
+    entryCount -= count;
+    if (entryCount < terms.length / 4) {
+      resizeArrays();
+    }
+  }
+
+  private void resizeArrays() {
     int endSlot = firstSlot + Math.max(MIN_CAPACITY, 2 * entryCount);
     terms = Arrays.copyOfRange(terms, firstSlot, endSlot);
     positions = Arrays.copyOfRange(positions, firstSlot, endSlot);
+    firstSlot = 0;
   }
 
   private void updateLatestMembers() {
@@ -124,6 +135,6 @@ final class EntryIndex {
         "index %s is not in the log that follows index %s",
         index,
         baseIndex);
-    return (int) (index - baseIndex - 1);
+    return firstSlot + (int) (index - baseIndex - 1);
   }
 }

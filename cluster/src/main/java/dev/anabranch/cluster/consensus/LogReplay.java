@@ -58,9 +58,8 @@ final class LogReplay {
       // The predecessor was in a segment that has been deleted.
       index.resetBase(entryIndex - 1, UNKNOWN_TERM);
     }
-    if (index.containsEntry(entryIndex, entry.getTerm())) {
-      index.setPosition(entryIndex, position);
-    } else {
+    // A rewritten entry keeps its first position, because a crash can end a rewrite halfway.
+    if (!index.containsEntry(entryIndex, entry.getTerm())) {
       index.addEntry(entry, position);
     }
   }

@@ -136,7 +136,8 @@ final class Replica {
     replicatedLog.advanceCommit();
     boolean isFollowing = replicatedLog.isFollowing() && transfer.isComplete();
     return !transfer.isApplyPaused()
-        && applier.collectEntries(replicatedLog.getCommitIndex(), isFollowing);
+        && applier.collectEntries(
+            replicatedLog.getCommitIndex(), isFollowing, replicaLoop::takeFollowerBatch);
   }
 
   /** Follows the write of the applier's entries to the store. */

@@ -192,17 +192,14 @@ final class ReplicaLog implements RaftStorage {
 
   /** Returns the last entry that is in a segment before {@code segment}, or else the base. */
   long findLastIndexBefore(int segment) {
-    long entryIndex = getLastIndex();
-    while (entryIndex > getBaseIndex()
-        && LogPosition.getSegment(index.getPosition(entryIndex)) >= segment) {
-      entryIndex--;
-    }
-    return entryIndex;
+    return index.findLastIndexBefore(LogPosition.create(segment, 0));
   }
 
-  /** Returns the oldest segment that has one of the entries. */
+  /** Returns the oldest segment that has one of the entries, or {@link Integer#MAX_VALUE}. */
   int getFirstSegment() {
-    return LogPosition.getSegment(index.getMinPosition());
+    return getLastIndex() == getBaseIndex()
+        ? Integer.MAX_VALUE
+        : LogPosition.getSegment(index.getPosition(getBaseIndex() + 1));
   }
 
   /**

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * message per peer and one sync of the log. One timer ticks all replicas.
  */
 final class ReplicaLoop {
+  /** Keeps a cycle short while many followers have entries to apply, as during a catch-up. */
+  private static final int FOLLOWER_BATCHES_PER_CYCLE = 2;
+
   private final HostContext host;
   private final EventLoop loop;
   private final ReplicaListener listener;
@@ -30,6 +33,7 @@ final class ReplicaLoop {
   private final SortedMap<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
   private List<Replica> queuedReplicas = new ArrayList<>();
   private long tickNumber;
+  private int remainingFollowerBatches;
 
   ReplicaLoop(
       HostContext host,
@@ -94,6 +98,10 @@ final class ReplicaLoop {
     outbox.addMessage(target, message);
   }
 
+  boolean takeFollowerBatch() {
+    return remainingFollowerBatches-- > 0;
+  }
+
   void queueReplica(Replica replica) {
     if (queuedReplicas.isEmpty()) {
       loop.execute(this::runCycle);
@@ -145,6 +153,7 @@ final class ReplicaLoop {
   }
 
   private void applyCommittedEntries(List<Replica> cycleReplicas) {
+    remainingFollowerBatches = FOLLOWER_BATCHES_PER_CYCLE;
     boolean hasEntries = false;
     for (Replica replica : cycleReplicas) {
       hasEntries |= replica.collectCommittedEntries();

@@ -12,6 +12,9 @@ final class SegmentArchive {
   private final Disk disk;
   private int firstSegment;
 
+  /** Set by this class's thread, and cleared by the writer. */
+  private volatile boolean hasSpareFile;
+
   SegmentArchive(Disk disk, int firstSegment) {
     this.disk = disk;
     this.firstSegment = firstSegment;
@@ -22,6 +25,8 @@ final class SegmentArchive {
    * between leaves a prefix. Those of a corrupt log are kept under another name for inspection.
    */
   void removeUnreadableSegments(LogScan scan) throws IOException {
+    // Its records could be valid again if the segment numbers have started over.
+    disk.deleteFile(SegmentFormat.SPARE_PATH);
     for (int segment : SegmentFormat.listSegments(disk).reversed()) {
       if (LogPosition.create(segment, 0) < scan.endPosition()) {
         return;
@@ -36,12 +41,36 @@ final class SegmentArchive {
     }
   }
 
-  /** Deletes oldest first and syncs each deletion, so that a crash leaves no gap. */
+  /**
+   * Deletes oldest first and syncs each deletion, so that a crash leaves no gap. Keeps one spare
+   * file.
+   */
   void deleteSegmentsBefore(int segment) throws IOException {
     while (firstSegment < segment) {
-      disk.deleteFile(SegmentFormat.getPath(firstSegment++));
+      String path = SegmentFormat.getPath(firstSegment++);
+      boolean isKept = !hasSpareFile;
+      if (isKept) {
+        disk.renameFile(path, SegmentFormat.SPARE_PATH);
+      } else {
+        disk.deleteFile(path);
+      }
       disk.syncDirectory(SegmentFormat.DIRECTORY);
+      if (isKept) {
+        hasSpareFile = true;
+      }
     }
+  }
+
+  /** Starts {@code segment}, in the spare file if there is one. The writer thread calls this. */
+  SegmentWriter startSegment(int segment, int previousEndOffset, int segmentBytes)
+      throws IOException {
+    if (!hasSpareFile) {
+      return SegmentWriter.createSegment(disk, segment, previousEndOffset, segmentBytes);
+    }
+    SegmentWriter writer =
+        SegmentWriter.reuseSpareFile(disk, segment, previousEndOffset, segmentBytes);
+    hasSpareFile = false;
+    return writer;
   }
 
   /** Reads in order until {@code maxBytes} is reached or a position has been deleted. */

@@ -19,6 +19,7 @@ import java.util.zip.CRC32C;
  */
 final class SegmentFormat {
   static final String DIRECTORY = "wal";
+  static final String SPARE_PATH = DIRECTORY + "/spare";
   static final int HEADER_BYTES = 20;
 
   private static final int MAGIC = 0x414e574c; // "ANWL"

@@ -13,8 +13,9 @@ import java.nio.ByteBuffer;
 /**
  * Appends records to one segment file. One thread uses it.
  *
- * <p>The file grows in zero-filled steps ahead of the records, so that most syncs change no file
- * metadata and need no commit of the file system's journal.
+ * <p>A sync that changes no file metadata needs no commit of the file system's journal. A segment
+ * therefore reuses an old file if there is one, and otherwise grows in zero-filled steps ahead of
+ * the records. The old records are invalid, because their checksums cover the segment number.
  */
 final class SegmentWriter implements Closeable {
   static final int BUFFER_BYTES = 256 << 10;
@@ -29,14 +30,14 @@ final class SegmentWriter implements Closeable {
   private int writtenOffset;
   private int syncedOffset;
 
-  private SegmentWriter(DiskFile file, long position, int segmentBytes) {
+  private SegmentWriter(DiskFile file, long position, int segmentBytes) throws IOException {
     this.file = file;
     segment = LogPosition.getSegment(position);
     growthBytes = Math.clamp(segmentBytes / GROWTH_STEPS_PER_SEGMENT, 1, BUFFER_BYTES);
     buffer = ByteBuffer.allocate(Math.min(BUFFER_BYTES, segmentBytes));
-    fileBytes = LogPosition.getOffset(position);
-    writtenOffset = fileBytes;
-    syncedOffset = fileBytes;
+    fileBytes = Math.toIntExact(file.getSize());
+    writtenOffset = LogPosition.getOffset(position);
+    syncedOffset = writtenOffset;
   }
 
   static SegmentWriter createSegment(
@@ -47,6 +48,20 @@ final class SegmentWriter implements Closeable {
     disk.syncDirectory(SegmentFormat.DIRECTORY);
     long position = LogPosition.create(segment, SegmentFormat.HEADER_BYTES);
     return new SegmentWriter(file, position, segmentBytes);
+  }
+
+  /** Like {@link #createSegment}. The spare file gets its name only once its header is durable. */
+  static SegmentWriter reuseSpareFile(
+      Disk disk, int segment, int previousEndOffset, int segmentBytes) throws IOException {
+    try (DiskFile spare = disk.openFile(SegmentFormat.SPARE_PATH)) {
+      spare.write(0, SegmentFormat.encodeHeader(segment, previousEndOffset));
+      spare.sync();
+    }
+    String path = SegmentFormat.getPath(segment);
+    disk.renameFile(SegmentFormat.SPARE_PATH, path);
+    disk.syncDirectory(SegmentFormat.DIRECTORY);
+    long position = LogPosition.create(segment, SegmentFormat.HEADER_BYTES);
+    return new SegmentWriter(disk.openFile(path), position, segmentBytes);
   }
 
   /** Removes the bytes from {@code endPosition} on, and makes those before it durable. */

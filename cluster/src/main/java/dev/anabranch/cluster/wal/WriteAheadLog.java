@@ -35,7 +35,7 @@ public final class WriteAheadLog implements AutoCloseable {
   }
 
   private final NodeRuntime runtime;
-  private final Disk disk;
+
   private final int segmentBytes;
   private final SegmentArchive archive;
   private final Executor writeExecutor;
@@ -55,13 +55,9 @@ public final class WriteAheadLog implements AutoCloseable {
   private boolean isStopped;
 
   private WriteAheadLog(
-      NodeRuntime runtime,
-      Disk disk,
-      int segmentBytes,
-      SegmentArchive archive,
-      SegmentWriter writer) {
+      NodeRuntime runtime, int segmentBytes, SegmentArchive archive, SegmentWriter writer) {
     this.runtime = runtime;
-    this.disk = disk;
+
     this.segmentBytes = segmentBytes;
     this.archive = archive;
     this.writer = writer;
@@ -82,7 +78,7 @@ public final class WriteAheadLog implements AutoCloseable {
         LogPosition.getOffset(scan.endPosition()) == 0
             ? SegmentWriter.createSegment(disk, scan.firstSegment(), 0, segmentBytes)
             : SegmentWriter.resumeSegment(disk, scan.endPosition(), segmentBytes);
-    return new WriteAheadLog(runtime, disk, segmentBytes, archive, writer);
+    return new WriteAheadLog(runtime, segmentBytes, archive, writer);
   }
 
   /** Queues {@code payload} for the next {@link #sync} and returns its position. */
@@ -218,6 +214,6 @@ public final class WriteAheadLog implements AutoCloseable {
     writer.sync();
     writer.close();
     int previousEndOffset = LogPosition.getOffset(writer.getEndPosition());
-    writer = SegmentWriter.createSegment(disk, segment, previousEndOffset, segmentBytes);
+    writer = archive.startSegment(segment, previousEndOffset, segmentBytes);
   }
 }

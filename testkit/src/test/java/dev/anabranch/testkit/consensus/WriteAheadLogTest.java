@@ -18,6 +18,7 @@ import dev.anabranch.testkit.simulation.environment.VirtualProcess;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -121,6 +122,30 @@ class WriteAheadLogTest {
       assertThat(fixture.payloads).hasSizeGreaterThanOrEqualTo(fixture.syncedCount);
       fixture.syncedCount = fixture.payloads.size();
     }
+  }
+
+  @Property(tries = 200)
+  void ignoresOldRecordsInReusedFiles(@ForAll long seed) throws IOException {
+    var fixture = new Fixture(seed);
+    fixture.writeBatches(10);
+    fixture.machine.getDisk().cutPowerDuringSync(fixture.random.nextInt(1, 100));
+    while (fixture.machine.isRunning()) {
+      fixture.log.deleteSegmentsBefore(fixture.log.getLastSegment());
+      fixture.writeBatches(3);
+    }
+
+    List<Long> positions = new ArrayList<>();
+    LogScan scan =
+        LogScanner.scanLog(
+            fixture.machine.startProcess().getDisk(),
+            (position, payload) -> {
+              assertThat(BytesValue.parseFrom(payload))
+                  .isEqualTo(fixture.payloads.get(fixture.positions.indexOf(position)));
+              positions.add(position);
+            });
+    assertThat(scan.corruption()).isNull();
+    assertThat(scan.endPosition()).isGreaterThan(fixture.positions.get(fixture.syncedCount - 1));
+    assertThat(Collections.indexOfSubList(fixture.positions, positions)).isNotNegative();
   }
 
   @Property(tries = 500)

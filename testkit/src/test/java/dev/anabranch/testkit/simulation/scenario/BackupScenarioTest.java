@@ -33,15 +33,18 @@ class BackupScenarioTest {
   @TempDir private Path directory;
 
   @Test
-  void restoresOnlySiteWithItsNamespace() throws IOException {
+  void restoresOnlySiteWithItsNamespaceAndWritesUnderNewVersion() throws IOException {
     Scenario scenario = Scenario.start(ONE_SITE);
     SimulatedSite east = scenario.getSite("east");
     startWorkflows(east.getClient());
 
+    long initialVersion = getFailoverVersion(east.getClient());
     downloadBackup(east.getClient(), openBackup(east.getClient()));
 
     restoreSite(east, ONE_SITE);
     east.getClient().awaitActive();
+
+    assertThat(getFailoverVersion(east.getClient())).isGreaterThan(initialVersion);
 
     finishWorkflows(east);
     scenario.finish();
