@@ -17,9 +17,16 @@ import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
 public final class CancelHandler {
   private CancelHandler() {}
 
-  /** Does nothing if the run is closed or has already been asked. */
+  /**
+   * Does nothing if the run is closed or has already been asked.
+   *
+   * @param isDuplicate whether the branch has {@link InputIds#forCancel} of the request ID
+   */
   public static void requestCancel(
-      Decision decision, RequestCancelWorkflowExecutionRequest request) {
+      Decision decision, RequestCancelWorkflowExecutionRequest request, boolean isDuplicate) {
+    if (isDuplicate) {
+      return;
+    }
     decision.getLimits().checkIdLength("RequestId", request.getRequestId());
     decision.getLimits().checkIdLength("Identity", request.getIdentity());
     RunState run =

@@ -180,7 +180,9 @@ public final class TestBranch {
     execute(
         decision ->
             CancelHandler.requestCancel(
-                decision, RequestCancelWorkflowExecutionRequest.getDefaultInstance()));
+                decision,
+                RequestCancelWorkflowExecutionRequest.getDefaultInstance(),
+                /* isDuplicate= */ false));
   }
 
   public void terminate() {

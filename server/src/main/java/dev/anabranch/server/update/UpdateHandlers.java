@@ -13,8 +13,6 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.transition.Transition;
-import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.workflow.LeaderCall;
 import io.temporal.api.update.v1.UpdateRef;
 import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
@@ -27,20 +25,31 @@ import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the update calls at the partition leader. */
 final class UpdateHandlers {
+  private sealed interface AdmissionAttempt {}
+
+  private record InputLookupRequired(String inputId) implements AdmissionAttempt {}
+
+  /** {@code originalId} is the transition in which an earlier run took the update, if one did. */
+  private record Admission(StartResult run, @Nullable TransitionId originalId)
+      implements AdmissionAttempt {}
+
   private UpdateHandlers() {}
 
   static CompletableFuture<UpdateWorkflowExecutionResponse> updateWorkflow(
       LeaderCall call, UpdateWorkflowExecutionRequest request) {
-    return call.makeDecision(decision -> admitToFirstRun(decision, request))
-        .thenCompose(
-            run ->
-                Updates.hasUpdate(run, getUpdateId(request))
-                    ? completedFuture(run.getRunId())
-                    : admitToLaterRun(call, request, Updates.getInputId(run, getUpdateId(request))))
-        .thenCompose(runId -> awaitStage(call, request, runId));
+    return admitOnce(
+            call,
+            getUpdateId(request),
+            List.of(),
+            decision -> {
+              UpdateHandler.admitUpdate(decision, request);
+              return StartResult.fromRun(decision.getRun(), /* started= */ false);
+            })
+        .thenCompose(admission -> awaitStage(call, request, admission));
   }
 
   static CompletableFuture<PollWorkflowExecutionUpdateResponse> pollUpdate(
@@ -66,53 +75,51 @@ final class UpdateHandlers {
       LeaderCall call, ExecuteMultiOperationRequest request) {
     StartWorkflowExecutionRequest start = request.getOperations(0).getStartWorkflow();
     UpdateWorkflowExecutionRequest update = request.getOperations(1).getUpdateWorkflow();
-    return call.makeDecision(decision -> startAndAdmit(decision, start, update))
+    return admitOnce(
+            call,
+            getUpdateId(update),
+            List.of(),
+            decision -> startAndAdmit(decision, start, update))
         .thenCompose(
-            result ->
-                awaitStage(call, update, result.runId())
-                    .thenApply(response -> buildMultiOperationResponse(result, response)));
-  }
-
-  /** Admits the update, unless an earlier run of the chain may have received it. */
-  private static RunState admitToFirstRun(
-      Decision decision, UpdateWorkflowExecutionRequest request) {
-    RunState run = decision.getRun();
-    if (run.getOrigin().getLineage().getRunIndex() == 0
-        || Updates.hasUpdate(run, getUpdateId(request))) {
-      UpdateHandler.admitUpdate(decision, request);
-    }
-    return decision.getRun();
+            admission ->
+                awaitStage(call, update, admission)
+                    .thenApply(response -> buildMultiOperationResponse(admission.run(), response)));
   }
 
   /**
-   * Returns the run that has the update. Update IDs are unique per run, except that a request that
-   * is repeated across a failover resolves to the run into which the original was re-injected.
+   * Runs {@code handler} unless an earlier run of the chain took the update. That takes a lookup
+   * only if the chain has an earlier run, and the key of the lookup depends on the state.
    */
-  private static CompletableFuture<String> admitToLaterRun(
-      LeaderCall call, UpdateWorkflowExecutionRequest request, String inputId) {
-    return call.updateWorkflow(
-            List.of(inputId),
+  private static CompletableFuture<Admission> admitOnce(
+      LeaderCall call,
+      String updateId,
+      List<String> loadedInputIds,
+      Function<Decision, StartResult> handler) {
+    return call.<AdmissionAttempt>updateWorkflow(
+            loadedInputIds,
             update -> {
-              Decision decision = update.getDecision();
-              InputOccurrence original = update.findInput(inputId);
-              if (original != null
-                  && original.getReinjected()
-                  && original.getDisposition() == INPUT_DISPOSITION_DELIVERED) {
-                return findRunOfInput(call, original.getTransitionId());
+              RunState run = update.getDecision().getRun();
+              if (run.getOrigin().getLineage().getRunIndex() > 0
+                  && !Updates.hasUpdate(run, updateId)) {
+                String inputId = Updates.getInputId(run, updateId);
+                if (!loadedInputIds.contains(inputId)) {
+                  return new InputLookupRequired(inputId);
+                }
+                InputOccurrence original = update.findInput(inputId);
+                if (original != null && original.getDisposition() == INPUT_DISPOSITION_DELIVERED) {
+                  return new Admission(
+                      StartResult.fromRun(run, /* started= */ false), original.getTransitionId());
+                }
               }
-              UpdateHandler.admitUpdate(decision, request);
-              return completedFuture(decision.getRun().getRunId());
+              return new Admission(handler.apply(update.getDecision()), null);
             })
-        .thenCompose(Function.identity());
-  }
-
-  private static CompletableFuture<String> findRunOfInput(LeaderCall call, TransitionId id) {
-    Partition partition = call.getPartition();
-    return partition
-        .getSession()
-        .awaitCommit()
-        .thenCompose(_ -> partition.getHistoryReader().readTransition(call.getKey(), id))
-        .thenApply(Transition::getRunId);
+        .thenCompose(
+            attempt ->
+                switch (attempt) {
+                  case Admission admission -> completedFuture(admission);
+                  case InputLookupRequired lookup ->
+                      admitOnce(call, updateId, List.of(lookup.inputId()), handler);
+                });
   }
 
   private static StartResult startAndAdmit(
@@ -137,9 +144,17 @@ final class UpdateHandlers {
   }
 
   private static CompletableFuture<UpdateWorkflowExecutionResponse> awaitStage(
-      LeaderCall call, UpdateWorkflowExecutionRequest request, String runId) {
-    return new UpdateWaiter(call, getUpdateId(request), request.getWaitPolicy().getLifecycleStage())
-        .awaitAdmittedUpdate(runId);
+      LeaderCall call, UpdateWorkflowExecutionRequest request, Admission admission) {
+    UpdateWaiter waiter =
+        new UpdateWaiter(call, getUpdateId(request), request.getWaitPolicy().getLifecycleStage());
+    TransitionId originalId = admission.originalId();
+    if (originalId == null) {
+      return waiter.awaitAdmittedUpdate(admission.run().runId());
+    }
+    return call.getPartition()
+        .getHistoryReader()
+        .readTransition(call.getKey(), originalId)
+        .thenCompose(transition -> waiter.findUpdate(transition.getRunId()));
   }
 
   private static ExecuteMultiOperationResponse buildMultiOperationResponse(

@@ -116,9 +116,11 @@ final class ExecutionHandlers {
 
   private static CompletableFuture<RequestCancelWorkflowExecutionResponse> requestCancel(
       LeaderCall call, RequestCancelWorkflowExecutionRequest request) {
-    return call.makeDecision(
-            decision -> {
-              CancelHandler.requestCancel(decision, request);
+    String inputId = InputIds.forCancel(request.getRequestId());
+    return call.updateWorkflow(
+            List.of(inputId),
+            update -> {
+              CancelHandler.requestCancel(update.getDecision(), request, update.hasInput(inputId));
               return RequestCancelWorkflowExecutionResponse.getDefaultInstance();
             })
         .exceptionallyCompose(failure -> acceptCancelOfEarlierRun(call, request, failure));

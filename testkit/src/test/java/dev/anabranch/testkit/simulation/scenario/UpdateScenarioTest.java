@@ -72,6 +72,16 @@ class UpdateScenarioTest {
   }
 
   @Test
+  void retryAfterContinueAsNewGetsTheStoredOutcome() {
+    UpdateWorkflowExecutionRequest update = createUpdate("reroute");
+    Outcome outcome = sendUpdate(east, update);
+    continueAsNew(east);
+
+    assertThat(sendUpdate(east, update)).isEqualTo(outcome);
+    assertThat(countEvents(east, "", EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).isZero();
+  }
+
+  @Test
   void resetReappliesTheSignalsOfLaterRuns() {
     continueAsNew(east);
     east.signalWorkflow(WORKFLOW_ID, "scanned");
