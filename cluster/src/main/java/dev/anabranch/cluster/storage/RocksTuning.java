@@ -3,10 +3,14 @@ package dev.anabranch.cluster.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
@@ -27,6 +31,8 @@ final class RocksTuning implements AutoCloseable {
   private static final int LEVEL_0_COMPACTION_FILE_COUNT = 4;
 
   private final Cache blockCache;
+  private final CompressionOptions bottomCompression =
+      new CompressionOptions().setEnabled(true).setLevel(1);
   private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
 
   // Timer and backlog rows are queues: compact a file in which 8,192 consecutive rows hold 4,096
@@ -34,7 +40,7 @@ final class RocksTuning implements AutoCloseable {
   private final TablePropertiesCollectorFactory deletionCollector =
       TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(8192, 4096, 0.5);
 
-  private final Options options = new Options();
+  private final Options options = createOptionsWithInsertHints();
 
   RocksTuning(long memoryBudgetBytes) {
     checkArgument(
@@ -67,7 +73,23 @@ final class RocksTuning implements AutoCloseable {
     options.close();
     deletionCollector.close();
     bloomFilter.close();
+    bottomCompression.close();
     blockCache.close();
+  }
+
+  /**
+   * The memtable remembers its last insertion point for each key space and table, which are the
+   * first three key bytes. Log rows then append without a search. The Java API has no setter.
+   */
+  private static Options createOptionsWithInsertHints() {
+    Properties properties = new Properties();
+    properties.setProperty("memtable_insert_with_hint_prefix_extractor", "capped:3");
+    try (DBOptions databaseOptions = new DBOptions();
+        ColumnFamilyOptions familyOptions =
+            ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
+      // Concurrent insertion ignores the hints.
+      return new Options(databaseOptions, familyOptions).setAllowConcurrentMemtableWrite(false);
+    }
   }
 
   private BlockBasedTableConfig createTableConfig() {
@@ -101,6 +123,7 @@ final class RocksTuning implements AutoCloseable {
     options
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+        .setBottommostCompressionOptions(bottomCompression)
         .setLevelCompactionDynamicLevelBytes(true)
         .setLevel0FileNumCompactionTrigger(LEVEL_0_COMPACTION_FILE_COUNT)
         // A write stall blocks an event loop, so it is the last resort.
