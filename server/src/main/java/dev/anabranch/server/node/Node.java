@@ -29,6 +29,7 @@ import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.outbox.OutboxModule;
 import dev.anabranch.server.partition.PartitionHost;
 import dev.anabranch.server.replication.ReplicationContext;
+import dev.anabranch.server.replication.ReplicationMetrics;
 import dev.anabranch.server.schedule.ScheduleCalls;
 import dev.anabranch.server.schedule.ScheduleStep;
 import dev.anabranch.server.update.UpdateCalls;
@@ -79,6 +80,7 @@ public final class Node implements AutoCloseable {
             router,
             failover.getDirectory(),
             failover.getAuthority(),
+            new ReplicationMetrics(runtime.getMeterRegistry()),
             config.replication().logLimit().bytes());
     PartitionHost partitionHost =
         new PartitionHost(

@@ -7,7 +7,6 @@ import dev.anabranch.protocol.replication.NamespaceWatermarks;
 import dev.anabranch.protocol.replication.SiteWatermarks;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.server.failover.Authority;
-import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,7 +38,7 @@ final class PeerSite {
   private final TransitionSink sink;
   private final String site;
   private final Consumer<OriginLog> progressListener;
-  private final Timer lagTimer;
+  private final ReplicationMetrics.Peer metrics;
   private final CoveredWatermarks coveredWatermarks;
   private final Map<OriginLog, LogShipper> shippers = new LinkedHashMap<>();
   private final Set<String> seedingNamespaceIds = new HashSet<>();
@@ -59,12 +57,7 @@ final class PeerSite {
     this.site = site;
     this.progressListener = progressListener;
     this.coveredWatermarks = new CoveredWatermarks(logs);
-    this.lagTimer =
-        Timer.builder("anabranch.replication.lag")
-            .description("Time from a commit until the peer site has acknowledged it")
-            .tag("peer", site)
-            .publishPercentiles(0.5, 0.99)
-            .register(session.context().runtime().getMeterRegistry());
+    this.metrics = session.context().metrics().getPeer(site);
   }
 
   String getSite() {
@@ -126,7 +119,7 @@ final class PeerSite {
   }
 
   void recordLag(long lagNanos) {
-    lagTimer.record(lagNanos, TimeUnit.NANOSECONDS);
+    metrics.recordLag(lagNanos);
   }
 
   void notifyProgress(OriginLog log) {
@@ -203,12 +196,28 @@ final class PeerSite {
         });
   }
 
+  void close() {
+    metrics.setPendingMillis(session.leader().getGroupId(), 0);
+  }
+
+  private long getPendingMillis() {
+    return logs.listNamespaceIds().stream()
+        .filter(namespaceId -> session.isStoredAt(namespaceId, site))
+        .flatMap(namespaceId -> logs.listLogs(namespaceId).stream())
+        .mapToLong(log -> getShipper(log).getLagMillis())
+        .max()
+        .orElse(0);
+  }
+
   private void scheduleExchange(Duration delay) {
     nextExchange =
         session.schedule(
             delay,
             () -> {
               nextExchange = null;
+              if (reachability != Reachability.UNKNOWN) {
+                metrics.setPendingMillis(session.leader().getGroupId(), getPendingMillis());
+              }
               beginExchange();
             });
   }

@@ -111,6 +111,7 @@ final class PeerSites {
 
   void close() {
     waiters.close();
+    peersBySite.values().forEach(PeerSite::close);
   }
 
   private boolean isStoredAtSecondSite(String namespaceId, TransitionId id) {

@@ -18,4 +18,5 @@ public record ReplicationContext(
     GroupRouter router,
     NamespaceDirectory directory,
     NamespaceAuthority authority,
+    ReplicationMetrics metrics,
     long logLimitBytes) {}

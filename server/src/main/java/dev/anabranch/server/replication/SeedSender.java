@@ -58,12 +58,7 @@ final class SeedSender {
     }
     LOGGER.info(
         "Copying namespace {} of {} to site {}", namespaceId, session.leader().getGroupId(), site);
-    session
-        .context()
-        .runtime()
-        .getMeterRegistry()
-        .counter("anabranch.replication.copies", "peer", site)
-        .increment();
+    session.context().metrics().getPeer(site).countCopy();
     List<LogDescriptor> copiedLogs =
         logs.listLogs(namespaceId).stream()
             .map(

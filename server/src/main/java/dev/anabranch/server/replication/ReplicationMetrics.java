@@ -1,0 +1,66 @@
+package dev.anabranch.server.replication;
+
+import dev.anabranch.cluster.consensus.GroupId;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.TimeGauge;
+import io.micrometer.core.instrument.Timer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** The lag of each peer site, over the partitions that this node leads. Thread-safe. */
+public final class ReplicationMetrics {
+  private final MeterRegistry registry;
+  private final Map<String, Peer> peersBySite = new ConcurrentHashMap<>();
+
+  public ReplicationMetrics(MeterRegistry registry) {
+    this.registry = registry;
+  }
+
+  Peer getPeer(String site) {
+    return peersBySite.computeIfAbsent(site, key -> new Peer(registry, site));
+  }
+
+  /** The meters of one peer site. */
+  static final class Peer {
+    private final Timer lag;
+    private final Counter copies;
+    private final Map<GroupId, Long> pendingMillisByPartition = new ConcurrentHashMap<>();
+
+    private Peer(MeterRegistry registry, String site) {
+      lag =
+          Timer.builder("anabranch.replication.lag")
+              .description("Time from a commit until the peer site has acknowledged it")
+              .tag("peer", site)
+              .publishPercentiles(0.5, 0.99)
+              .register(registry);
+      copies =
+          Counter.builder("anabranch.replication.copies")
+              .description("Full copies of a partition's namespace sent to the peer site")
+              .tag("peer", site)
+              .register(registry);
+      TimeGauge.builder(
+              "anabranch.replication.pending.age", this::getPendingMillis, TimeUnit.MILLISECONDS)
+          .description("Age of the oldest entry that the peer site has not acknowledged")
+          .tag("peer", site)
+          .register(registry);
+    }
+
+    void recordLag(long lagNanos) {
+      lag.record(lagNanos, TimeUnit.NANOSECONDS);
+    }
+
+    void countCopy() {
+      copies.increment();
+    }
+
+    void setPendingMillis(GroupId partition, long ageMillis) {
+      pendingMillisByPartition.put(partition, ageMillis);
+    }
+
+    private long getPendingMillis() {
+      return pendingMillisByPartition.values().stream().reduce(0L, Math::max);
+    }
+  }
+}
