@@ -23,13 +23,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Visits the runs of one partition that match a request, in its order, in slices of bounded work.
  *
- * <p>There are no statistics. The first slice probes the index ranges of each conjunct, and if one
- * has few postings, reads only those runs. Otherwise matches are frequent, and it reads in sort
- * order: the postings of an equality if there is one, and only within the query's time bounds.
+ * <p>There are no statistics. It reads in sort order: the postings of an equality if there is one,
+ * and only within the query's time bounds. If a few rows do not end the scan, it probes the index
+ * ranges of each conjunct, and if one has few postings, reads only those runs. Otherwise matches
+ * are frequent, and it goes on in sort order.
  */
 final class IndexScan {
   static final int MAX_CANDIDATE_COUNT = 256;
   private static final int MAX_PROBE_COUNT = 4;
+  private static final int FIRST_SLICE_ROW_COUNT = 24;
   private static final int SLICE_ROW_COUNT = 1_000;
 
   private final IndexLayout layout;
@@ -61,16 +63,16 @@ final class IndexScan {
 
   /** Runs the next slice, and returns whether the scan has ended. */
   boolean runSlice(KeyValueReader reader) {
-    if (!probed) {
-      probed = true;
-      Optional<NavigableSet<ByteString>> candidates = findCandidates(reader);
-      if (candidates.isPresent()) {
-        visitCandidates(reader, candidates.get());
-        return true;
-      }
+    if (probed) {
+      return scanInOrder(reader, SLICE_ROW_COUNT);
     }
-    scanInOrder(reader);
-    return stopped || remainingRowCount > 0;
+    probed = true;
+    if (scanInOrder(reader, FIRST_SLICE_ROW_COUNT)) {
+      return true;
+    }
+    Optional<NavigableSet<ByteString>> candidates = findCandidates(reader);
+    candidates.ifPresent(runKeys -> visitCandidates(reader, runKeys));
+    return candidates.isPresent();
   }
 
   private Optional<NavigableSet<ByteString>> findCandidates(KeyValueReader reader) {
@@ -81,10 +83,6 @@ final class IndexScan {
                 Comparator.comparing(ranges -> !ranges.stream().allMatch(IndexScan::isSelective)))
             .limit(MAX_PROBE_COUNT)
             .toList();
-    if (alternatives.size() == 1
-        && findOrderedEquality().map(List::of).equals(Optional.of(alternatives.getFirst()))) {
-      return Optional.empty();
-    }
     for (List<TermRange> ranges : alternatives) {
       NavigableSet<ByteString> runKeys = new TreeSet<>(getKeyOrder(order));
       if (ranges.stream().allMatch(range -> collectRunKeys(reader, range, runKeys))) {
@@ -125,16 +123,17 @@ final class IndexScan {
             .allMatch(this::visitRun);
   }
 
-  private void scanInOrder(KeyValueReader reader) {
+  /** Reads up to {@code rowCount} rows after the cursor. Returns whether the scan has ended. */
+  private boolean scanInOrder(KeyValueReader reader, int rowCount) {
     RunField sortField = order.getByCloseTime() ? RunField.CLOSE_TIME : RunField.START_TIME;
     ByteString prefix =
         findOrderedEquality()
             .map(equality -> layout.getPrefix(equality.getAttribute()).concat(equality.getStart()))
             .orElse(layout.getPrefix(sortField.getAttributeName()));
     TermRange bounds = getRemainingBounds(sortField);
-    remainingRowCount = SLICE_ROW_COUNT;
+    remainingRowCount = rowCount;
     if (Terms.ORDER.compare(bounds.getStart(), bounds.getEnd()) >= 0) {
-      return;
+      return true;
     }
     boolean isRunRow = prefix.equals(runPrefix);
     KeyValueReader.RowVisitor rowVisitor =
@@ -154,6 +153,7 @@ final class IndexScan {
     } else {
       reader.scanReverse(startKey, endKey, rowVisitor);
     }
+    return stopped || remainingRowCount > 0;
   }
 
   /** Returns the sort keys that are after the cursor and within the bounds on {@code sortField}. */

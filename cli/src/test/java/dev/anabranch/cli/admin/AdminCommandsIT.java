@@ -1,0 +1,132 @@
+package dev.anabranch.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.anabranch.cli.CommandResult;
+import dev.anabranch.testkit.client.SiteClient;
+import dev.anabranch.testkit.cluster.ClusterOptions;
+import dev.anabranch.testkit.cluster.LocalCluster;
+import dev.anabranch.testkit.cluster.Polling;
+import io.temporal.client.WorkflowOptions;
+import io.temporal.client.WorkflowStub;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The runbook's commands against three sites of one process each. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class AdminCommandsIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path directory;
+
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    ClusterOptions options =
+        ClusterOptions.newBuilder()
+            .setSize(3, 1)
+            .addJvmOptions(ClusterOptions.SHORT_RUN_JVM_OPTIONS)
+            .build();
+    cluster = LocalCluster.create(directory, options, LocalCluster.Lifetime.THIS_PROCESS);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void namespaceIsCreatedUpdatedAndMovedGracefully() throws IOException {
+    runAt("central", "namespace", "create", "billing", "--automatic-failover=false")
+        .requireOutput();
+
+    JsonNode updated =
+        runAt("east", "namespace", "update", "billing", "--forward-writes", "--json").requireJson();
+    String moved =
+        runAt("east", "namespace", "failover", "billing", "--to", "west", "--timeout", "60s")
+            .requireOutput();
+
+    assertThat(updated.at("/settings/forwardWrites").asBoolean()).isTrue();
+    assertThat(moved).contains("moved from central to west").contains("graceful");
+    assertThat(runAt("east", "namespace", "list").requireOutput())
+        .containsPattern("billing +west +12");
+    assertThat(runAt("east", "namespace", "failover", "billing", "--to", "north").errorOutput())
+        .contains("Site 'north' does not store namespace billing");
+  }
+
+  @Test
+  void forcedFailoverIsReportedWithItsRollbacksBranchesAndLateSignals() throws IOException {
+    runAt("east", "namespace", "create", "freight", "--automatic-failover=false").requireOutput();
+    try (SiteClient east = new SiteClient(cluster.getAddress("east"), "freight");
+        SiteClient west = new SiteClient(cluster.getAddress("west"), "freight")) {
+      for (String workflowId : List.of("open", "closed")) {
+        WorkflowOptions options =
+            WorkflowOptions.newBuilder().setWorkflowId(workflowId).setTaskQueue("none").build();
+        east.getWorkflowClient().newUntypedWorkflowStub("Shipment", options).start();
+        awaitOutput("winning", "west", "workflow", "branches", workflowId, "-n", "freight");
+      }
+      cluster.holdReplication("east");
+      getWorkflow(east, "open").signal("departed");
+      getWorkflow(east, "closed").signal("delayed");
+
+      runAt("west", "namespace", "failover", "freight", "--to", "west", "--force").requireOutput();
+      getWorkflow(west, "open").signal("cleared");
+      getWorkflow(west, "closed").terminate("test");
+      cluster.heal();
+    }
+
+    awaitOutput("delayed", "west", "rollback", "late-signals", "-n", "freight");
+    awaitOutput(
+        ": reinjected", "west", "rollback", "list", "-n", "freight", "--workflow-id", "open");
+    assertThat(runAt("west", "workflow", "branches", "open", "-n", "freight").requireOutput())
+        .containsSubsequence(
+            "version 10: events 1-2", "|-- version 10", "rolled back", "`-- version 12", "winning");
+    JsonNode tip =
+        runAt("west", "rollback", "list", "-n", "freight", "--workflow-id", "open", "--json")
+            .requireJson()
+            .at("/rollbacks/0/losingTipId");
+    String losingTip =
+        tip.get("failoverVersion").asText() + ":" + tip.get("originSequence").asText();
+    assertThat(
+            runAt("west", "workflow", "branches", "open", "-n", "freight", "--show", losingTip)
+                .requireOutput())
+        .containsOnlyOnce("workflow-execution-signaled");
+    assertThat(runAt("west", "namespace", "describe", "freight", "--partitions").requireOutput())
+        .contains(
+            "Failover from east to west: forced, completed",
+            "2 stranded events have arrived",
+            "1 late signals");
+    assertThat(
+            runAt("west", "workflow", "retry-steps", "-n", "freight", "--started-at", "east")
+                .requireOutput())
+        .contains("Retried 0 steps");
+  }
+
+  private static WorkflowStub getWorkflow(SiteClient site, String workflowId) {
+    return site.getWorkflowClient().newUntypedWorkflowStub(workflowId);
+  }
+
+  private static void awaitOutput(String expectedText, String site, String... arguments)
+      throws IOException {
+    Polling.waitUntil(
+        expectedText, TIMEOUT, () -> runAt(site, arguments).output().contains(expectedText));
+  }
+
+  private static CommandResult runAt(String site, String... arguments) throws IOException {
+    return CommandResult.runCommand(
+        Stream.concat(Stream.of(arguments), Stream.of("--address", cluster.getAddress(site)))
+            .toArray());
+  }
+}
