@@ -12,7 +12,6 @@ import dev.anabranch.testkit.simulation.worker.WorkerListener;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -65,7 +64,10 @@ public final class InvariantMonitor implements WorkerListener {
 
   /** Receives the keys and values of each batch that a replica at {@code site} applies. */
   public void observePuts(String site, List<Map.Entry<byte[], byte[]>> puts) {
-    runCheck(ledger, () -> puts.forEach(put -> recordPut(site, put.getKey(), put.getValue())));
+    runCheck(
+        ledger,
+        () ->
+            ledger.recordBatch(site, puts).forEach(transition -> observeStored(site, transition)));
     for (Map.Entry<byte[], byte[]> put : puts) {
       checkAll(invariant -> invariant.observeRow(site, put.getKey(), put.getValue()));
     }
@@ -94,11 +96,7 @@ public final class InvariantMonitor implements WorkerListener {
         .collect(Collectors.joining("", message, ""));
   }
 
-  private void recordPut(String site, byte[] key, byte[] value) {
-    StoredTransition transition = ledger.recordPut(site, key, value);
-    if (transition == null) {
-      return;
-    }
+  private void observeStored(String site, StoredTransition transition) {
     boolean isOrigin = transition.getOriginSite().equals(site);
     if (scheduler.getLog().isDebugEnabled()) {
       scheduler
@@ -106,7 +104,7 @@ public final class InvariantMonitor implements WorkerListener {
           .logDetail(site + " stores " + (isOrigin ? transition.formatRecords() : transition));
     }
     if (isOrigin) {
-      scheduler.addToTrace(Arrays.hashCode(value));
+      scheduler.addToTrace(transition.getTransition().toByteString().hashCode());
       checkAll(invariant -> invariant.observeTransition(transition));
     }
   }

@@ -32,18 +32,28 @@ final class RollbackReportInvariant implements Invariant {
     }
   }
 
+  /** The batch of the switch can also have extended the old tip, or have switched again. */
   private static boolean reportsSwitch(
       RollbackRecord record, WorkflowTree.BranchSwitch branchSwitch) {
+    WorkflowTree tree = branchSwitch.oldTip().getTree();
+    StoredTransition losingTip = tree.findTransition(record.getLosingTipId());
+    StoredTransition winningTip = tree.findTransition(record.getWinningTipId());
+    if (losingTip == null
+        || winningTip == null
+        || !losingTip.descendsFrom(branchSwitch.oldTip())
+        || winningTip.outranks(branchSwitch.newTip())) {
+      return false;
+    }
     List<StoredTransition> lostTransitions =
-        branchSwitch.oldTip().getBranch().stream()
-            .filter(transition -> !branchSwitch.newTip().descendsFrom(transition))
+        losingTip.getBranch().stream()
+            .filter(transition -> !winningTip.descendsFrom(transition))
             .toList();
     List<TransitionRecord> lostRecords =
         lostTransitions.stream().flatMap(transition -> transition.getRecords().stream()).toList();
     List<String> reportedInputIds =
         record.getInputsList().stream().map(RolledBackInput::getInputId).toList();
     return record.getKind() == RollbackKind.ROLLBACK_KIND_BRANCH_SWITCH
-        && record.getLosingTipId().equals(branchSwitch.oldTip().getId())
+        && lostTransitions.contains(branchSwitch.oldTip())
         && record.getForkId().equals(lostTransitions.getFirst().getTransition().getParentId())
         && record.getTransitionCount() == lostTransitions.size()
         && record.getStepsCount() == lostRecords.stream().filter(TransitionRecord::hasStep).count()

@@ -85,7 +85,7 @@ final class SavedStepInvariant implements Invariant {
   private void checkNotSaved(StoredTransition dispatch, RunEvent step) {
     for (StoredTransition completion : completionsByStep.get(step.getScheduledStepsHash())) {
       verify(
-          !completion.isStoredAt(dispatch.getOriginSite()),
+          !completion.wasKnownBefore(dispatch),
           "%s starts %s, although %s stores its result in %s",
           dispatch,
           step,

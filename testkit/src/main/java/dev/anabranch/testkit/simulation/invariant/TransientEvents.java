@@ -20,6 +20,11 @@ final class TransientEvents {
     return events.subList(0, eventCount);
   }
 
+  /** A history response marks a transient event with a negative task ID. */
+  static HistoryEvent removeMark(HistoryEvent event) {
+    return event.getTaskId() < 0 ? event.toBuilder().clearTaskId().build() : event;
+  }
+
   private static boolean isTransient(RunEvent lastStoredEvent, HistoryEvent event) {
     boolean isTaskEvent =
         event.hasWorkflowTaskScheduledEventAttributes()
@@ -29,9 +34,7 @@ final class TransientEvents {
             && lastStoredEvent.getEventById(event.getEventId()).getEvent().equals(event))) {
       return false;
     }
-    // A history response marks a transient event with a negative task ID.
-    HistoryEvent unmarkedEvent =
-        event.getTaskId() < 0 ? event.toBuilder().clearTaskId().build() : event;
+    HistoryEvent unmarkedEvent = removeMark(event);
     return lastStoredEvent.getTransition().getTree().getTransitions().stream()
         .flatMap(transition -> transition.getRecords().stream())
         .anyMatch(

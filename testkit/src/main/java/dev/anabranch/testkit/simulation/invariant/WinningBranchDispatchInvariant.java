@@ -3,6 +3,7 @@ package dev.anabranch.testkit.simulation.invariant;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.testkit.simulation.client.CallRecord;
 import dev.anabranch.testkit.simulation.ledger.RunEvent;
@@ -33,9 +34,7 @@ final class WinningBranchDispatchInvariant implements Invariant {
     for (StoredTransition other : transition.getTree().getTransitions()) {
       StoredTransition parent = transition.findParent();
       verify(
-          other.equals(transition)
-              || !other.isStoredAt(transition.getOriginSite())
-              || (parent != null && !other.outranks(parent)),
+          !other.wasKnownBefore(transition) || (parent != null && !other.outranks(parent)),
           "%s does not extend %s, which its site stores",
           transition,
           other);
@@ -64,7 +63,9 @@ final class WinningBranchDispatchInvariant implements Invariant {
     DispatchedTask dispatch = requireNonNull(DispatchedTask.findTask(task, ledger));
     RunEvent lastEvent = dispatch.getLastEvent();
     List<HistoryEvent> history = lastEvent.getHistory();
-    List<HistoryEvent> storedEvents = TransientEvents.removeTransientSuffix(lastEvent, events);
+    List<HistoryEvent> storedEvents =
+        TransientEvents.removeTransientSuffix(
+            lastEvent, Lists.transform(events, TransientEvents::removeMark));
     verify(
         storedEvents.equals(history),
         "the task of %s was decided from %s events that differ from its %s events",

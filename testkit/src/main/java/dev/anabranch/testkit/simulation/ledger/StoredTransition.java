@@ -6,11 +6,11 @@ import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,7 @@ public final class StoredTransition {
   private final @Nullable StoredTransition parent;
   private final String originSite;
   private final long commitNanos;
-  private final Set<String> storingSites = new HashSet<>();
+  private final Map<String, Long> storeNanosBySite = new HashMap<>();
   private final List<RunEvent> events = new ArrayList<>();
 
   /** For each record, the last event of the current run once that record is applied. */
@@ -88,7 +88,16 @@ public final class StoredTransition {
   }
 
   public boolean isStoredAt(String site) {
-    return storingSites.contains(site);
+    return storeNanosBySite.containsKey(site);
+  }
+
+  /**
+   * Returns whether the origin of {@code other} certainly had this transition when it wrote that.
+   */
+  public boolean wasKnownBefore(StoredTransition other) {
+    return getVersion() == other.getVersion()
+        ? other.outranks(this)
+        : storeNanosBySite.getOrDefault(other.originSite, Long.MAX_VALUE) < other.commitNanos;
   }
 
   /** Returns the events that this transition appends, to any run. */
@@ -165,9 +174,8 @@ public final class StoredTransition {
                 ""));
   }
 
-  /** Returns false if {@code site} had already applied this transition. */
-  boolean addSite(String site) {
-    return storingSites.add(site);
+  void addSite(String site, long nowNanos) {
+    storeNanosBySite.putIfAbsent(site, nowNanos);
   }
 
   private static String formatRecord(TransitionRecord record) {

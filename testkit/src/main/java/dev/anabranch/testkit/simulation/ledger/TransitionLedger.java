@@ -4,14 +4,16 @@ import static com.google.common.base.Verify.verify;
 import static com.google.common.base.Verify.verifyNotNull;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.engine.history.TransitionIds;
-import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.testkit.simulation.environment.Scheduler;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -50,50 +52,68 @@ public final class TransitionLedger {
   }
 
   /**
-   * Records a put at {@code site}. Returns its transition if the site had not stored it before.
+   * Records a batch that a replica at {@code site} has applied, and returns the transitions that
+   * the site had not stored before. A batch is sorted by key, so it has no order between versions.
    *
    * @throws VerifyException if an ID is reused, or the site lacks the parent (R5)
    */
-  public @Nullable StoredTransition recordPut(String site, byte[] key, byte[] value) {
-    if (PartitionRows.isInTable(key, PartitionTable.CHECKPOINT)) {
-      recordPurgedHistory(
-          site, PartitionRows.parseRow(WorkflowState.parser(), ByteString.copyFrom(value)));
+  public List<StoredTransition> recordBatch(String site, List<Map.Entry<byte[], byte[]>> puts) {
+    List<StoredTransition> transitions = new ArrayList<>();
+    for (Map.Entry<byte[], byte[]> put : puts) {
+      if (PartitionRows.isInTable(put.getKey(), PartitionTable.TRANSITION)) {
+        StoredTransition transition =
+            resolveRow(site, put.getKey(), ByteString.copyFrom(put.getValue()));
+        if (!transition.isStoredAt(site)) {
+          transitions.add(transition);
+        }
+      }
     }
-    if (!PartitionRows.isInTable(key, PartitionTable.TRANSITION)) {
-      return null;
+    for (Map.Entry<byte[], byte[]> put : puts) {
+      if (PartitionRows.isInTable(put.getKey(), PartitionTable.CHECKPOINT)) {
+        recordPurgedHistory(site, put.getKey(), transitions);
+      }
     }
-    ByteString content = ByteString.copyFrom(value);
+    for (StoredTransition transition : transitions) {
+      StoredTransition parent = transition.findParent();
+      verify(
+          parent == null || parent.isStoredAt(site),
+          "%s stores %s before its parent",
+          site,
+          transition);
+      transition.addSite(site, scheduler.getNowNanos());
+      transition.getTree().updateTip(site, transition, scheduler.getNowNanos());
+    }
+    return transitions;
+  }
+
+  private StoredTransition resolveRow(String site, byte[] key, ByteString content) {
     Row row =
         rowsByKey.computeIfAbsent(
             ByteString.copyFrom(key), _ -> new Row(content, addTransition(site, key, content)));
-    StoredTransition stored = row.transition();
     verify(
-        row.value().equals(content) || stored.getTransition().equals(parseTransition(content)),
+        row.value().equals(content)
+            || row.transition().getTransition().equals(parseTransition(content)),
         "%s stores other content for %s",
         site,
-        stored);
-    if (!stored.addSite(site)) {
-      return null;
-    }
-    StoredTransition parent = stored.findParent();
-    verify(
-        parent == null || parent.isStoredAt(site), "%s stores %s before its parent", site, stored);
-    stored.getTree().updateTip(site, stored, scheduler.getNowNanos());
-    return stored;
+        row.transition());
+    return row.transition();
   }
 
   /**
-   * A checkpoint that precedes its transition replaces the earlier ones, which its sender freed.
+   * A checkpoint without its transition's parent replaces earlier transitions, which were freed.
    */
-  private void recordPurgedHistory(String site, WorkflowState checkpoint) {
-    WorkflowTree tree = findTree(checkpoint.getWorkflowId());
-    StoredTransition boundary = tree == null ? null : tree.findTransition(checkpoint.getTipId());
-    if (boundary != null && !boundary.isStoredAt(site)) {
-      for (StoredTransition transition : boundary.getTree().getTransitions()) {
-        if (boundary.outranks(transition)) {
-          transition.addSite(site);
-        }
-      }
+  private void recordPurgedHistory(
+      String site, byte[] checkpointKey, List<StoredTransition> batch) {
+    KeyParser fields = PartitionRows.parseKey(checkpointKey);
+    fields.readString();
+    WorkflowTree tree = getTree(fields.readString());
+    StoredTransition boundary =
+        tree.findTransition(TransitionIds.createId(fields.readLong(), fields.readLong()));
+    StoredTransition parent = boundary == null ? null : boundary.findParent();
+    if (boundary != null && parent != null && !parent.isStoredAt(site) && !batch.contains(parent)) {
+      tree.getTransitions().stream()
+          .filter(boundary::outranks)
+          .forEach(transition -> transition.addSite(site, scheduler.getNowNanos()));
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -29,7 +30,7 @@ public final class WorkflowTree {
   /** A site's winning tip became {@code tip}. */
   public record TipChange(StoredTransition tip, long timeNanos) {}
 
-  /** A site replaced its winning tip with a transition that does not descend from it. */
+  /** A batch replaced a site's winning tip with a transition that does not descend from it. */
   public record BranchSwitch(StoredTransition oldTip, StoredTransition newTip) {}
 
   WorkflowTree(WorkflowKey key, int partitionIndex) {
@@ -95,13 +96,14 @@ public final class WorkflowTree {
 
   public List<BranchSwitch> getBranchSwitches(String site) {
     List<BranchSwitch> switches = new ArrayList<>();
-    List<TipChange> changes = getTipChanges(site);
-    for (int index = 1; index < changes.size(); index++) {
-      StoredTransition oldTip = changes.get(index - 1).tip();
-      StoredTransition newTip = changes.get(index).tip();
-      if (!newTip.descendsFrom(oldTip)) {
+    SortedMap<Long, StoredTransition> tipsByBatch = new TreeMap<>();
+    getTipChanges(site).forEach(change -> tipsByBatch.put(change.timeNanos(), change.tip()));
+    StoredTransition oldTip = null;
+    for (StoredTransition newTip : tipsByBatch.values()) {
+      if (oldTip != null && !newTip.descendsFrom(oldTip)) {
         switches.add(new BranchSwitch(oldTip, newTip));
       }
+      oldTip = newTip;
     }
     return switches;
   }
