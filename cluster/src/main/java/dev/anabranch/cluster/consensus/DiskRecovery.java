@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.KeyValueStore;
+import dev.anabranch.cluster.wal.LogPosition;
 import dev.anabranch.cluster.wal.LogScan;
 import dev.anabranch.cluster.wal.LogScanner;
 import dev.anabranch.protocol.consensus.AppliedState;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,22 +50,33 @@ record DiskRecovery(LogScan scan, WitnessState witnessState, List<RecoveredRepli
                 replay.joinRows(
                     appliedStates.getOrDefault(group, AppliedState.getDefaultInstance()))));
     WitnessState.Builder recoveredState = requireNonNull(witnessState.get()).toBuilder();
-    if (scan.corruption() != null) {
-      checkRepairable(scan.corruption(), replicas);
+    String logDamage = scan.corruption();
+    if (logDamage == null
+        && LogPosition.getOffset(scan.endPosition()) == 0
+        && !replicas.isEmpty()) {
+      logDamage = "it has no segment";
+    }
+    for (RecoveredReplica replica : replicas) {
+      checkRepairable(replica, logDamage);
+    }
+    if (logDamage != null) {
+      LOGGER.error("The write-ahead log is corrupt: {}. Repairing it from peers", logDamage);
       recoveredState.setLogDamaged(true);
     }
     return new DiskRecovery(scan, recoveredState.build(), replicas);
   }
 
-  private static void checkRepairable(String corruption, List<RecoveredReplica> replicas)
+  private static void checkRepairable(RecoveredReplica replica, @Nullable String logDamage)
       throws IOException {
-    for (RecoveredReplica replica : replicas) {
-      if (replica.index().getLatestMembers().voters().size() == 1) {
-        throw new IOException(
-            "the write-ahead log is corrupt (%s), and %s has no other voter to repair it from; restore the data directory from a backup"
-                .formatted(corruption, replica.group()));
-      }
+    boolean isOnlyVoter = replica.index().getLatestMembers().voters().size() == 1;
+    if (isOnlyVoter && (logDamage != null || replica.hasLostEntries())) {
+      String cause =
+          logDamage == null
+              ? "the store and the write-ahead log do not meet"
+              : "the write-ahead log is corrupt: " + logDamage;
+      throw new IOException(
+          "%s, and %s has no other voter to repair it from; restore the data directory from a backup"
+              .formatted(cause, replica.group()));
     }
-    LOGGER.error("The write-ahead log is corrupt ({}). Repairing it from peers", corruption);
   }
 }

@@ -9,7 +9,6 @@ import dev.anabranch.cluster.consensus.raft.ReplicatedLog;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.storage.StorageCorruptionException;
 import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.protocol.consensus.AppliedState;
 import dev.anabranch.protocol.consensus.EntryId;
 import dev.anabranch.protocol.consensus.HardState;
 import dev.anabranch.protocol.consensus.LogEntry;
@@ -35,15 +34,14 @@ final class Replica {
   private final ReplicaLoop replicaLoop;
   private final ReplicaLog log;
   private final ReplicaRows rows;
+  private final LogTruncator truncator;
   private final EntryApplier applier;
   private final StateTransfer transfer;
   private final ReplicatedLog replicatedLog;
   private final SessionController sessions;
-
   private boolean isQueued;
   private boolean isBeforeProposal;
   private boolean isClosed;
-  private boolean isRewriteDue;
 
   private @Nullable GroupMembers publishedMembers;
   private volatile @Nullable ReplicaStatus status;
@@ -57,7 +55,8 @@ final class Replica {
         new EntryLoader(
             host.writeAheadLog(), getLoop(), this::requestCycle, this::handleReadFailure);
     log = new ReplicaLog(recovered, host.writeAheadLog(), loader);
-    reconcileDisk(recovered);
+    recovered.reconcileDisk(log, rows);
+    truncator = new LogTruncator(log);
     applier = new EntryApplier(group, log, rows, this::requestCycle);
     transfer = new StateTransfer(host, this, log, rows);
     var context =
@@ -152,9 +151,7 @@ final class Replica {
     isBeforeProposal = false;
     replicatedLog.sendMessages();
     recordAdmission();
-    if (isRewriteDue) {
-      isRewriteDue = !log.rewriteEntries();
-    }
+    truncator.rewriteExpiredEntries();
     log.evictEntries(Math.min(getAppliedIndex(), replicatedLog.getSentIndex()));
     if (!isDropped() && hasStatusChanged()) {
       publishStatus();
@@ -236,22 +233,12 @@ final class Replica {
     return ReplicaRows.getEntryId(rows.getApplied());
   }
 
-  /**
-   * Rewrites the hard state and forgets the entries up to {@code flushed} that no member needs, or
-   * that precede {@code retainedSegment}. Returns the oldest segment that it still needs.
-   */
+  /** Returns the oldest segment that the replica needs after {@link LogTruncator#truncateLog}. */
   int truncateLog(EntryId flushed, int retainedSegment) {
-    if (isClosed) {
-      return Integer.MAX_VALUE;
-    }
-    log.raiseVoteFloor(flushed);
-    long expiredIndex = log.findLastIndexBefore(retainedSegment);
-    long unneededIndex = Math.max(replicatedLog.getReplicatedIndex(), expiredIndex);
-    log.advanceBase(Math.min(flushed.getIndex(), unneededIndex));
-    // A group without a quorum cannot apply its last entries, so they move to the newest segment.
-    isRewriteDue = expiredIndex > log.getBaseIndex();
     requestCycle();
-    return log.getFirstSegment();
+    return isClosed
+        ? Integer.MAX_VALUE
+        : truncator.truncateLog(flushed, replicatedLog.getReplicatedIndex(), retainedSegment);
   }
 
   /** Stops this replica. Returns the state of the empty one that takes its place. */
@@ -270,21 +257,6 @@ final class Replica {
 
   boolean isClosed() {
     return isClosed;
-  }
-
-  private void reconcileDisk(RecoveredReplica recovered) {
-    AppliedState applied = recovered.applied();
-    if (isDropped()
-        && (applied.getIndex() != 0 || log.getLastIndex() != 0 || !recovered.isLogUsable())) {
-      log.discardEntries(AppliedState.getDefaultInstance());
-      rows.resetRows(AppliedState.getDefaultInstance());
-    } else if (log.getBaseIndex() > applied.getIndex()
-        || (log.getVoteFloor().getIndex() > Math.max(applied.getIndex(), log.getLastIndex()))) {
-      log.discardEntries(applied);
-    } else if (!recovered.isLogUsable()) {
-      // The store is ahead, so the log has no entry that is missing from it and can commit.
-      log.resetEntries(applied);
-    }
   }
 
   /** Notes durably that the replica counts in this run, so that witnesses can vouch for it. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.anabranch.cluster.consensus.ConsensusOptions;
 import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.StorageCorruptionException;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.testkit.simulation.environment.VirtualDisk;
@@ -97,6 +98,20 @@ class DiskFaultTest {
       assertThatThrownBy(() -> cluster.startNode(LEADER))
           .hasMessageContainingAll("wal/0000000001.log", "restore the data directory");
     }
+  }
+
+  @Test
+  void refusesToStartOnlyReplicaWhoseLogIsMissing() throws IOException {
+    var cluster = ReplicaCluster.startCluster(1, SMALL_LOG, List.of(LEADER), 1);
+    cluster.waitForWrites(500);
+    VirtualMachine machine = cluster.getMachine(LEADER);
+    machine.killProcess();
+    Disk disk = machine.startProcess().getDisk();
+    for (String path : machine.getDisk().getFilePaths()) {
+      disk.deleteFile(path);
+    }
+    machine.killProcess();
+    assertThatThrownBy(() -> cluster.startNode(LEADER)).hasMessageContaining("has no segment");
   }
 
   private static void corruptStore(ReplicaCluster cluster) {
