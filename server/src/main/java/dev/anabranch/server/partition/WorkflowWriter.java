@@ -26,13 +26,14 @@ import java.util.function.BiConsumer;
  *
  * <p>A transition that extends the winning segment writes one row. The head row follows only when
  * the transitions since the last one outweigh the state, so that the bytes written stay linear in
- * the history and a load folds a bounded amount. Checkpoint rows follow the same rule at a longer
- * interval, and are kept for rebuilds.
+ * the history and a load folds a bounded amount. A workflow that becomes idle gets a current head
+ * row when its timer row moves, so a cold load usually folds nothing. Checkpoint rows follow the
+ * same rule at a longer interval, and are kept for rebuilds.
  */
 public final class WorkflowWriter {
-  private static final int MIN_HEAD_INTERVAL_BYTES = 4096;
-  private static final int HEAD_INTERVAL_IN_STATES = 2;
-  private static final int CHECKPOINT_INTERVAL_IN_STATES = 16;
+  private static final int MIN_HEAD_INTERVAL_BYTES = 32 << 10;
+  private static final int HEAD_INTERVAL_IN_STATES = 8;
+  private static final int CHECKPOINT_INTERVAL_IN_STATES = 32;
 
   private final LeaderSession session;
   private final PartitionContext context;
