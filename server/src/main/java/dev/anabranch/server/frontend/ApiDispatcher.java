@@ -2,6 +2,7 @@ package dev.anabranch.server.frontend;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +28,7 @@ public final class ApiDispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApiDispatcher.class);
 
   private final MeterRegistry meterRegistry;
-  private final Map<String, ApiHandler<?, ?>> handlers = new ConcurrentHashMap<>();
+  private final Map<String, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
   private final Map<String, AtomicReferenceArray<Counter>> counters = new ConcurrentHashMap<>();
   private final List<CallFilter> filters = new CopyOnWriteArrayList<>();
 
@@ -37,8 +39,26 @@ public final class ApiDispatcher {
   /** Serves {@code method}, for example {@code WorkflowServiceGrpc.getGetSystemInfoMethod()}. */
   public <Q extends Message, R extends Message> void register(
       MethodDescriptor<Q, R> method, ApiHandler<Q, R> handler) {
-    String name = method.getFullMethodName();
-    checkState(handlers.putIfAbsent(name, handler) == null, "%s already has a handler", name);
+    addRegistration(
+        method,
+        new Registration<>(
+            handler,
+            (request, context) ->
+                handler.handleCall(request, context).thenApply(Message::toByteString)));
+  }
+
+  /**
+   * Serves {@code method} with responses that arrive serialized, and are parsed only for {@link
+   * #call}.
+   */
+  <Q extends Message, R extends Message> void registerSerialized(
+      MethodDescriptor<Q, R> method, ApiHandler<Q, ByteString> handler) {
+    ApiHandler<Q, R> parsingHandler =
+        (request, context) ->
+            handler
+                .handleCall(request, context)
+                .thenApply(bytes -> method.parseResponse(bytes.newInput()));
+    addRegistration(method, new Registration<>(parsingHandler, handler));
   }
 
   /** Applies {@code filter} to every later call, after the filters that were added before it. */
@@ -52,53 +72,72 @@ public final class ApiDispatcher {
    */
   public <Q extends Message, R extends Message> CompletableFuture<R> call(
       MethodDescriptor<Q, R> method, Q request, CallContext context) {
-    return serveCall(method, request, context, filters);
+    return serveCall(
+        method,
+        () -> admitCall(method, request, context).messageHandler().handleCall(request, context));
+  }
+
+  /** Like {@link #call}, and returns the serialized response. */
+  public <Q extends Message, R extends Message> CompletableFuture<ByteString> callSerialized(
+      MethodDescriptor<Q, R> method, Q request, CallContext context) {
+    return serveCall(
+        method,
+        () -> admitCall(method, request, context).bytesHandler().handleCall(request, context));
   }
 
   /** Like {@link #call}, without the filters. For calls that the server makes on its own behalf. */
   public <Q extends Message, R extends Message> CompletableFuture<R> callAsServer(
       MethodDescriptor<Q, R> method, Q request, CallContext context) {
-    return serveCall(method, request, context, List.of());
+    return serveCall(
+        method, () -> getRegistration(method).messageHandler().handleCall(request, context));
   }
 
-  private <Q extends Message, R> CompletableFuture<R> serveCall(
-      MethodDescriptor<Q, R> method, Q request, CallContext context, List<CallFilter> callFilters) {
-    CompletableFuture<R> result = new CompletableFuture<>();
-    invokeHandler(method, request, context, callFilters)
-        .whenComplete(
-            (response, failure) -> {
-              if (failure == null) {
-                countCall(method, Code.OK);
-                result.complete(response);
-              } else {
-                ApiException error = translateFailure(method, failure);
-                countCall(method, error.getCode());
-                result.completeExceptionally(error);
-              }
-            });
+  private void addRegistration(MethodDescriptor<?, ?> method, Registration<?, ?> registration) {
+    String name = method.getFullMethodName();
+    checkState(
+        registrations.putIfAbsent(name, registration) == null, "%s already has a handler", name);
+  }
+
+  private <T> CompletableFuture<T> serveCall(
+      MethodDescriptor<?, ?> method, Supplier<CompletableFuture<T>> call) {
+    CompletableFuture<T> outcome;
+    try {
+      outcome = call.get();
+    } catch (RuntimeException failure) {
+      outcome = CompletableFuture.failedFuture(failure);
+    }
+    CompletableFuture<T> result = new CompletableFuture<>();
+    outcome.whenComplete(
+        (response, failure) -> {
+          if (failure == null) {
+            countCall(method, Code.OK);
+            result.complete(response);
+          } else {
+            ApiException error = translateFailure(method, failure);
+            countCall(method, error.getCode());
+            result.completeExceptionally(error);
+          }
+        });
     return result;
   }
 
-  private <Q extends Message, R> CompletableFuture<R> invokeHandler(
-      MethodDescriptor<Q, R> method, Q request, CallContext context, List<CallFilter> callFilters) {
-    try {
-      for (CallFilter filter : callFilters) {
-        filter.checkCall(method, request, context);
-      }
-      return getHandler(method).handleCall(request, context);
-    } catch (RuntimeException failure) {
-      return CompletableFuture.failedFuture(failure);
+  private <Q extends Message, R> Registration<Q, R> admitCall(
+      MethodDescriptor<Q, R> method, Q request, CallContext context) {
+    for (CallFilter filter : filters) {
+      filter.checkCall(method, request, context);
     }
+    return getRegistration(method);
   }
 
-  @SuppressWarnings("unchecked") // register() ties the handler's types to the method's name.
-  private <Q, R> ApiHandler<Q, R> getHandler(MethodDescriptor<Q, R> method) {
-    ApiHandler<Q, R> handler = (ApiHandler<Q, R>) handlers.get(method.getFullMethodName());
-    if (handler == null) {
+  @SuppressWarnings("unchecked") // Registering ties the handler's types to the method's name.
+  private <Q, R> Registration<Q, R> getRegistration(MethodDescriptor<Q, R> method) {
+    Registration<Q, R> registration =
+        (Registration<Q, R>) registrations.get(method.getFullMethodName());
+    if (registration == null) {
       throw new ApiException(
           Code.UNIMPLEMENTED, "Anabranch does not implement " + method.getFullMethodName());
     }
-    return handler;
+    return registration;
   }
 
   private static ApiException translateFailure(MethodDescriptor<?, ?> method, Throwable failure) {
@@ -123,4 +162,7 @@ public final class ApiDispatcher {
     }
     counter.increment();
   }
+
+  private record Registration<Q, R>(
+      ApiHandler<Q, R> messageHandler, ApiHandler<Q, ByteString> bytesHandler) {}
 }

@@ -1,5 +1,6 @@
 package dev.anabranch.server.frontend;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.partition.WorkflowKey;
@@ -9,7 +10,6 @@ import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.HistoryEventFilterType;
 import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
-import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
@@ -55,7 +55,7 @@ final class ExecutionCalls {
         createHandler(
             WorkflowMethods.DESCRIBE,
             request -> resolveKey(request.getNamespace(), request.getExecution())));
-    dispatcher.register(
+    dispatcher.registerSerialized(
         WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), this::getHistory);
     dispatcher.register(
         WorkflowServiceGrpc.getGetWorkflowExecutionHistoryReverseMethod(),
@@ -118,16 +118,18 @@ final class ExecutionCalls {
         getFirstQueue(key, request.getTaskQueue()));
   }
 
-  private CompletableFuture<GetWorkflowExecutionHistoryResponse> getHistory(
+  private CompletableFuture<ByteString> getHistory(
       GetWorkflowExecutionHistoryRequest request, CallContext context) {
     WorkflowKey key = resolveKey(request.getNamespace(), request.getExecution());
-    var response = router.callWorkflow(WorkflowMethods.GET_HISTORY, key, request, context);
     boolean awaitsResult =
         request.getHistoryEventFilterType()
             == HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
-    return awaitsResult && !context.getHeaders().followsNextRunId()
-        ? response.thenApply(SuccessorEvents::presentAsContinuedAsNew)
-        : response;
+    if (awaitsResult && !context.getHeaders().followsNextRunId()) {
+      return router
+          .callWorkflow(WorkflowMethods.GET_HISTORY, key, request, context)
+          .thenApply(response -> SuccessorEvents.presentAsContinuedAsNew(response).toByteString());
+    }
+    return router.callWithoutParsing(WorkflowMethods.GET_HISTORY, key, request, context, List.of());
   }
 
   private static List<QueueKey> getFirstQueue(WorkflowKey key, TaskQueue taskQueue) {

@@ -2,6 +2,7 @@ package dev.anabranch.server.frontend;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.protocol.ApiException;
@@ -10,6 +11,7 @@ import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.Poll;
 import dev.anabranch.server.matching.PollRequest;
 import dev.anabranch.server.matching.QueueKey;
+import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import io.temporal.api.common.v1.WorkerVersionCapabilities;
 import io.temporal.api.deployment.v1.WorkerDeploymentOptions;
@@ -23,9 +25,7 @@ import io.temporal.api.workflowservice.v1.DescribeTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.ListTaskQueuePartitionsRequest;
 import io.temporal.api.workflowservice.v1.ListTaskQueuePartitionsResponse;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
-import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
-import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.ShutdownWorkerRequest;
 import io.temporal.api.workflowservice.v1.ShutdownWorkerResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -56,9 +56,10 @@ final class PollCalls {
   }
 
   void registerHandlers(ApiDispatcher dispatcher) {
-    dispatcher.register(
+    dispatcher.registerSerialized(
         WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(), this::pollWorkflowTask);
-    dispatcher.register(WorkflowServiceGrpc.getPollActivityTaskQueueMethod(), this::pollActivity);
+    dispatcher.registerSerialized(
+        WorkflowServiceGrpc.getPollActivityTaskQueueMethod(), this::pollActivity);
     dispatcher.register(WorkflowServiceGrpc.getShutdownWorkerMethod(), this::shutDownWorker);
     dispatcher.register(WorkflowServiceGrpc.getDescribeTaskQueueMethod(), this::describeQueue);
     dispatcher.register(
@@ -69,7 +70,7 @@ final class PollCalls {
     isRefusingPolls = true;
   }
 
-  private CompletableFuture<PollWorkflowTaskQueueResponse> pollWorkflowTask(
+  private CompletableFuture<ByteString> pollWorkflowTask(
       PollWorkflowTaskQueueRequest request, CallContext context) {
     requireUnversioned(request.getDeploymentOptions(), request.getWorkerVersionCapabilities());
     WorkflowRouter.requireIdLength("WorkerInstanceKey", request.getWorkerInstanceKey());
@@ -80,10 +81,10 @@ final class PollCalls {
             getCacheKey(request, context.getHeaders()),
             OptionalDouble.empty(),
             context.limitWaitTime(MAX_POLL_TIME));
-    return awaitTask(poll, context).thenApply(StartedTask::getWorkflowTask);
+    return awaitTask(poll, context);
   }
 
-  private CompletableFuture<PollActivityTaskQueueResponse> pollActivity(
+  private CompletableFuture<ByteString> pollActivity(
       PollActivityTaskQueueRequest request, CallContext context) {
     requireUnversioned(request.getDeploymentOptions(), request.getWorkerVersionCapabilities());
     PollRequest poll =
@@ -93,20 +94,20 @@ final class PollCalls {
             "",
             parseRateLimit(request.getTaskQueueMetadata()),
             context.limitWaitTime(MAX_POLL_TIME));
-    return awaitTask(poll, context).thenApply(StartedTask::getActivityTask);
+    return awaitTask(poll, context);
   }
 
-  private CompletableFuture<StartedTask> awaitTask(PollRequest request, CallContext context) {
+  private CompletableFuture<ByteString> awaitTask(PollRequest request, CallContext context) {
     WorkflowRouter.requireIdLength("Identity", request.identity());
     if (isRefusingPolls) {
       throw new ApiException(Code.UNAVAILABLE, "This node is shutting down.");
     }
     if (context.isCancelled() || request.timeout().isZero()) {
-      return completedFuture(StartedTask.getDefaultInstance());
+      return completedFuture(StartedTasks.NONE.getResponse());
     }
     Poll poll = matcher.addPoll(request);
     context.addCancellationListener(poll::cancelPoll);
-    return poll.getResult();
+    return poll.getResult().thenApply(StartedTask::getResponse);
   }
 
   private CompletableFuture<ShutdownWorkerResponse> shutDownWorker(

@@ -1,6 +1,7 @@
 package dev.anabranch.server.frontend;
 
 import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.GroupId;
@@ -113,12 +114,23 @@ public final class WorkflowRouter {
       Q request,
       CallContext context,
       List<QueueKey> expectedQueues) {
+    return callWithoutParsing(method, key, request, context, expectedQueues)
+        .thenApply(method::parseResponse);
+  }
+
+  /** Like {@link #callWorkflow}, and returns the serialized response. */
+  <Q extends Message> CompletableFuture<ByteString> callWithoutParsing(
+      WorkflowMethod<Q, ?> method,
+      WorkflowKey key,
+      Q request,
+      CallContext context,
+      List<QueueKey> expectedQueues) {
     NamespaceRecord namespace = siteSelector.getNamespace(key.namespaceId());
     Runnable endCall = admission.admitCall(namespace, key, method, request.getSerializedSize());
     RoutedCall call = new RoutedCall(method, key, request, context);
     call.result.whenComplete((reply, failure) -> endCall.run());
     call.sendAttempt(expectedQueues);
-    return call.result.thenApply(method::parseResponse);
+    return call.result.thenApply(WorkflowReply::getResponse);
   }
 
   /** The attempts of one call. They run one after another. */

@@ -5,10 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.protocol.frontend.QueryToken;
-import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.QueueKey;
+import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.workflow.QueryTokens;
 import dev.anabranch.server.workflow.WorkflowMethods;
@@ -38,23 +38,25 @@ final class WorkflowTaskCalls {
   }
 
   void registerHandlers(ApiDispatcher dispatcher) {
-    dispatcher.register(
+    dispatcher.registerSerialized(
         WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(), this::completeTask);
     dispatcher.register(WorkflowServiceGrpc.getRespondWorkflowTaskFailedMethod(), this::failTask);
     dispatcher.register(
         WorkflowServiceGrpc.getRespondQueryTaskCompletedMethod(), this::completeQuery);
   }
 
-  private CompletableFuture<RespondWorkflowTaskCompletedResponse> completeTask(
+  private CompletableFuture<ByteString> completeTask(
       RespondWorkflowTaskCompletedRequest request, CallContext context) {
     WorkflowKey key = resolveKey(request.getNamespace(), request.getTaskToken());
     List<QueueKey> expectedQueues = listActivityQueues(key, request);
     return router
-        .callWorkflow(WorkflowMethods.COMPLETE_WORKFLOW_TASK, key, request, context, expectedQueues)
+        .callWithoutParsing(
+            WorkflowMethods.COMPLETE_WORKFLOW_TASK, key, request, context, expectedQueues)
         .thenApply(
             response -> {
               if (context.isCancelled()) {
-                releaseEagerActivities(key, response);
+                releaseEagerActivities(
+                    key, WorkflowMethods.COMPLETE_WORKFLOW_TASK.parseResponse(response));
               }
               return response;
             });
@@ -98,8 +100,7 @@ final class WorkflowTaskCalls {
   private void releaseEagerActivities(
       WorkflowKey key, RespondWorkflowTaskCompletedResponse response) {
     for (PollActivityTaskQueueResponse activity : response.getActivityTasksList()) {
-      matcher.releaseTask(
-          key.namespaceId(), StartedTask.newBuilder().setActivityTask(activity).build());
+      matcher.releaseTask(key.namespaceId(), StartedTasks.forActivity("", activity));
     }
   }
 }

@@ -6,6 +6,7 @@ import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskHint;
 import io.micrometer.core.instrument.Counter;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -54,8 +55,11 @@ final class CacheEvictions {
 
   void beginEviction(PollClaim claim, TaskHint hint, StartedTask evictionTask) {
     ByteString token = TOKEN_PREFIX.concat(claim.getPoller().getClaimIdBytes());
-    StartedTask.Builder task = evictionTask.toBuilder();
-    task.getWorkflowTaskBuilder().setTaskToken(token);
+    // Concatenated protobuf messages parse as their merge.
+    ByteString tokenField =
+        PollWorkflowTaskQueueResponse.newBuilder().setTaskToken(token).build().toByteString();
+    StartedTask.Builder task =
+        evictionTask.toBuilder().setResponse(tokenField.concat(evictionTask.getResponse()));
     unconfirmedEvictions.put(token, new Eviction(claim, hint, evictionTask.getEvictionStamp()));
     if (claim.offerTask(task.build())) {
       evictionCount.increment();

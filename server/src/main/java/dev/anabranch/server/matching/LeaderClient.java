@@ -15,6 +15,7 @@ import dev.anabranch.protocol.matching.ReleaseTaskRequest;
 import dev.anabranch.protocol.matching.StartTaskRequest;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskHint;
+import dev.anabranch.protocol.matching.TaskKind;
 import dev.anabranch.server.partition.WorkflowKey;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
@@ -69,10 +70,10 @@ final class LeaderClient {
             (task, failure) -> {
               if (failure != null) {
                 claim.recoverTask(hint.getWorkflowId());
-              } else if (task.getEvictionStamp().isEmpty()) {
-                claim.deliverTask(task);
-              } else {
+              } else if (task.getKind() == TaskKind.TASK_KIND_EVICTION) {
                 evictions.beginEviction(claim, hint, task);
+              } else {
+                claim.deliverTask(task);
               }
             });
   }
@@ -86,13 +87,15 @@ final class LeaderClient {
   }
 
   void releaseTask(String namespaceId, StartedTask task) {
-    if (task.getWorkflowTask().hasQuery()) {
+    if (task.getKind() == TaskKind.TASK_KIND_QUERY) {
       // The leader offers an unanswered query again by itself.
       return;
     }
-    ByteString token = getToken(task);
+    ByteString token = task.getTaskToken();
     var request =
-        ReleaseTaskRequest.newBuilder().setTaskToken(token).setIsActivity(task.hasActivityTask());
+        ReleaseTaskRequest.newBuilder()
+            .setTaskToken(token)
+            .setIsActivity(task.getKind() == TaskKind.TASK_KIND_ACTIVITY);
     WorkflowKey workflow = new WorkflowKey(namespaceId, TaskTokens.parse(token).getWorkflowId());
     new RepeatedCall<>(
             workflow,
@@ -100,12 +103,6 @@ final class LeaderClient {
             request.build(),
             response -> releasedTasks.increment())
         .sendRequest();
-  }
-
-  static ByteString getToken(StartedTask task) {
-    return task.hasActivityTask()
-        ? task.getActivityTask().getTaskToken()
-        : task.getWorkflowTask().getTaskToken();
   }
 
   private static boolean isOutcomeUnknown(Throwable failure) {

@@ -6,6 +6,7 @@ import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.protocol.matching.TaskKind;
 import dev.anabranch.server.failover.Authority;
 import dev.anabranch.server.failover.NamespaceAuthority;
 
@@ -19,10 +20,8 @@ record MatchingContext(
   /** Returns whether this node holds the lease under which {@code task} was started (R1). */
   boolean holdsLease(String namespaceId, StartedTask task) {
     return authority.getAuthority(namespaceId) instanceof Authority.Active active
-        && (task.getWorkflowTask().hasQuery()
-            || TaskTokens.parse(LeaderClient.getToken(task))
-                    .getStartTransitionId()
-                    .getFailoverVersion()
+        && (task.getKind() == TaskKind.TASK_KIND_QUERY
+            || TaskTokens.parse(task.getTaskToken()).getStartTransitionId().getFailoverVersion()
                 == active.version());
   }
 

@@ -2,6 +2,7 @@ package dev.anabranch.server.matching;
 
 import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.protocol.matching.TaskKind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +37,8 @@ public final class PollClaim {
 
   /** Hands {@code task} to the worker, or releases the poll if nothing was started. */
   public void deliverTask(StartedTask task) {
-    if (task.getTaskCase() == StartedTask.TaskCase.TASK_NOT_SET
-        || !task.getEvictionStamp().isEmpty()) {
+    if (task.getKind() == TaskKind.TASK_KIND_NONE
+        || task.getKind() == TaskKind.TASK_KIND_EVICTION) {
       releasePoll();
     } else {
       queue.deliverTask(this, task);

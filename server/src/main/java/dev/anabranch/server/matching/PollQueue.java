@@ -35,6 +35,7 @@ final class PollQueue {
   private static final long RECENT_POLLER_NANOS = Duration.ofSeconds(10).toNanos();
 
   private static final Duration RETENTION = Duration.ofMinutes(5);
+  private static final Duration FETCH_RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration UNDELIVERED_TASK_TIMEOUT = Duration.ofSeconds(1);
 
   private final MatchingContext context;
@@ -151,7 +152,7 @@ final class PollQueue {
       }
       wasLastPollCancelled = true;
     }
-    poll.getResult().complete(StartedTask.getDefaultInstance());
+    poll.getResult().complete(StartedTasks.NONE);
   }
 
   /** Ends the idle polls that match {@code filter}, as if their workers had cancelled them. */
@@ -161,7 +162,7 @@ final class PollQueue {
       endedPolls = polls.endIdlePolls(poll -> filter.test(poll.getRequest()));
       wasLastPollCancelled = true;
     }
-    endedPolls.forEach(poll -> poll.getResult().complete(StartedTask.getDefaultInstance()));
+    endedPolls.forEach(poll -> poll.getResult().complete(StartedTasks.NONE));
   }
 
   void releaseClaim(PollClaim claim) {
@@ -277,8 +278,19 @@ final class PollQueue {
     context
         .transport()
         .call(source, MatchingMethods.FETCH_TASKS, sentRequest, MatchingMethods.CALL_TIMEOUT)
-        .exceptionally(failure -> TaskBatch.getDefaultInstance())
+        .exceptionally(
+            failure -> {
+              context.getLoop(key).schedule(FETCH_RETRY_DELAY, this::fetchFromPrimaryNode);
+              return TaskBatch.getDefaultInstance();
+            })
         .thenAccept(batch -> finishFetch(source, sentRequest.getIdlePollCount(), batch));
+  }
+
+  private void fetchFromPrimaryNode() {
+    synchronized (this) {
+      sources.add(context.selector().getPrimaryNode(key));
+    }
+    fetchTasks();
   }
 
   private void finishFetch(NodeId source, int requestedCount, TaskBatch batch) {
@@ -326,7 +338,7 @@ final class PollQueue {
       }
       scheduleNextTimer(nowNanos);
     }
-    expiredPolls.forEach(poll -> poll.getResult().complete(StartedTask.getDefaultInstance()));
+    expiredPolls.forEach(poll -> poll.getResult().complete(StartedTasks.NONE));
     fetchTasks();
   }
 

@@ -30,7 +30,7 @@ final class RendezvousQueue {
   private static final int MAX_HINT_COUNT = 16_384;
   private static final int MAX_BATCH_SIZE = 64;
   private static final Duration MIN_ANNOUNCE_INTERVAL = Duration.ofMillis(500);
-  private static final Duration MAX_ANNOUNCE_INTERVAL = Duration.ofSeconds(4);
+  private static final Duration MAX_ANNOUNCE_INTERVAL = Duration.ofSeconds(16);
 
   /** A leader renews a hint well within this time for as long as its task waits. */
   private static final Duration HINT_LIFETIME = Duration.ofSeconds(20);

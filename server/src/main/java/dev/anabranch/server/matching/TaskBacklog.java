@@ -1,8 +1,8 @@
 package dev.anabranch.server.matching;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.anabranch.cluster.consensus.LeaderSession;
-import dev.anabranch.cluster.storage.KeyBuilder;
-import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.engine.state.DispatchableTask;
 import dev.anabranch.engine.state.DispatchableTasks;
@@ -14,12 +14,12 @@ import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.replication.WriteGate;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -33,11 +33,20 @@ public final class TaskBacklog implements StateListener {
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(500);
   private static final int DEFAULT_PRIORITY = 3;
 
+  /**
+   * Beyond this, each sweep drops the least recently changed queues, and a scan cycles through
+   * them.
+   */
+  private static final int MAX_QUEUE_COUNT = 512;
+
   private final MatchingContext context;
   private final LeaderSession session;
   private final WriteGate writeGate;
-  private final Set<String> activeNamespaceIds = new LinkedHashSet<>();
-  private final Map<QueueKey, QueueBacklog> queues = new LinkedHashMap<>();
+  private final Map<String, QueueScan> scansByActiveNamespace = new LinkedHashMap<>();
+
+  /** Ordered by last change. */
+  private final SequencedMap<QueueKey, QueueBacklog> queues = new LinkedHashMap<>();
+
   private final Counter indexedTasks;
   private final AtomicInteger nodeOfferedCount;
   private int reportedCount;
@@ -108,22 +117,37 @@ public final class TaskBacklog implements StateListener {
 
   private void changeWindow(
       QueueKey key, Set<QueueKey> changedQueues, Consumer<QueueBacklog> change) {
-    if (activeNamespaceIds.contains(key.namespaceId())) {
+    if (scansByActiveNamespace.containsKey(key.namespaceId())) {
       change.accept(getQueue(key));
       changedQueues.add(key);
     }
   }
 
   private QueueBacklog getQueue(QueueKey key) {
-    return queues.computeIfAbsent(key, absent -> new QueueBacklog(context, session, key));
+    QueueBacklog queue = queues.remove(key);
+    if (queue == null) {
+      queue = new QueueBacklog(context, session, key);
+      // Until a scan has finished, a queue that is not in memory can still have rows.
+      if (!requireNonNull(scansByActiveNamespace.get(key.namespaceId())).isFinished()) {
+        queue.markUnloaded(BacklogRow.startQueueKey(key).build());
+      }
+    }
+    queues.put(key, queue);
+    return queue;
   }
 
   private void offerDueTasks(QueueKey key) {
-    QueueBacklog queue = getQueue(key);
+    QueueBacklog queue = requireNonNull(queues.get(key));
     queue.offerDueTasks();
     if (queue.isEmpty()) {
       queues.remove(key);
-    } else if (!isSweepScheduled) {
+    } else {
+      scheduleSweep();
+    }
+  }
+
+  private void scheduleSweep() {
+    if (!isSweepScheduled) {
       isSweepScheduled = true;
       session.getLoop().schedule(SWEEP_INTERVAL, this::sweepQueues);
     }
@@ -131,10 +155,15 @@ public final class TaskBacklog implements StateListener {
 
   private void sweepQueues() {
     isSweepScheduled = false;
-    activeNamespaceIds.removeIf(namespaceId -> !writeGate.isWritable(namespaceId));
-    queues.keySet().removeIf(key -> !activeNamespaceIds.contains(key.namespaceId()));
+    scansByActiveNamespace.keySet().removeIf(namespaceId -> !writeGate.isWritable(namespaceId));
+    queues.keySet().removeIf(key -> !scansByActiveNamespace.containsKey(key.namespaceId()));
+    while (queues.size() > MAX_QUEUE_COUNT) {
+      String namespaceId = queues.pollFirstEntry().getKey().namespaceId();
+      requireNonNull(scansByActiveNamespace.get(namespaceId)).requestPass();
+    }
     queues.values().forEach(QueueBacklog::checkRendezvousNode);
     List.copyOf(queues.keySet()).forEach(this::offerDueTasks);
+    List.copyOf(scansByActiveNamespace.values()).forEach(this::continueScan);
     reportOfferedCount(queues.values().stream().mapToInt(QueueBacklog::getOfferedCount).sum());
   }
 
@@ -144,45 +173,32 @@ public final class TaskBacklog implements StateListener {
   }
 
   private void activateNamespace(String namespaceId) {
-    activeNamespaceIds.add(namespaceId);
+    QueueScan scan = new QueueScan(session, namespaceId);
+    scansByActiveNamespace.put(namespaceId, scan);
     // Rendezvous nodes have used up the earlier offers on starts that were refused.
     queues.keySet().removeIf(key -> key.namespaceId().equals(namespaceId));
-    session
-        .awaitCommit()
-        .thenCompose(committed -> session.read(reader -> readFirstRows(reader, namespaceId)))
-        .whenComplete(
-            (firstRows, failure) -> {
-              if (failure != null) {
-                session.getLoop().schedule(SWEEP_INTERVAL, () -> activateNamespace(namespaceId));
-              } else if (activeNamespaceIds.contains(namespaceId)) {
-                firstRows.forEach(this::loadQueue);
-              }
-            });
+    continueScan(scan);
+  }
+
+  private void continueScan(QueueScan scan) {
+    if (scan.isFinished()) {
+      return;
+    }
+    scheduleSweep();
+    scan.readPage(
+        firstRows -> {
+          firstRows.forEach(this::loadQueue);
+          if (queues.size() < MAX_QUEUE_COUNT) {
+            continueScan(scan);
+          }
+        });
   }
 
   private void loadQueue(BacklogRow firstRow) {
-    getQueue(firstRow.queue()).markUnloaded(firstRow.key());
-    offerDueTasks(firstRow.queue());
-  }
-
-  /** Returns the first row of each queue, with one seek per queue. */
-  private static List<BacklogRow> readFirstRows(KeyValueReader reader, String namespaceId) {
-    List<BacklogRow> rows = new ArrayList<>();
-    byte[] startKey = BacklogRow.startNamespaceKey(namespaceId).build();
-    byte[] endKey = KeyBuilder.getPrefixEnd(startKey);
-    while (true) {
-      int previousCount = rows.size();
-      reader.scan(
-          startKey,
-          endKey,
-          (key, value) -> {
-            rows.add(BacklogRow.parseRow(key, value));
-            return false;
-          });
-      if (rows.size() == previousCount) {
-        return rows;
-      }
-      startKey = BacklogRow.startQueueKey(rows.getLast().queue()).buildPrefixEnd();
+    QueueKey key = firstRow.queue();
+    if (scansByActiveNamespace.containsKey(key.namespaceId()) && !queues.containsKey(key)) {
+      getQueue(key).markUnloaded(firstRow.key());
+      offerDueTasks(key);
     }
   }
 }

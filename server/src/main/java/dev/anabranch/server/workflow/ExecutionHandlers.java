@@ -13,7 +13,6 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowUpdate;
@@ -75,16 +74,13 @@ final class ExecutionHandlers {
       return completedFuture(response.build());
     }
     TaskStarter starter = call.getTaskStarter();
-    CompletableFuture<StartedTask> firstTask =
+    var firstTask =
         decision.hasRecords()
             ? starter.startWorkflowTask(
                 update, request.getIdentity(), request.getRequestId(), /* isSticky= */ false)
             : starter.findWorkflowTask(update, request.getRequestId());
     return firstTask.thenApply(
-        task ->
-            task.hasWorkflowTask()
-                ? response.setEagerWorkflowTask(task.getWorkflowTask()).build()
-                : response.build());
+        task -> task.map(response::setEagerWorkflowTask).orElse(response).build());
   }
 
   private static CompletableFuture<SignalWorkflowExecutionResponse> signalWorkflow(

@@ -18,11 +18,14 @@ import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.matching.QueueKey;
+import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowKey;
 import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -36,7 +39,7 @@ final class MatchingHandlers {
     WorkflowKey key = new WorkflowKey(poller.getQueue().getNamespaceId(), hint.getWorkflowId());
     if (!leader.partition().getWriteGate().isWritable(key.namespaceId())) {
       // Waiting would hold the poll. The task is offered again when the partition can write.
-      return completedFuture(StartedTask.getDefaultInstance());
+      return completedFuture(StartedTasks.NONE);
     }
     if (!hint.getQueryId().isEmpty()) {
       return leader.queries().startQueryTask(key, hint.getQueryId(), poller);
@@ -63,7 +66,7 @@ final class MatchingHandlers {
     }
     return partition
         .updateWorkflow(key, update -> leader.taskStarter().findWorkflowTask(update, claimId))
-        .thenCompose(Function.identity());
+        .thenCompose(task -> TaskStarter.wrapWorkflowTask(claimId, task));
   }
 
   static CompletableFuture<Empty> releaseTask(WorkflowLeader leader, ReleaseTaskRequest request) {
@@ -91,9 +94,10 @@ final class MatchingHandlers {
   }
 
   private static StartedTask findActivity(Decision decision, String claimId) {
-    StartedTask.Builder task = StartedTask.newBuilder().setClaimId(claimId);
-    TaskStarter.findActivities(decision, claimId).forEach(task::setActivityTask);
-    return task.build();
+    List<PollActivityTaskQueueResponse> activities = TaskStarter.findActivities(decision, claimId);
+    return activities.isEmpty()
+        ? StartedTasks.NONE
+        : StartedTasks.forActivity(claimId, activities.getFirst());
   }
 
   private static RespondWorkflowTaskFailedRequest createUndeliveredFailure() {

@@ -15,6 +15,7 @@ import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.QueueKey;
+import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowSnapshot;
@@ -124,7 +125,7 @@ final class PendingQuery {
   private CompletableFuture<StartedTask> decideTask(
       WorkflowUpdate update, Poller poller, WorkerCachePolicy cachePolicy) {
     if (phase != Phase.OFFERED) {
-      return completedFuture(StartedTask.getDefaultInstance());
+      return completedFuture(StartedTasks.NONE);
     }
     boolean canUseCache = canUseCache(update.getDecision(), poller);
     StartedTask evictionTask =
@@ -241,7 +242,7 @@ final class PendingQuery {
             .setHistory(history.getHistory())
             .setNextPageToken(history.getNextPageToken())
             .setQuery(request.getQuery());
-    return StartedTask.newBuilder().setClaimId(poller.getClaimId()).setWorkflowTask(task).build();
+    return StartedTasks.forWorkflow(poller.getClaimId(), task.build());
   }
 
   private WorkflowExecution getExecution() {

@@ -10,6 +10,7 @@ import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.ResourceErrors;
+import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowUpdate;
 import io.temporal.api.query.v1.WorkflowQuery;
@@ -87,7 +88,7 @@ final class QueryRegistry {
   CompletableFuture<StartedTask> startQueryTask(WorkflowKey key, String id, Poller poller) {
     PendingQuery query = getQueries(key).get(id);
     return query == null
-        ? completedFuture(StartedTask.getDefaultInstance())
+        ? completedFuture(StartedTasks.NONE)
         : query.startTask(poller, cachePolicy);
   }
 

@@ -20,6 +20,7 @@ import dev.anabranch.protocol.state.PendingWorkflowTask;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.PollClaim;
 import dev.anabranch.server.matching.QueueKey;
+import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.matching.TaskBacklog;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowKey;
@@ -30,6 +31,7 @@ import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -103,30 +105,29 @@ final class TaskStarter {
                 candidate.type() == queue.getType()
                     && candidate.scheduledEventId() == hint.getScheduledEventId()
                     && candidate.taskQueue().equals(hint.getNormalQueue()));
-    return task == null
-        ? completedFuture(StartedTask.getDefaultInstance())
-        : startTask(update, task, poller);
+    return task == null ? completedFuture(StartedTasks.NONE) : startTask(update, task, poller);
   }
 
   /**
    * Starts the scheduled workflow task. Only a worker that has the run cached is {@code isSticky}.
    */
-  CompletableFuture<StartedTask> startWorkflowTask(
+  CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> startWorkflowTask(
       WorkflowUpdate update, String identity, String requestId, boolean isSticky) {
     return WorkflowTaskHandler.start(update.getDecision(), identity, requestId, isSticky)
-        .map(task -> buildWorkflowTask(update, task, requestId))
-        .orElseGet(() -> completedFuture(StartedTask.getDefaultInstance()));
+        .map(task -> buildWorkflowTask(update, task))
+        .orElseGet(() -> completedFuture(Optional.empty()));
   }
 
   /** Returns the running workflow task again if it was started under {@code requestId}. */
-  CompletableFuture<StartedTask> findWorkflowTask(WorkflowUpdate update, String requestId) {
+  CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> findWorkflowTask(
+      WorkflowUpdate update, String requestId) {
     Decision decision = update.getDecision();
     if (!hasWorkflowTask(decision, requestId)) {
-      return completedFuture(StartedTask.getDefaultInstance());
+      return completedFuture(Optional.empty());
     }
     String namespaceId = update.getKey().namespaceId();
     return buildWorkflowTask(
-        update, StartedWorkflowTask.fromState(namespaceId, decision.getState()), requestId);
+        update, StartedWorkflowTask.fromState(namespaceId, decision.getState()));
   }
 
   static boolean hasWorkflowTask(Decision decision, String requestId) {
@@ -167,27 +168,36 @@ final class TaskStarter {
 
   private CompletableFuture<StartedTask> startTask(
       WorkflowUpdate update, DispatchableTask task, Poller poller) {
-    if (task.type() == TaskQueueType.TASK_QUEUE_TYPE_WORKFLOW) {
-      boolean isSticky = task.stickyQueue().equals(poller.getQueue().getName());
-      Decision decision = update.getDecision();
-      StartedTask evictionTask =
-          isSticky ? null : cachePolicy.findEvictionTask(poller, decision, decision.getRun());
-      return evictionTask != null
-          ? completedFuture(evictionTask)
-          : startWorkflowTask(update, poller.getIdentity(), poller.getClaimId(), isSticky);
+    Decision decision = update.getDecision();
+    String claimId = poller.getClaimId();
+    if (task.type() == TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY) {
+      StartedTask activity =
+          ActivityTaskHandler.start(
+                  decision, task.scheduledEventId(), poller.getIdentity(), claimId)
+              .map(response -> StartedTasks.forActivity(claimId, response))
+              .orElse(StartedTasks.NONE);
+      return update.getCommit().thenApply(snapshot -> activity);
     }
-    StartedTask.Builder startedTask = StartedTask.newBuilder().setClaimId(poller.getClaimId());
-    ActivityTaskHandler.start(
-            update.getDecision(),
-            task.scheduledEventId(),
-            poller.getIdentity(),
-            poller.getClaimId())
-        .ifPresent(startedTask::setActivityTask);
-    return update.getCommit().thenApply(snapshot -> startedTask.build());
+    boolean isSticky = task.stickyQueue().equals(poller.getQueue().getName());
+    StartedTask evictionTask =
+        isSticky ? null : cachePolicy.findEvictionTask(poller, decision, decision.getRun());
+    return evictionTask != null
+        ? completedFuture(evictionTask)
+        : wrapWorkflowTask(
+            claimId, startWorkflowTask(update, poller.getIdentity(), claimId, isSticky));
   }
 
-  private CompletableFuture<StartedTask> buildWorkflowTask(
-      WorkflowUpdate update, StartedWorkflowTask task, String requestId) {
+  static CompletableFuture<StartedTask> wrapWorkflowTask(
+      String claimId, CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> task) {
+    return task.thenApply(
+        response ->
+            response.isPresent()
+                ? StartedTasks.forWorkflow(claimId, response.get())
+                : StartedTasks.NONE);
+  }
+
+  private CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> buildWorkflowTask(
+      WorkflowUpdate update, StartedWorkflowTask task) {
     PollWorkflowTaskQueueResponse.Builder response =
         task.response().toBuilder()
             .putAllQueries(queries.listWaitingQueries(update.getKey(), task.runId()));
@@ -203,12 +213,11 @@ final class TaskStarter {
                         task.lastStoredEventId(),
                         task.transientEvents()))
         .thenApply(
-            page -> {
-              response.setHistory(page.history()).setNextPageToken(page.nextPageToken());
-              return StartedTask.newBuilder()
-                  .setClaimId(requestId)
-                  .setWorkflowTask(response)
-                  .build();
-            });
+            page ->
+                Optional.of(
+                    response
+                        .setHistory(page.history())
+                        .setNextPageToken(page.nextPageToken())
+                        .build()));
   }
 }

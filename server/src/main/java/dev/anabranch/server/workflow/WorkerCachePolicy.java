@@ -9,6 +9,7 @@ import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import io.temporal.api.history.v1.History;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
@@ -56,11 +57,7 @@ final class WorkerCachePolicy {
             .setWorkflowExecutionTaskQueue(run.getStart().getTaskQueue())
             .setAttempt(1)
             .setHistory(History.getDefaultInstance());
-    return StartedTask.newBuilder()
-        .setClaimId(poller.getClaimId())
-        .setEvictionStamp(stamp)
-        .setWorkflowTask(task)
-        .build();
+    return StartedTasks.forEviction(poller.getClaimId(), stamp, task.build());
   }
 
   /** Returns whether only graceful failovers lead from {@code firstVersion} to the current one. */

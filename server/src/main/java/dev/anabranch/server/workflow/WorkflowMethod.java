@@ -69,8 +69,8 @@ public record WorkflowMethod<Q extends Message, R extends Message>(
     return parseMessage(requestParser, call.getRequest());
   }
 
-  public R parseResponse(WorkflowReply reply) {
-    return parseMessage(responseParser, reply.getResponse());
+  public R parseResponse(ByteString response) {
+    return parseMessage(responseParser, response);
   }
 
   private <M> M parseMessage(Parser<M> parser, ByteString bytes) {

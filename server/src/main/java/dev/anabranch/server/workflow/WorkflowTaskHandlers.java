@@ -9,9 +9,9 @@ import dev.anabranch.engine.task.WorkflowTaskCompletion;
 import dev.anabranch.engine.task.WorkflowTaskCompletionHandler;
 import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.partition.WorkflowUpdate;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.ResetStickyTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.ResetStickyTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
@@ -19,6 +19,7 @@ import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedResponse;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedResponse;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -103,10 +104,9 @@ final class WorkflowTaskHandlers {
   }
 
   private static RespondWorkflowTaskCompletedResponse addWorkflowTask(
-      RespondWorkflowTaskCompletedResponse.Builder response, StartedTask task) {
-    if (task.hasWorkflowTask()) {
-      response.setWorkflowTask(task.getWorkflowTask());
-    }
+      RespondWorkflowTaskCompletedResponse.Builder response,
+      Optional<PollWorkflowTaskQueueResponse> task) {
+    task.ifPresent(response::setWorkflowTask);
     return response.build();
   }
 

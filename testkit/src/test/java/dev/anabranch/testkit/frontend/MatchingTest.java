@@ -103,6 +103,34 @@ class MatchingTest {
   }
 
   @Test
+  void everyQueueIsServedWhenThereAreMoreThanALeaderKeepsInMemory() {
+    List<Command> activities = new ArrayList<>();
+    for (int index = 0; index < 700; index++) {
+      Command.Builder activity = ProtocolWorker.createActivity("step-" + index, 0).toBuilder();
+      activity
+          .getScheduleActivityTaskCommandAttributesBuilder()
+          .getTaskQueueBuilder()
+          .setName("queue-" + index);
+      activities.add(activity.build());
+    }
+    worker.scheduleActivities("shipment", activities);
+    // The first offers expire, so each queue must be found on disk again.
+    scenario.runFor(Duration.ofSeconds(40));
+
+    for (int index = 0; index < 700; index += 50) {
+      var poll =
+          worker
+              .createActivityPoll()
+              .setTaskQueue(TaskQueue.newBuilder().setName("queue-" + index));
+      var task =
+          worker
+              .getClient()
+              .callOnce(WorkflowServiceGrpc.getPollActivityTaskQueueMethod(), poll.build());
+      assertThat(task.getActivityId()).isEqualTo("step-" + index);
+    }
+  }
+
+  @Test
   void cancelledPollTakesNoTask() {
     ProtocolWorker deadWorker = new ProtocolWorker(scenario, "east", "dead");
     deadWorker.startActivityPoll();

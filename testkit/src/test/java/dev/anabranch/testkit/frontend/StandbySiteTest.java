@@ -32,7 +32,7 @@ class StandbySiteTest {
 
   @Test
   void refusesAWriteAndNamesTheActiveSite() throws InvalidProtocolBufferException {
-    Scenario scenario = Scenario.start(OPTIONS);
+    Scenario scenario = startScenario(OPTIONS);
 
     ApiException refusal =
         assertThrows(
@@ -46,7 +46,7 @@ class StandbySiteTest {
 
   @Test
   void forwardsAWriteUnlessTheClientForbidsRedirection() {
-    Scenario scenario = Scenario.start(FORWARDING);
+    Scenario scenario = startScenario(FORWARDING);
     SimulatedSite west = scenario.getSite("west");
     ApiChannel channel = west.getBalancer().openChannel(CallHeaders.JAVA_SDK.withoutRedirection());
     SiteClient pinnedClient = new SiteClient(scenario.getContext(Scenario.NAMESPACE), channel);
@@ -61,7 +61,7 @@ class StandbySiteTest {
 
   @Test
   void notFoundNamesTheOpenLagWindow() {
-    Scenario scenario = Scenario.start(OPTIONS);
+    Scenario scenario = startScenario(OPTIONS);
     SiteClient west = scenario.getSite("west").getClient();
     scenario.getSite("east").holdReplication();
     scenario.getSite("east").getClient().startWorkflow("stranded");
@@ -77,7 +77,7 @@ class StandbySiteTest {
 
   @Test
   void heldPollGetsATaskOnActivation() {
-    Scenario scenario = Scenario.start(OPTIONS);
+    Scenario scenario = startScenario(OPTIONS);
     new ProtocolWorker(scenario, "east", "east-worker")
         .scheduleActivities("shipment", List.of(ProtocolWorker.createActivity("step", 0)));
     var poll = new ProtocolWorker(scenario, "west", "west-worker").startActivityPoll();
@@ -92,7 +92,7 @@ class StandbySiteTest {
 
   @Test
   void relaysTheResultOfAStepThatSpansAFailover() {
-    Scenario scenario = Scenario.start(OPTIONS);
+    Scenario scenario = startScenario(OPTIONS);
     ProtocolWorker worker = new ProtocolWorker(scenario, "east", "worker");
     worker.scheduleActivities("shipment", List.of(ProtocolWorker.createActivity("step", 0)));
     ByteString token = worker.pollActivity().getTaskToken();
@@ -108,7 +108,7 @@ class StandbySiteTest {
 
   @Test
   void forwardedWritesSeeNoErrorDuringAGracefulFailover() {
-    Scenario scenario = Scenario.start(FORWARDING);
+    Scenario scenario = startScenario(FORWARDING);
     scenario.getSite("east").getClient().startWorkflow("shipment");
     var failover =
         scenario
@@ -137,5 +137,15 @@ class StandbySiteTest {
     assertThat(failover).isCompleted();
     assertThat(signals).allSatisfy(signal -> assertThat(signal).isCompleted());
     scenario.finish();
+  }
+
+  /** A new namespace reaches the standby sites a moment after its creation has returned. */
+  private static Scenario startScenario(ScenarioOptions options) {
+    Scenario scenario = Scenario.start(options);
+    for (SimulatedSite site : scenario.getSites()) {
+      SiteClient client = site.getClient();
+      client.pollUntil("the namespace at " + site.getName(), client::describeNamespace, _ -> true);
+    }
+    return scenario;
   }
 }
