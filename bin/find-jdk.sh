@@ -2,10 +2,12 @@
 # Sourced by bin/anabranch, mvnw and .ci/run. Exports JAVA_HOME for a JDK of the required version.
 
 REQUIRED_JAVA_VERSION=25
+# A caller that compiles nothing sets this to "java", so that a runtime suffices.
+REQUIRED_JAVA_TOOL=javac
 
 # Succeeds if directory $1 holds a JDK whose feature version is at least REQUIRED_JAVA_VERSION.
 is_supported_jdk() {
-  [ -x "$1/bin/javac" ] && [ -f "$1/release" ] || return 1
+  [ -x "$1/bin/$REQUIRED_JAVA_TOOL" ] && [ -f "$1/release" ] || return 1
   feature_version=$(sed -n 's/^JAVA_VERSION="\([0-9]*\).*/\1/p' "$1/release")
   [ "${feature_version:-0}" -ge "$REQUIRED_JAVA_VERSION" ]
 }
