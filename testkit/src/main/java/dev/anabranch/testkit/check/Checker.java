@@ -112,7 +112,7 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
         .forEachEntry((error, count) -> run.addError(count + " x " + error));
     String activeSite = run.waitForActiveSite();
     run.getReports().waitUntilReconciled();
-    workload.finishLongLivedWorkflows();
+    workload.finishLongLivedWorkflows(activeSite);
     // A run that stays open is not an error here, because ConvergenceRule reports it.
     long deadlineNanos = System.nanoTime() + COMPLETION_TIMEOUT.toNanos();
     while (!workload.findOpenWorkflows(activeSite).isEmpty() && System.nanoTime() < deadlineNanos) {
@@ -124,6 +124,7 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
   private CheckRecord collectRecord(CheckWorkload workload, CheckRun run, Duration clockTolerance)
       throws IOException {
     log.printLine("Reading all histories and reports from every site");
+    workload.findDivergentDeletedIds().forEach(id -> run.addError(id + " differs between sites"));
     var finalRuns = workload.readFinalRuns();
     DeploymentReports reports = run.getReports();
     ImmutableListMultimap.Builder<String, SiteRollback> rollbacks = ImmutableListMultimap.builder();

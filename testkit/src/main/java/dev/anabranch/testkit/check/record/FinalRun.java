@@ -4,4 +4,7 @@ import io.temporal.api.history.v1.HistoryEvent;
 import java.util.List;
 
 /** The history of a run of the winning branch, read after the faults have ended. */
-public record FinalRun(String workflowId, String runId, List<HistoryEvent> events) {}
+public record FinalRun(String workflowId, String runId, List<HistoryEvent> events) {
+  /** Occurs in the ID of each workflow that the check's schedule starts. */
+  public static final String SCHEDULED_ID_MARKER = "-scheduled";
+}

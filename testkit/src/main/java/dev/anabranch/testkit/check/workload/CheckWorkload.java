@@ -43,6 +43,8 @@ public final class CheckWorkload implements AutoCloseable {
   private final List<WorkerFactory> workers = new ArrayList<>();
   private final WriteRequests requests;
   private final List<String> longLivedIds;
+  private final CheckSchedule schedule;
+  private final DeletedWorkflows deletedWorkflows;
   private final ClientTraffic traffic;
 
   /** Each of the {@code workflowCount} long-lived workflows runs about one step per second. */
@@ -58,7 +60,9 @@ public final class CheckWorkload implements AutoCloseable {
     requests = new WriteRequests(deployment.namespace(), prefix);
     longLivedIds =
         IntStream.range(0, workflowCount).mapToObj(index -> prefix + "-" + index).toList();
-    traffic = new ClientTraffic(clients, recorder.getRuns(), requests, longLivedIds, seed);
+    schedule = new CheckSchedule(unrecordedClients, requests);
+    deletedWorkflows = new DeletedWorkflows(unrecordedClients, new WriteRequests(deployment.namespace(), "deleted-" + prefix));
+    traffic = new ClientTraffic(clients, recorder.getRuns(), requests, longLivedIds, deletedWorkflows, seed);
   }
 
   /** Returns connections for calls that the rules are not to judge. */
@@ -95,6 +99,7 @@ public final class CheckWorkload implements AutoCloseable {
           clients.callActiveSite(
               client -> client.getWorkflowService().startWorkflowExecution(request));
         });
+    schedule.createSchedule();
     traffic.start(longLivedIds.size());
   }
 
@@ -102,18 +107,21 @@ public final class CheckWorkload implements AutoCloseable {
     traffic.close();
   }
 
-  public void finishLongLivedWorkflows() throws IOException {
+  public void finishLongLivedWorkflows(String activeSite) throws IOException {
+    schedule.pauseSchedule();
     Parallel.runForEach(
         longLivedIds,
         CONCURRENCY,
         workflowId -> {
           var request = requests.createFinishSignal(workflowId);
           // A run that has closed too early fails the rules, with better evidence than an error.
-          callIgnoringNotFound(
-              () ->
-                  clients.callActiveSite(
-                      client -> client.getWorkflowService().signalWorkflowExecution(request)));
+          clients.findAtSite(activeSite, client -> client.getWorkflowService().signalWorkflowExecution(request));
         });
+  }
+
+  /** Returns the deleted and restarted workflow IDs on which the sites disagree. */
+  public List<String> findDivergentDeletedIds() {
+    return deletedWorkflows.findDivergentIds();
   }
 
   /** Returns the workflow IDs whose current run is open at {@code site}. */
@@ -157,8 +165,7 @@ public final class CheckWorkload implements AutoCloseable {
     for (int position = 0; position < index.getRunIds(workflowId).size(); position++) {
       String runId = index.getRunIds(workflowId).get(position);
       List<HistoryEvent> events =
-          callIgnoringNotFound(
-                  () -> clients.callSite(site, client -> client.readHistory(workflowId, runId)))
+          clients.findAtSite(site, client -> client.readHistory(workflowId, runId))
               .orElse(List.of());
       if (!events.isEmpty() && !Recorder.isRollbackNotice(events.getLast())) {
         runs.add(new FinalRun(workflowId, runId, events));
@@ -177,23 +184,7 @@ public final class CheckWorkload implements AutoCloseable {
             .setNamespace(requests.namespace())
             .setExecution(ClientTraffic.createExecution(workflowId, ""))
             .build();
-    return callIgnoringNotFound(
-        () ->
-            clients
-                .callSite(
-                    site, client -> client.getWorkflowService().describeWorkflowExecution(request))
-                .getWorkflowExecutionInfo());
-  }
-
-  private static <T> Optional<T> callIgnoringNotFound(Supplier<T> call) {
-    try {
-      return Optional.of(call.get());
-    } catch (StatusRuntimeException failure) {
-      if (failure.getStatus().getCode() == Status.Code.NOT_FOUND) {
-        return Optional.empty();
-      }
-      throw failure;
-    }
+    return clients.findAtSite(site, client -> client.getWorkflowService().describeWorkflowExecution(request).getWorkflowExecutionInfo());
   }
 
   private WorkerFactory startWorker(SiteClient client) {

@@ -28,7 +28,7 @@ import java.util.function.Consumer;
  * Open-loop reads and writes with Zipf-distributed workflow IDs. Every site gets the same traffic,
  * whatever its role, so a site that wrongly accepts writes is caught at once.
  *
- * <p>Long-lived IDs run until the end of the check. Short-lived IDs complete by themselves and are
+ * <p>Long-lived IDs run until the end of the check. Short-lived IDs complete by themselves or are terminated, and are
  * started again by signal-with-start, which causes rival starts and late signals.
  */
 final class ClientTraffic implements AutoCloseable {
@@ -41,6 +41,7 @@ final class ClientTraffic implements AutoCloseable {
   private final RunIndex runs;
   private final WriteRequests requests;
   private final List<String> longLivedIds;
+  private final DeletedWorkflows deletedWorkflows;
   private final Set<String> resetWorkflowIds = ConcurrentHashMap.newKeySet();
   private final Multiset<String> unexpectedErrors = ConcurrentHashMultiset.create();
   private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
@@ -56,11 +57,13 @@ final class ClientTraffic implements AutoCloseable {
       RunIndex runs,
       WriteRequests requests,
       List<String> longLivedIds,
+      DeletedWorkflows deletedWorkflows,
       long seed) {
     this.connections = connections;
     this.runs = runs;
     this.requests = requests;
     this.longLivedIds = longLivedIds;
+    this.deletedWorkflows = deletedWorkflows;
     random = new SplittableRandom(seed);
   }
 
@@ -101,9 +104,15 @@ final class ClientTraffic implements AutoCloseable {
       return () -> runCalls(site, client -> sendUpdate(site, client, longLivedId, inputId));
     } else if (percentile < 61) {
       return () -> runCalls(site, client -> resetOnce(client, longLivedId));
-    } else if (percentile < 65) {
+    } else if (percentile < 64) {
+      var request = requests.createTermination(shortLivedId);
+      return () -> runCalls(site, client -> getService(client).terminateWorkflowExecution(request));
+    } else if (percentile < 69) {
+      Runnable operation = deletedWorkflows.createOperation(site, inputId, random);
+      return () -> runCalls(site, _ -> operation.run());
+    } else if (percentile < 72) {
       return () -> runCalls(site, client -> listRuns(client, anyId));
-    } else if (percentile < 80) {
+    } else if (percentile < 84) {
       return () -> runCalls(site, client -> describeRecentRuns(client, anyId));
     }
     return () ->
@@ -207,7 +216,7 @@ final class ClientTraffic implements AutoCloseable {
     return WorkflowExecution.newBuilder().setWorkflowId(workflowId).setRunId(runId).build();
   }
 
-  private static WorkflowServiceBlockingStub getService(SiteClient client) {
+  static WorkflowServiceBlockingStub getService(SiteClient client) {
     return client.getWorkflowService().withDeadlineAfter(CALL_TIMEOUT);
   }
 }

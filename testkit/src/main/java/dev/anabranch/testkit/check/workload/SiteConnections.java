@@ -7,6 +7,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -57,9 +58,21 @@ public final class SiteConnections implements AutoCloseable {
     return clients.get(ThreadLocalRandom.current().nextInt(clients.size()));
   }
 
-  /** Calls {@code site}, and retries transient failures for a minute. */
+  /** Calls {@code site}, and retries transient failures at its addresses in turn for a minute. */
   public <T> T callSite(String site, Function<SiteClient, T> call) {
     return callWithRetries(List.of(site), call);
+  }
+
+  /** Like {@link #callSite}, but returns empty for NOT_FOUND. */
+  <T> Optional<T> findAtSite(String site, Function<SiteClient, T> call) {
+    try {
+      return Optional.of(callSite(site, call));
+    } catch (StatusRuntimeException failure) {
+      if (failure.getStatus().getCode() == Status.Code.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw failure;
+    }
   }
 
   /** Like {@link #callSite}, but tries the sites in turn until one is active. */
@@ -74,9 +87,12 @@ public final class SiteConnections implements AutoCloseable {
 
   private <T> T callWithRetries(List<String> sites, Function<SiteClient, T> call) {
     long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+    int firstAddressIndex = ThreadLocalRandom.current().nextInt(clientsBySite.size());
     for (int attempt = 1; ; attempt++) {
+      List<SiteClient> clients = clientsBySite.get(sites.get((attempt - 1) % sites.size()));
+      int addressIndex = firstAddressIndex + (attempt - 1) / sites.size();
       try {
-        return call.apply(pickClient(sites.get((attempt - 1) % sites.size())));
+        return call.apply(clients.get(addressIndex % clients.size()));
       } catch (StatusRuntimeException failure) {
         boolean isStandby =
             sites.size() > 1 && failure.getStatus().getCode() == Status.Code.FAILED_PRECONDITION;

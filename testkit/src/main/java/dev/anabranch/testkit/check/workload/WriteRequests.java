@@ -16,6 +16,7 @@ import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 
 /** Builds write requests with fixed request IDs, so that one can be retried at another site. */
@@ -83,6 +84,14 @@ record WriteRequests(String namespace, String taskQueue) {
                     Input.newBuilder()
                         .setName(CheckedWorkflow.UPDATE)
                         .setArgs(TextPayloads.encodeValue(inputId))))
+        .build();
+  }
+
+  TerminateWorkflowExecutionRequest createTermination(String workflowId) {
+    return TerminateWorkflowExecutionRequest.newBuilder()
+        .setNamespace(namespace)
+        .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId))
+        .setReason("check")
         .build();
   }
 
