@@ -11,6 +11,7 @@ import dev.anabranch.testkit.check.Scenario;
 import dev.anabranch.testkit.check.scenario.FailoverScenario;
 import dev.anabranch.testkit.check.scenario.NodeFault;
 import dev.anabranch.testkit.check.scenario.NodeFaultScenario;
+import dev.anabranch.testkit.check.scenario.ResizeScenario;
 import dev.anabranch.testkit.check.scenario.StrandedStormScenario;
 import dev.anabranch.testkit.check.workload.Deployment;
 import dev.anabranch.testkit.client.ProgressLog;
@@ -49,6 +50,7 @@ public final class CheckCommand implements Callable<Integer> {
     STRANDED_STORM,
     NODE_FAULTS,
     SINGLE_SITE,
+    RESIZE,
     EXTERNAL;
 
     @Override
@@ -152,6 +154,7 @@ public final class CheckCommand implements Callable<Integer> {
       case STRANDED_STORM -> checkLocally(checker, new StrandedStormScenario(scale));
       case NODE_FAULTS -> checkLocally(checker, new NodeFaultScenario(3, faults));
       case SINGLE_SITE -> checkLocally(checker, new NodeFaultScenario(1, faults));
+      case RESIZE -> checkLocally(checker, new ResizeScenario());
       case EXTERNAL -> {
         Map<String, List<String>> addresses = new LinkedHashMap<>();
         sites.forEach((site, text) -> addresses.put(site, Splitter.on(',').splitToList(text)));

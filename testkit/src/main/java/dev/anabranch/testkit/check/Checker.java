@@ -49,20 +49,17 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
         LocalCluster.create(directory, options.build(), LocalCluster.Lifetime.THIS_PROCESS)) {
       Map<String, List<String>> addressesBySite = new LinkedHashMap<>();
       for (ClusterStatus.Site site : cluster.getStatus().sites()) {
+        List<String> nodeAddresses =
+            site.nodes().stream().map(ClusterStatus.Node::address).toList();
         addressesBySite.put(
-            site.name(), site.nodes().stream().map(ClusterStatus.Node::address).toList());
+            site.name(), scenario.usesBalancers() ? List.of(site.address()) : nodeAddresses);
       }
       Deployment deployment = new Deployment(LocalCluster.NAMESPACE, addressesBySite);
       return runCheck(
           scenario.getName(),
           deployment,
           LOCAL_CLOCK_TOLERANCE,
-          run -> {
-            scenario.injectFaults(cluster, run);
-            for (String site : deployment.getSites()) {
-              cluster.waitUntilReady(site);
-            }
-          });
+          run -> scenario.injectFaults(cluster, run));
     }
   }
 

@@ -10,6 +10,11 @@ public interface Scenario {
 
   void configureCluster(ClusterOptions.Builder options);
 
-  /** Runs while the workload runs, and returns with all nodes started and all links healed. */
+  /** Returns whether clients call each site's balancer, because nodes come and go. */
+  default boolean usesBalancers() {
+    return false;
+  }
+
+  /** Runs while the workload runs, and returns with all nodes ready and all links healed. */
   void injectFaults(LocalCluster cluster, CheckRun run) throws IOException;
 }

@@ -5,6 +5,8 @@ import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.AdminServiceGrpc.AdminServiceBlockingStub;
 import dev.anabranch.protocol.admin.DescribeNamespaceRequest;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
+import dev.anabranch.protocol.node.NodeServiceGrpc;
+import dev.anabranch.protocol.node.NodeServiceGrpc.NodeServiceBlockingStub;
 import io.grpc.ClientInterceptor;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -57,6 +59,11 @@ public final class SiteClient implements AutoCloseable {
 
   public AdminServiceBlockingStub getAdminService() {
     return AdminServiceGrpc.newBlockingStub(service.getRawChannel())
+        .withDeadlineAfter(ADMIN_TIMEOUT);
+  }
+
+  public NodeServiceBlockingStub getNodeService() {
+    return NodeServiceGrpc.newBlockingStub(service.getRawChannel())
         .withDeadlineAfter(ADMIN_TIMEOUT);
   }
 

@@ -17,7 +17,8 @@ import java.util.Set;
 
 /**
  * Each acknowledged signal or update is in the final histories, or is reported as a late signal,
- * and none is there twice. The run of each acknowledged start exists or is reported as rolled back. No scheduled time starts two runs.
+ * and none is there twice. The run of each acknowledged start exists or is reported as rolled back.
+ * No scheduled time starts two runs.
  */
 final class InputDeliveryRule implements Rule {
   @Override
@@ -40,7 +41,8 @@ final class InputDeliveryRule implements Rule {
     }
     Set<String> scheduledIds = new HashSet<>();
     for (FinalRun run : record.getFinalRuns()) {
-      if (run.workflowId().contains(FinalRun.SCHEDULED_ID_MARKER) && !scheduledIds.add(run.workflowId())) {
+      if (run.workflowId().contains(FinalRun.SCHEDULED_ID_MARKER)
+          && !scheduledIds.add(run.workflowId())) {
         violations.add("the schedule started " + run.workflowId() + " twice");
       }
     }

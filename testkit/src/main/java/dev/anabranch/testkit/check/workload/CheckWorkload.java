@@ -7,11 +7,11 @@ import dev.anabranch.testkit.check.record.Observation;
 import dev.anabranch.testkit.check.workload.CheckedWorkflow.Parameters;
 import dev.anabranch.testkit.client.Parallel;
 import dev.anabranch.testkit.client.SiteClient;
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
+import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsResponse;
 import io.temporal.worker.Worker;
 import io.temporal.worker.WorkerFactory;
 import io.temporal.worker.WorkerFactoryOptions;
@@ -26,7 +26,6 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Runs SDK workers and clients at every site, and records their calls. */
@@ -61,8 +60,12 @@ public final class CheckWorkload implements AutoCloseable {
     longLivedIds =
         IntStream.range(0, workflowCount).mapToObj(index -> prefix + "-" + index).toList();
     schedule = new CheckSchedule(unrecordedClients, requests);
-    deletedWorkflows = new DeletedWorkflows(unrecordedClients, new WriteRequests(deployment.namespace(), "deleted-" + prefix));
-    traffic = new ClientTraffic(clients, recorder.getRuns(), requests, longLivedIds, deletedWorkflows, seed);
+    deletedWorkflows =
+        new DeletedWorkflows(
+            unrecordedClients, new WriteRequests(deployment.namespace(), "deleted-" + prefix));
+    traffic =
+        new ClientTraffic(
+            clients, recorder.getRuns(), requests, longLivedIds, deletedWorkflows, seed);
   }
 
   /** Returns connections for calls that the rules are not to judge. */
@@ -115,7 +118,8 @@ public final class CheckWorkload implements AutoCloseable {
         workflowId -> {
           var request = requests.createFinishSignal(workflowId);
           // A run that has closed too early fails the rules, with better evidence than an error.
-          clients.findAtSite(activeSite, client -> client.getWorkflowService().signalWorkflowExecution(request));
+          clients.findAtSite(
+              activeSite, client -> client.getWorkflowService().signalWorkflowExecution(request));
         });
   }
 
@@ -140,6 +144,7 @@ public final class CheckWorkload implements AutoCloseable {
   /** Reads, at every site, each run that has been named, except those that rolled back. */
   public ImmutableListMultimap<String, FinalRun> readFinalRuns() throws IOException {
     ImmutableListMultimap.Builder<String, FinalRun> runsBySite = ImmutableListMultimap.builder();
+    clients.getSites().forEach(this::indexListedRuns);
     List<String> workflowIds = recorder.getRuns().getWorkflowIds();
     for (String site : clients.getSites()) {
       Queue<FinalRun> runs = new ConcurrentLinkedQueue<>();
@@ -158,6 +163,25 @@ public final class CheckWorkload implements AutoCloseable {
     unrecordedClients.close();
   }
 
+  /** Finds the runs that closed before any worker or client saw them. */
+  private void indexListedRuns(String site) {
+    ListWorkflowExecutionsRequest.Builder request =
+        ListWorkflowExecutionsRequest.newBuilder()
+            .setNamespace(requests.namespace())
+            .setQuery("WorkflowId STARTS_WITH '" + requests.taskQueue() + "'");
+    do {
+      ListWorkflowExecutionsResponse page =
+          clients.callSite(
+              site, client -> client.getWorkflowService().listWorkflowExecutions(request.build()));
+      for (WorkflowExecutionInfo info : page.getExecutionsList()) {
+        recorder
+            .getRuns()
+            .addRun(info.getExecution().getWorkflowId(), info.getExecution().getRunId());
+      }
+      request.setNextPageToken(page.getNextPageToken());
+    } while (!request.getNextPageToken().isEmpty());
+  }
+
   /** Also reads the runs that no worker has seen but that another run's history names. */
   private List<FinalRun> readRuns(String site, String workflowId) {
     RunIndex index = recorder.getRuns();
@@ -165,7 +189,8 @@ public final class CheckWorkload implements AutoCloseable {
     for (int position = 0; position < index.getRunIds(workflowId).size(); position++) {
       String runId = index.getRunIds(workflowId).get(position);
       List<HistoryEvent> events =
-          clients.findAtSite(site, client -> client.readHistory(workflowId, runId))
+          clients
+              .findAtSite(site, client -> client.readHistory(workflowId, runId))
               .orElse(List.of());
       if (!events.isEmpty() && !Recorder.isRollbackNotice(events.getLast())) {
         runs.add(new FinalRun(workflowId, runId, events));
@@ -184,7 +209,13 @@ public final class CheckWorkload implements AutoCloseable {
             .setNamespace(requests.namespace())
             .setExecution(ClientTraffic.createExecution(workflowId, ""))
             .build();
-    return clients.findAtSite(site, client -> client.getWorkflowService().describeWorkflowExecution(request).getWorkflowExecutionInfo());
+    return clients.findAtSite(
+        site,
+        client ->
+            client
+                .getWorkflowService()
+                .describeWorkflowExecution(request)
+                .getWorkflowExecutionInfo());
   }
 
   private WorkerFactory startWorker(SiteClient client) {

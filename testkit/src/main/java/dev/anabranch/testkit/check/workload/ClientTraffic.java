@@ -28,8 +28,9 @@ import java.util.function.Consumer;
  * Open-loop reads and writes with Zipf-distributed workflow IDs. Every site gets the same traffic,
  * whatever its role, so a site that wrongly accepts writes is caught at once.
  *
- * <p>Long-lived IDs run until the end of the check. Short-lived IDs complete by themselves or are terminated, and are
- * started again by signal-with-start, which causes rival starts and late signals.
+ * <p>Long-lived IDs run until the end of the check. Short-lived IDs complete by themselves or are
+ * terminated, and are started again by signal-with-start, which causes rival starts and late
+ * signals.
  */
 final class ClientTraffic implements AutoCloseable {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);

@@ -1,13 +1,12 @@
 package dev.anabranch.testkit.check.workload;
 
 import dev.anabranch.testkit.check.workload.CheckedWorkflow.Parameters;
-import dev.anabranch.testkit.client.SiteClient;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlockingStub;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -27,7 +26,9 @@ final class DeletedWorkflows {
     this.connections = connections;
     this.requests = requests;
     workflowIds =
-        IntStream.range(0, WORKFLOW_COUNT).mapToObj(index -> requests.taskQueue() + "-" + index).toList();
+        IntStream.range(0, WORKFLOW_COUNT)
+            .mapToObj(index -> requests.taskQueue() + "-" + index)
+            .toList();
   }
 
   Runnable createOperation(String site, String inputId, RandomGenerator random) {
@@ -53,7 +54,10 @@ final class DeletedWorkflows {
         .filter(
             workflowId ->
                 connections.getSites().stream()
-                        .map(site -> connections.findAtSite(site, client -> client.readHistory(workflowId, "")))
+                        .map(
+                            site ->
+                                connections.findAtSite(
+                                    site, client -> client.readHistory(workflowId, "")))
                         .distinct()
                         .count()
                     > 1)
