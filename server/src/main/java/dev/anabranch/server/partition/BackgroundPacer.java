@@ -9,9 +9,12 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * One session's access to the node's {@link PacingBudget}. Rebuilds, re-injection, overdue timers,
- * replication catch-up and long history reads share that budget. Costs are in transitions.
+ * replication catch-up and long history reads share that budget. A cost of 1 is about the work of
+ * applying one small transition.
  */
 public final class BackgroundPacer {
+  private static final int BYTES_PER_COST_UNIT = 1024;
+
   private final EventLoop loop;
   private final PartitionContext context;
   private final Map<Long, CompletableFuture<Void>> permits = new LinkedHashMap<>();
@@ -20,6 +23,10 @@ public final class BackgroundPacer {
   BackgroundPacer(EventLoop loop, PartitionContext context) {
     this.loop = loop;
     this.context = context;
+  }
+
+  public static int getCost(int transitionCount, long byteCount) {
+    return transitionCount + (int) (byteCount / BYTES_PER_COST_UNIT);
   }
 
   /** Completes when work of size {@code cost} may start, which can be at once. */

@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * The rate, in transitions per second, at which a node does background work. Thread-safe.
+ * The rate, in cost units per second, at which a node does background work. Thread-safe.
  *
  * <p>Time is divided into windows. The mean commit latency of live updates in windows without
  * background work is the baseline. After a window with background work, the rate falls if latency
@@ -54,7 +54,7 @@ final class PacingBudget {
     }
   }
 
-  /** Charges {@code cost} transitions. Returns the nanoseconds to wait before doing the work. */
+  /** Charges {@code cost} units. Returns the nanoseconds to wait before doing the work. */
   synchronized long reserve(int cost) {
     long nowNanos = clock.getMonotonicNanos();
     closeWindowIfDue(nowNanos);

@@ -108,7 +108,14 @@ public final class WorkflowEntry {
     return !salvageableSteps.isEmpty();
   }
 
-  public @Nullable CompletedStep findSalvageableStep(long stepKey) {
+  /** Returns whether a losing branch holds the result of an activity that is pending. */
+  public boolean hasSalvageableActivity() {
+    return hasSalvageableSteps()
+        && state.getRun().getActivitiesList().stream()
+            .anyMatch(activity -> salvageableSteps.containsKey(activity.getStepKey()));
+  }
+
+  @Nullable CompletedStep findSalvageableStep(long stepKey) {
     return salvageableSteps.get(stepKey);
   }
 

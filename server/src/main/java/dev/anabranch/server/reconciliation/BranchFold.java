@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class BranchFold {
   private static final Logger LOG = LoggerFactory.getLogger(BranchFold.class);
   private static final int MAX_SLICE_TRANSITIONS = 256;
-  private static final int MAX_SLICE_BYTES = 4 << 20;
+  private static final int MAX_SLICE_BYTES = 256 << 10;
 
   private final List<RunRecord> runRecords = new ArrayList<>();
   private WorkflowState state;

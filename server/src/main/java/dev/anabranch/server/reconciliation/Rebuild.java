@@ -7,6 +7,7 @@ import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.partition.BackgroundPacer;
 import dev.anabranch.server.partition.Futures;
 import dev.anabranch.server.partition.RunRecords;
 import dev.anabranch.server.partition.StateChange.RunChange;
@@ -129,7 +130,8 @@ final class Rebuild {
       arrivals.forEach(fold::addTransition);
     }
     writeProgress(fold);
-    int cost = FIXED_SLICE_COST + fold.getTransitionCount();
+    int cost =
+        FIXED_SLICE_COST + BackgroundPacer.getCost(fold.getTransitionCount(), fold.getByteCount());
     if (isCurrent && !fold.getFailure().isEmpty()) {
       result.complete(fold.getFailure());
     } else if (hasReadRuns && fold.hasReached(winner)) {

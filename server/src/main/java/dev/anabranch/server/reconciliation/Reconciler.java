@@ -3,7 +3,6 @@ package dev.anabranch.server.reconciliation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
-import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.reconciliation.ReconciliationMark;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.Failures;
@@ -76,18 +75,17 @@ final class Reconciler {
     store.getQueues().resumeQueue(entry.getKey());
   }
 
-  /** Notes a transition of another site that has extended the winning branch. */
-  void handleWinningTransition(WorkflowEntry entry, Transition transition) {
-    if (!entry.getHead().getReconciling()) {
-      return;
-    }
+  /** Notes a transition that has extended the winning branch of a rebuilding workflow. */
+  void noteUnfoldedTransition(WorkflowEntry entry, Transition transition) {
     RunningRebuild running = rebuilds.get(entry.getKey());
     if (running != null) {
       running.rebuild().addArrival(transition);
-    } else if (!entry.isRebuilding()
-        && (!hasSalvageableActivity(entry) || !Transitions.getInputIds(transition).isEmpty())) {
-      markedWorkflows.enqueueWorkflow(entry.getKey());
     }
+  }
+
+  /** Runs another pass over a marked workflow. */
+  void recheckWorkflow(WorkflowKey key) {
+    markedWorkflows.enqueueWorkflow(key);
   }
 
   private void expediteRebuild(WorkflowEntry entry) {
@@ -161,7 +159,7 @@ final class Reconciler {
                 return completedFuture(null);
               }
               CompletableFuture<Void> salvage = completedFuture(null);
-              if (hasSalvageableActivity(entry)) {
+              if (entry.hasSalvageableActivity()) {
                 if (!store.getWriteGate().isWritable(key.namespaceId())) {
                   return salvage;
                 }
@@ -173,11 +171,6 @@ final class Reconciler {
               }
               return salvage;
             });
-  }
-
-  private static boolean hasSalvageableActivity(WorkflowEntry entry) {
-    return entry.getState().getRun().getActivitiesList().stream()
-        .anyMatch(activity -> entry.findSalvageableStep(activity.getStepKey()) != null);
   }
 
   private void writeMark(WorkflowEntry entry) {

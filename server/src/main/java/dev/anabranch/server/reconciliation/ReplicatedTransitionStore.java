@@ -14,6 +14,7 @@ import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.partition.BackgroundPacer;
 import dev.anabranch.server.partition.FoldedTransition;
 import dev.anabranch.server.partition.PartitionMetrics;
 import dev.anabranch.server.partition.RunRecords;
@@ -40,7 +41,7 @@ import java.util.concurrent.CompletableFuture;
 final class ReplicatedTransitionStore implements TransitionSink {
   private static final StoreResult STORED = new StoreResult.Stored();
   private static final long CATCH_UP_AGE_MILLIS = 5_000;
-  private static final int CATCH_UP_BATCH_SIZE = 64;
+  private static final int CATCH_UP_BATCH_COST = 32;
 
   private final WorkflowStore store;
   private final WorkflowWriter writer;
@@ -48,7 +49,8 @@ final class ReplicatedTransitionStore implements TransitionSink {
   private final Reconciler reconciler;
   private final RollbackLog rollbackLog;
   private final PreparedReads preparedReads;
-  private int unpacedCount;
+  private final Lookahead lookahead = new Lookahead(this::startReads);
+  private int unpacedCost;
 
   ReplicatedTransitionStore(WorkflowStore store, Reconciler reconciler, RollbackLog rollbackLog) {
     this.store = store;
@@ -61,31 +63,19 @@ final class ReplicatedTransitionStore implements TransitionSink {
 
   @Override
   public void prefetch(String namespaceId, List<Transition> transitions) {
-    List<WorkflowKey> keys = new ArrayList<>(transitions.size());
-    transitions.forEach(
-        transition -> keys.add(new WorkflowKey(namespaceId, transition.getWorkflowId())));
-    store.getCache().prefetchEntries(keys);
-    for (int index = 0; index < keys.size(); index++) {
-      Transition transition = transitions.get(index);
-      if (transition.hasParentId()
-          && transition.getPurgedHistory().isEmpty()
-          && transition.getId().getFailoverVersion()
-              != transition.getParentId().getFailoverVersion()) {
-        // A failure repeats when the transition is stored, and is reported then.
-        store.getCache().useEntry(keys.get(index), entry -> prefetchLostWork(entry, transition));
-      }
-    }
+    lookahead.addTransitions(namespaceId, transitions);
   }
 
   @Override
   public StoreResult store(String namespaceId, Transition transition) {
-    if (unpacedCount >= CATCH_UP_BATCH_SIZE) {
-      unpacedCount = 0;
-      CompletableFuture<Void> permit = store.getPacer().acquire(CATCH_UP_BATCH_SIZE);
+    if (unpacedCost >= CATCH_UP_BATCH_COST) {
+      CompletableFuture<Void> permit = store.getPacer().acquire(unpacedCost);
+      unpacedCost = 0;
       if (!permit.isDone()) {
         return new StoreResult.Deferred(permit);
       }
     }
+    lookahead.advanceTo(transition);
     WorkflowKey key = new WorkflowKey(namespaceId, transition.getWorkflowId());
     WorkflowEntry entry = store.getCache().findEntry(key);
     if (entry == null) {
@@ -99,7 +89,9 @@ final class ReplicatedTransitionStore implements TransitionSink {
     if (result instanceof StoreResult.Stored) {
       metrics.replicatedTransitions().increment();
       long ageMillis = store.getContext().getWallClockMillis() - transition.getTimestampMillis();
-      unpacedCount += ageMillis > CATCH_UP_AGE_MILLIS ? 1 : 0;
+      if (ageMillis > CATCH_UP_AGE_MILLIS) {
+        unpacedCost += BackgroundPacer.getCost(1, transition.getSerializedSize());
+      }
     }
     return result;
   }
@@ -129,7 +121,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
   private StoreResult extendWinner(WorkflowEntry entry, Transition transition) {
     if (entry.isRebuilding()) {
       writer.storeTransition(entry, transition);
-      reconciler.handleWinningTransition(entry, transition);
+      reconciler.noteUnfoldedTransition(entry, transition);
       return STORED;
     }
     List<String> oldRunIds = new ArrayList<>(Transitions.getDeletedRunIds(transition));
@@ -153,11 +145,17 @@ final class ReplicatedTransitionStore implements TransitionSink {
       reconciler.requireRebuild(entry);
       return STORED;
     }
+    boolean hadSalvageableActivity = entry.hasSalvageableActivity();
     writer.appendTransition(
         entry,
         new FoldedTransition(transition, state, supersededRuns, deletedRuns),
         StateChange.Cause.REPLICATION);
-    reconciler.handleWinningTransition(entry, transition);
+    if (entry.getHead().getReconciling()
+        && ((hadSalvageableActivity && !entry.hasSalvageableActivity())
+            || !Transitions.getInputIds(transition).isEmpty())) {
+      // The active site may have done the work for which this site keeps the mark.
+      reconciler.recheckWorkflow(entry.getKey());
+    }
     return STORED;
   }
 
@@ -246,6 +244,24 @@ final class ReplicatedTransitionStore implements TransitionSink {
     work.getSteps().forEach(step -> writer.addSalvageableStep(entry, step));
     work.getInputs()
         .forEach(input -> PendingInputs.writeRow(store.getSession(), entry.getKey(), input));
+  }
+
+  private void startReads(String namespaceId, List<Transition> transitions) {
+    List<WorkflowKey> keys =
+        transitions.stream()
+            .map(transition -> new WorkflowKey(namespaceId, transition.getWorkflowId()))
+            .toList();
+    store.getCache().prefetchEntries(keys);
+    for (int index = 0; index < keys.size(); index++) {
+      Transition transition = transitions.get(index);
+      if (transition.hasParentId()
+          && transition.getPurgedHistory().isEmpty()
+          && transition.getId().getFailoverVersion()
+              != transition.getParentId().getFailoverVersion()) {
+        // A failure repeats when the transition is stored, and is reported then.
+        store.getCache().useEntry(keys.get(index), entry -> prefetchLostWork(entry, transition));
+      }
+    }
   }
 
   private CompletableFuture<LostWork> prefetchLostWork(WorkflowEntry entry, Transition transition) {
