@@ -3,10 +3,8 @@ package dev.anabranch.testkit.simulation.invariant;
 import static com.google.common.base.Verify.verify;
 
 import dev.anabranch.testkit.simulation.ledger.RunEvent;
-import dev.anabranch.testkit.simulation.ledger.StoredTransition;
 import dev.anabranch.testkit.simulation.ledger.WorkflowTree;
 import io.temporal.api.history.v1.HistoryEvent;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -16,12 +14,7 @@ final class ConvergenceInvariant implements Invariant {
   @Override
   public void checkFinalState(FinalState state) {
     for (WorkflowTree tree : state.trees()) {
-      Set<String> deletedRunIds = new HashSet<>();
-      for (StoredTransition transition : tree.getWinningTip().getBranch()) {
-        transition
-            .getRecords()
-            .forEach(record -> deletedRunIds.add(record.getRunDeleted().getRunId()));
-      }
+      Set<String> deletedRunIds = tree.getWinningTip().getDeletedRunIds();
       for (RunEvent run : tree.getWinningTip().getRuns().values()) {
         List<HistoryEvent> expected =
             deletedRunIds.contains(run.getRunId()) ? null : run.getHistory();

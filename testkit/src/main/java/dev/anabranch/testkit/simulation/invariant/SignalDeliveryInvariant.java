@@ -76,23 +76,30 @@ final class SignalDeliveryInvariant implements Invariant {
     }
   }
 
-  /** A reset repeats signals of its base run in the transition that starts the new run. */
+  /**
+   * A reset repeats signals of its base run, and a client's retry is new once its run has been
+   * deleted.
+   */
   private static void checkSignals(WorkflowTree tree, List<TransitionRecord> winningRecords) {
-    Set<String> deliveredPayloads = new HashSet<>();
+    Map<String, String> runIdsByPayload = new HashMap<>();
     for (RunEvent run : tree.getWinningTip().getRuns().values()) {
       Set<String> runPayloads = new HashSet<>();
       for (RunEvent event = run; event != null; event = event.findPrevious()) {
         String payload = getSignalPayload(event.getEvent());
         boolean isFirstInRun = runPayloads.add(payload);
-        boolean isFirstOnBranch = deliveredPayloads.add(payload);
+        String earlierRunId = runIdsByPayload.put(payload, run.getRunId());
         verify(
             payload.isEmpty()
-                || (isFirstInRun && (isFirstOnBranch || event.getTransition().isReset())),
+                || (isFirstInRun
+                    && (earlierRunId == null
+                        || event.getTransition().isReset()
+                        || event.getTransition().getDeletedRunIds().contains(earlierRunId))),
             "%s delivers the signal %s twice",
             event,
             payload);
       }
     }
+    Set<String> deliveredPayloads = new HashSet<>(runIdsByPayload.keySet());
     for (TransitionRecord record : winningRecords) {
       if (record.hasUndeliveredEvent()
           || (record.hasBufferedEvent() && tree.getWinningTip().isOpen())) {

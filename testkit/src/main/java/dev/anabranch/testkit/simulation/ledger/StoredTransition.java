@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -125,6 +126,15 @@ public final class StoredTransition {
   public boolean isReset() {
     return getRecords().stream()
         .anyMatch(record -> !record.getRunStarted().getBaseRunId().isEmpty());
+  }
+
+  /** Returns the IDs of the runs that this transition or an ancestor deletes. */
+  public Set<String> getDeletedRunIds() {
+    return getBranch().stream()
+        .flatMap(ancestor -> ancestor.getRecords().stream())
+        .filter(TransitionRecord::hasRunDeleted)
+        .map(record -> record.getRunDeleted().getRunId())
+        .collect(Collectors.toSet());
   }
 
   /** Returns the transitions from the root to this one. */

@@ -6,6 +6,7 @@ import static com.google.common.base.Verify.verifyNotNull;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.server.partition.WorkflowKey;
@@ -69,8 +70,10 @@ public final class TransitionLedger {
       }
     }
     for (Map.Entry<byte[], byte[]> put : puts) {
-      if (PartitionRows.isInTable(put.getKey(), PartitionTable.CHECKPOINT)) {
-        recordPurgedHistory(site, put.getKey(), transitions);
+      if (PartitionRows.isInTable(put.getKey(), PartitionTable.WORKFLOW_HEAD)) {
+        WorkflowHead head =
+            PartitionRows.parseRow(WorkflowHead.parser(), ByteString.copyFrom(put.getValue()));
+        recordPurgedHistory(site, put.getKey(), head, transitions);
       }
     }
     for (StoredTransition transition : transitions) {
@@ -100,20 +103,26 @@ public final class TransitionLedger {
   }
 
   /**
-   * A checkpoint without its transition's parent replaces earlier transitions, which were freed.
+   * A transition before the purge boundary counts as stored if the head's tree contains it. Its row
+   * can have been freed by the sender, or in the batch that stored it.
    */
   private void recordPurgedHistory(
-      String site, byte[] checkpointKey, List<StoredTransition> batch) {
-    KeyParser fields = PartitionRows.parseKey(checkpointKey);
+      String site, byte[] key, WorkflowHead head, List<StoredTransition> batch) {
+    if (!head.hasPurgeBoundaryId()) {
+      return;
+    }
+    KeyParser fields = PartitionRows.parseKey(key);
     fields.readString();
-    WorkflowTree tree = getTree(fields.readString());
-    StoredTransition boundary =
-        tree.findTransition(TransitionIds.createId(fields.readLong(), fields.readLong()));
-    StoredTransition parent = boundary == null ? null : boundary.findParent();
-    if (boundary != null && parent != null && !parent.isStoredAt(site) && !batch.contains(parent)) {
-      tree.getTransitions().stream()
-          .filter(boundary::outranks)
-          .forEach(transition -> transition.addSite(site, scheduler.getNowNanos()));
+    for (StoredTransition transition : getTree(fields.readString()).getTransitions()) {
+      if (TransitionIds.ORDER.compare(transition.getId(), head.getPurgeBoundaryId()) < 0
+          && !batch.contains(transition)
+          && head.getSegmentsList().stream()
+              .anyMatch(
+                  segment ->
+                      segment.getFailoverVersion() == transition.getVersion()
+                          && segment.getLastSequence() >= transition.getId().getOriginSequence())) {
+        transition.addSite(site, scheduler.getNowNanos());
+      }
     }
   }
 
