@@ -92,9 +92,7 @@ public final class LocalCluster implements AutoCloseable {
         start(site);
       }
       NetworkProcess.reloadState(directory);
-      for (String site : state.getSites()) {
-        waitUntilReady(site);
-      }
+      waitUntilReady(state.nodes());
     } catch (IOException | RuntimeException exception) {
       close();
       throw exception;
@@ -127,16 +125,25 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns when the health service of each node of {@code target} reports that it serves. */
   public void waitUntilReady(String target) throws IOException {
-    for (LocalNode node : directory.readState().resolveTarget(target)) {
+    waitUntilReady(directory.readState().resolveTarget(target));
+  }
+
+  private void waitUntilReady(List<LocalNode> nodes) throws IOException {
+    for (LocalNode node : nodes) {
       ManagedProcess process = directory.getNodeProcess(node);
       try (HealthProbe probe = new HealthProbe(Ports.formatAddress(node.clientPort()))) {
         Polling.waitUntil(
             node.name() + " to be ready; see " + process.getLogFile(),
             READY_TIMEOUT,
             () -> {
-              boolean serving = probe.isServing();
-              process.checkRunning();
-              return serving;
+              if (probe.isServing()) {
+                return true;
+              }
+              // The exit of any of the nodes can keep this one from becoming ready.
+              for (LocalNode other : nodes) {
+                directory.getNodeProcess(other).checkRunning();
+              }
+              return false;
             });
       }
     }
