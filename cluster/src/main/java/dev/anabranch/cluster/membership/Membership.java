@@ -76,7 +76,11 @@ public final class Membership {
   public CompletableFuture<Void> handOverLeadership() {
     return agent
         .announceStop()
-        .thenCompose(_ -> new LeadershipHandover(loop, replicaHost, view).transferGroups());
+        .thenCompose(
+            _ ->
+                CompletableFuture.allOf(
+                    new LeadershipHandover(loop, replicaHost, view).transferGroups(),
+                    awaitNextHeartbeats()));
   }
 
   public CompletableFuture<SiteStatus> getSiteStatus(String site) {
@@ -98,6 +102,16 @@ public final class Membership {
         MembershipMethods.SET_MEMBER_STATE,
         request,
         ADMIN_TIMEOUT);
+  }
+
+  /** Other nodes send task offers here until their next heartbeat tells them of the stop. */
+  private CompletableFuture<Void> awaitNextHeartbeats() {
+    CompletableFuture<Void> elapsed = new CompletableFuture<>();
+    boolean hasPeers = view.getNodes(view.getLocalNode().site()).size() > 1;
+    loop.schedule(
+        MemberAgent.HEARTBEAT_INTERVAL.multipliedBy(hasPeers ? 2 : 0),
+        () -> elapsed.complete(null));
+    return elapsed;
   }
 
   private void hostController(SiteController.Context context) {

@@ -160,8 +160,12 @@ public final class Node implements AutoCloseable {
     return membership.isReady() && failover.getDirectory().isLoaded();
   }
 
-  /** Moves this node's work to other nodes. It goes on forwarding requests until it stops. */
+  /**
+   * Moves this node's polls and leaders to other nodes. It goes on forwarding requests until it
+   * stops.
+   */
   public CompletableFuture<Void> handOverWork() {
+    workflowApi.drainPolls();
     return membership.handOverLeadership();
   }
 

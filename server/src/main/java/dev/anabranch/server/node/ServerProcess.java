@@ -134,7 +134,7 @@ public final class ServerProcess implements Closeable {
   @Override
   public void close() throws IOException {
     LOG.info("Node {} is stopping", config.getNodeId());
-    grpcListener.setServing(false);
+    grpcListener.stopAccepting();
     node.handOverWork()
         .orTimeout(config.membership().shutdownTimeout().toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(
@@ -143,8 +143,7 @@ public final class ServerProcess implements Closeable {
               return null;
             })
         .join();
-    grpcListener.stopAccepting();
-    node.getWorkflowApi().drainPolls();
+
     resources.close();
     LOG.info("Node {} has stopped", config.getNodeId());
   }

@@ -22,7 +22,7 @@ export function formatDuration(millis) {
 
 /** @param {string | undefined} timestamp */
 export function formatTime(timestamp) {
-  return timestamp ? `${timestamp.slice(0, 10)} ${timestamp.slice(11, 19)} UTC` : "";
+  return timestamp ? `${timestamp.slice(0, 10)} ${timestamp.slice(11, 19)}\u00a0UTC` : "";
 }
 
 /**

@@ -44,7 +44,9 @@ export function createLagChart(namespace, sites) {
         BOTTOM - (sample.ageMillis / limit) * (BOTTOM - TOP),
       ]);
     if (points.length > 0) {
-      chart.append(createShape("polyline", { class: tone, points: points.join(" ") }));
+      // Later lines are dashed, so that sites with equal lag do not hide each other.
+      const dashes = { "stroke-dasharray": `${legend.childElementCount * 6}` };
+      chart.append(createShape("polyline", { class: tone, points: points.join(" "), ...dashes }));
       legend.append(createBadge(site, tone));
     }
   });

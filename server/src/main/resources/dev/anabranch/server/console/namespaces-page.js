@@ -31,7 +31,15 @@ export const namespacesPage = {
       failovers.length === 0
         ? createNote("The namespace has never failed over.")
         : createTable(
-            ["Started", "Sites", "Kind", "Result", "Can roll back", "Stranded events", "Reason"],
+            [
+              "Started",
+              "Sites",
+              "Kind",
+              "Result",
+              "Can roll back",
+              "Stranded events recovered",
+              "Reason",
+            ],
             failovers.map((failover) => listFailoverCells(failover, status)),
           ),
     ];

@@ -72,7 +72,7 @@ function listFacts(status, nodes) {
   }
   const availableCount = partitionCount - status.unavailablePartitions.length;
   facts.push(["Partitions", `${availableCount} of ${partitionCount} available`]);
-  if (lease) {
+  if (lease && status.role !== "SITE_ROLE_STANDBY") {
     const grants = `${lease.grantCount} of ${formatCount(lease.voterCount, "voter")}`;
     facts.push(["Lease", `${formatDuration(lease.remainingMillis)} left, ${grants}`]);
   }
@@ -85,8 +85,10 @@ function listFacts(status, nodes) {
     );
   }
   for (const lag of status.lags) {
-    if (status.role === "SITE_ROLE_ACTIVE" || Number(lag.eventCount) > 0) {
+    if (status.role === "SITE_ROLE_ACTIVE") {
       facts.push([`${lag.site} lacks`, formatLag(lag)]);
+    } else if (Number(lag.eventCount) > 0) {
+      facts.push([`Unacknowledged by ${lag.site}`, formatCount(lag.eventCount, "event")]);
     }
   }
   return facts;

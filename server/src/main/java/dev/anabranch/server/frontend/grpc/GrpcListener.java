@@ -46,6 +46,7 @@ public final class GrpcListener implements AutoCloseable {
 
   private final HealthStatusManager health = new HealthStatusManager();
   private final List<ServiceDescriptor> services = new ArrayList<>();
+  private final OpenCalls openCalls = new OpenCalls();
   private final EventLoopGroup eventLoops;
   private final Server server;
 
@@ -107,11 +108,13 @@ public final class GrpcListener implements AutoCloseable {
     server.shutdown();
   }
 
-  /** Waits briefly for calls in progress, then cancels the rest. */
+  /** Waits briefly for calls in progress, then tells the clients of the rest to retry. */
   @Override
   public void close() {
     stopAccepting();
     try {
+      server.awaitTermination(SHUTDOWN_TIMEOUT_MILLIS, MILLISECONDS);
+      openCalls.failCalls();
       server.awaitTermination(SHUTDOWN_TIMEOUT_MILLIS, MILLISECONDS);
       server.shutdownNow().awaitTermination(SHUTDOWN_TIMEOUT_MILLIS, MILLISECONDS);
     } catch (InterruptedException interruption) {
@@ -152,7 +155,7 @@ public final class GrpcListener implements AutoCloseable {
   }
 
   @SuppressWarnings("unchecked") // Generated services have only protobuf messages.
-  private static ServerServiceDefinition bindService(
+  private ServerServiceDefinition bindService(
       ServiceDescriptor service, ApiDispatcher dispatcher, NodeClock clock) {
     ServiceDescriptor.Builder descriptor =
         ServiceDescriptor.newBuilder(service.getName())
@@ -165,7 +168,7 @@ public final class GrpcListener implements AutoCloseable {
       descriptor.addMethod(frameMethod);
       definitions.add(
           ServerMethodDefinition.create(
-              frameMethod, new UnaryCallHandler<>(method, dispatcher, clock)));
+              frameMethod, new UnaryCallHandler<>(method, dispatcher, clock, openCalls)));
     }
     ServerServiceDefinition.Builder definition =
         ServerServiceDefinition.builder(descriptor.build());

@@ -46,8 +46,14 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
   private final Parser<Q> requestParser;
   private final ApiDispatcher dispatcher;
   private final NodeClock clock;
+  private final OpenCalls openCalls;
 
-  UnaryCallHandler(MethodDescriptor<Q, R> method, ApiDispatcher dispatcher, NodeClock clock) {
+  UnaryCallHandler(
+      MethodDescriptor<Q, R> method,
+      ApiDispatcher dispatcher,
+      NodeClock clock,
+      OpenCalls openCalls) {
+    this.openCalls = openCalls;
     this.method = method;
     this.dispatcher = dispatcher;
     this.clock = clock;
@@ -103,8 +109,8 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
       hasRequest = true;
       try {
         budget.requireCapacity();
-        dispatcher
-            .call(method, frame.parseRequest(requestParser), context)
+        openCalls
+            .trackCall(dispatcher.call(method, frame.parseRequest(requestParser), context))
             .whenComplete(this::endCall);
       } catch (ApiException error) {
         sendError(error);

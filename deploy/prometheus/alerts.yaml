@@ -1,0 +1,93 @@
+groups:
+  - name: anabranch
+    rules:
+      - alert: AnabranchNodeDown
+        expr: up{job="anabranch"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          description: "Restart it. Its replicas are rebuilt elsewhere after membership.dead-node-timeout."
+      - alert: AnabranchGroupWithoutLeader
+        expr: max by (site) (anabranch_membership_replicas{state="leaderless"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A group at {{ $labels.site }} has no leader"
+          description: "Run `anabranch node list`, and restart the nodes that are down."
+      - alert: AnabranchReplicasDegraded
+        expr: sum by (site) (anabranch_membership_replicas{state="degraded"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups led at {{ $labels.site }} have a lagging member"
+          description: "One more failure can stop them. Run `anabranch node list`."
+      - alert: AnabranchLeaseLost
+        expr: max by (site) (anabranch_lease_remaining_seconds) <= 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} has no lease and refuses writes"
+          description: "Check its links to the other sites. Run `anabranch namespace describe`."
+      - alert: AnabranchReplicationLagHigh
+        expr: max by (site, peer) (anabranch_replication_pending_age_seconds) > 10
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.peer }} is {{ $value | humanizeDuration }} behind {{ $labels.site }}"
+          description: "A forced failover would roll back that much. Check the link and the standby site."
+      - alert: AnabranchHistoryRolledBack
+        expr: sum by (site) (increase(anabranch_reconciliation_switches_total[10m])) > 0
+        labels: {severity: info}
+        annotations:
+          summary: "Histories at {{ $labels.site }} have switched branches"
+          description: "Run `anabranch rollback list` to see the steps that can have run twice."
+      - alert: AnabranchInputsPending
+        expr: sum by (site) (anabranch_reconciliation_inputs_pending) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} inputs at {{ $labels.site }} await re-injection"
+          description: "The active site re-injects them once it has the losing branches. Check replication."
+      - alert: AnabranchLateSignals
+        expr: sum by (site) (increase(anabranch_reconciliation_signals_late_total[30m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Re-injected signals at {{ $labels.site }} found no open run"
+          description: "List them, and deliver those that matter; see `anabranch workflow --help`."
+      - alert: AnabranchRebuildBacklog
+        expr: sum by (site) (anabranch_reconciliation_backlog) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} workflows at {{ $labels.site }} await a rebuild"
+          description: "Rebuilds yield to live traffic. Add capacity if the count does not fall."
+      - alert: AnabranchWorkflowQuarantined
+        expr: sum by (site) (increase(anabranch_reconciliation_quarantines_total[30m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A workflow at {{ $labels.site }} could not be rebuilt"
+          description: "`anabranch namespace describe` names it."
+      - alert: AnabranchTaskBacklog
+        expr: sum by (site) (min_over_time(anabranch_matching_backlog[5m])) > 50
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Tasks at {{ $labels.site }} wait for workers"
+          description: "Check that workers poll every task queue, or add workers."
+      - alert: AnabranchRequestsRefused
+        expr: >-
+          sum by (site) (rate(anabranch_frontend_requests_total{code=~"RESOURCE_EXHAUSTED|UNAVAILABLE|INTERNAL"}[5m]))
+          / sum by (site) (rate(anabranch_frontend_requests_total[5m])) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the calls at {{ $labels.site }} fail"
+          description: "The site is overloaded or partly unavailable. Check the other alerts, then add nodes."
+      - alert: AnabranchDiskAlmostFull
+        expr: disk_free_bytes{job="anabranch"} / disk_total_bytes < 0.15
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left"
+          description: "A node halts when its disk is full. Add nodes or shorten retention."
