@@ -120,12 +120,18 @@ final class MemberAgent {
         .build();
   }
 
+  /**
+   * Founding a group again is harmless only until it has had a leader. The only node that a site
+   * has ever had does so at every start, which is how its host detects a replica that has lost its
+   * store.
+   */
   private void joinSite() {
     SiteState state = view.getState();
-    if (state.getFounding()) {
+    boolean alone = state.getMembersCount() == 1;
+    if (state.getFounding() || alone) {
       view.getSiteGroups().forEach(group -> foundGroup(group, getPlacedNodes(group)));
     }
-    if (getPlacedNodes(GroupId.GLOBAL_METADATA).contains(localNode)) {
+    if (!state.getGlobalFounded() || (alone && state.getGlobalFoundersCount() == 1)) {
       foundGroup(GroupId.GLOBAL_METADATA, WireNames.decodeNodes(state.getGlobalFoundersList()));
     }
     runHeartbeats();

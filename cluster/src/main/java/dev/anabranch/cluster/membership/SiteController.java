@@ -187,6 +187,9 @@ final class SiteController implements GroupLeader {
       LOG.info("Site {} is founded", site);
       stageState(stagedState.toBuilder().setFounding(false).build());
     }
+    if (!stagedState.getGlobalFounded() && tracker.findReport(GroupId.GLOBAL_METADATA) != null) {
+      stageState(stagedState.toBuilder().setGlobalFounded(true).build());
+    }
     if (!committedState.getFounding()) {
       rebalancer.advanceGroups(committedState);
     }

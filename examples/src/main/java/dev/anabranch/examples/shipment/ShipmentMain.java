@@ -1,5 +1,6 @@
 package dev.anabranch.examples.shipment;
 
+import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.temporal.client.WorkflowClient;
 import io.temporal.client.WorkflowOptions;
 import io.temporal.client.WorkflowStub;
@@ -7,7 +8,10 @@ import io.temporal.serviceclient.WorkflowServiceStubs;
 import io.temporal.serviceclient.WorkflowServiceStubsOptions;
 import io.temporal.worker.Worker;
 import io.temporal.worker.WorkerFactory;
+import java.io.File;
+import java.io.UncheckedIOException;
 import java.util.UUID;
+import javax.net.ssl.SSLException;
 
 /** Runs a worker and one shipment. The optional argument is the server's address. */
 public final class ShipmentMain {
@@ -16,8 +20,7 @@ public final class ShipmentMain {
   public static void main(String[] arguments) {
     String address = arguments.length > 0 ? arguments[0] : "127.0.0.1:7233";
     WorkflowServiceStubs service =
-        WorkflowServiceStubs.newServiceStubs(
-            WorkflowServiceStubsOptions.newBuilder().setTarget(address).build());
+        WorkflowServiceStubs.newServiceStubs(createConnectionOptions(address).build());
     WorkflowClient client = WorkflowClient.newInstance(service);
     WorkerFactory workers = startWorker(client, new InMemoryPartners());
     try {
@@ -30,6 +33,22 @@ public final class ShipmentMain {
       workers.shutdownNow();
       service.shutdownNow();
     }
+  }
+
+  /** Uses TLS if ANABRANCH_TLS_CA_FILE is set, and sends ANABRANCH_API_KEY if that is set. */
+  public static WorkflowServiceStubsOptions.Builder createConnectionOptions(String address) {
+    WorkflowServiceStubsOptions.Builder options =
+        WorkflowServiceStubsOptions.newBuilder().setTarget(address);
+    String caFile = System.getenv("ANABRANCH_TLS_CA_FILE");
+    String apiKey = System.getenv("ANABRANCH_API_KEY");
+    if (caFile != null) {
+      try {
+        options.setSslContext(GrpcSslContexts.forClient().trustManager(new File(caFile)).build());
+      } catch (SSLException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+    return apiKey == null ? options : options.addApiKey(() -> apiKey);
   }
 
   public static WorkerFactory startWorker(WorkflowClient client, ShipmentActivities activities) {

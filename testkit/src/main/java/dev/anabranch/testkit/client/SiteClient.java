@@ -1,6 +1,7 @@
 package dev.anabranch.testkit.client;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.examples.shipment.ShipmentMain;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.AdminServiceGrpc.AdminServiceBlockingStub;
 import dev.anabranch.protocol.admin.DescribeNamespaceRequest;
@@ -16,7 +17,6 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlo
 import io.temporal.client.WorkflowClient;
 import io.temporal.client.WorkflowClientOptions;
 import io.temporal.serviceclient.WorkflowServiceStubs;
-import io.temporal.serviceclient.WorkflowServiceStubsOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,8 +33,7 @@ public final class SiteClient implements AutoCloseable {
     this.namespace = namespace;
     service =
         WorkflowServiceStubs.newServiceStubs(
-            WorkflowServiceStubsOptions.newBuilder()
-                .setTarget(address)
+            ShipmentMain.createConnectionOptions(address)
                 .setGrpcClientInterceptors(List.of(interceptors))
                 // Reconnects promptly to a node or site that has returned.
                 .setConnectionBackoffResetFrequency(Duration.ofSeconds(1))

@@ -143,6 +143,20 @@ final class SiteResizeTest {
   }
 
   @Test
+  void theSoleFounderOfAGrownSiteRejoinsWithAnEmptyDisk() {
+    startWorkload(ONE_SITE.withNodesPerSite(1).withConfigValue("replicas", 3));
+    SimulatedNode founder = east.getNodes().getFirst();
+    IntStream.range(0, 2).forEach(_ -> east.addNode());
+    waitUntilSettled(status -> status.getNodesCount() == 3);
+
+    founder.getMachine().killProcess();
+    founder.getMachine().getDisk().wipe();
+    founder.start();
+
+    finishWorkload();
+  }
+
+  @Test
   void refusesToDrainANodeThatHasNoReplacement() {
     startWorkload(ONE_SITE);
 

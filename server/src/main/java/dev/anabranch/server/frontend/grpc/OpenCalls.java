@@ -2,9 +2,10 @@ package dev.anabranch.server.frontend.grpc;
 
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The calls of a listener that have not been answered. Thread-safe.
@@ -13,19 +14,21 @@ import java.util.concurrent.ConcurrentHashMap;
  * application. A node that stops therefore ends them with {@code UNAVAILABLE}, which SDKs retry.
  */
 final class OpenCalls {
-  private final Set<CompletableFuture<?>> results = ConcurrentHashMap.newKeySet();
+  private final AtomicLong callCount = new AtomicLong();
+  private final Map<Long, CompletableFuture<?>> resultsById = new ConcurrentHashMap<>();
 
   /** Returns {@code result}, which {@link #failCalls} can then complete. */
   <R> CompletableFuture<R> trackCall(CompletableFuture<R> result) {
     if (!result.isDone()) {
-      results.add(result);
-      result.whenComplete((_, _) -> results.remove(result));
+      Long id = callCount.incrementAndGet();
+      resultsById.put(id, result);
+      result.whenComplete((_, _) -> resultsById.remove(id));
     }
     return result;
   }
 
   void failCalls() {
     ApiException failure = new ApiException(Code.UNAVAILABLE, "This node is shutting down.");
-    results.forEach(result -> result.completeExceptionally(failure));
+    resultsById.values().forEach(result -> result.completeExceptionally(failure));
   }
 }
