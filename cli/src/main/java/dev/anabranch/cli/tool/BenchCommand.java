@@ -116,6 +116,25 @@ public final class BenchCommand implements Callable<Integer> {
   private int pollerCount = 32;
 
   @Option(
+      names = "--open-workflows",
+      paramLabel = "N",
+      description = "First create N workflows that stay open and idle.")
+  private int openWorkflowCount;
+
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "Run N protocol workers, each with its own connection and two pollers.")
+  private int fleetSize;
+
+  @Option(
+      names = "--worker-address",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Where those N workers connect. Default: the addresses.")
+  private List<String> fleetAddresses = new ArrayList<>();
+
+  @Option(
       names = "--chart",
       paramLabel = "FILE",
       description = "Write latency by throughput as SVG.")
@@ -133,9 +152,10 @@ public final class BenchCommand implements Callable<Integer> {
     if (clusterDirectory != null) {
       defaultAddresses = inspectCluster(LocalCluster.open(clusterDirectory), pidsByGroup);
     }
+    List<String> clientAddresses = addresses.isEmpty() ? defaultAddresses : addresses;
     BenchOptions options =
         new BenchOptions(
-            addresses.isEmpty() ? defaultAddresses : addresses,
+            clientAddresses,
             namespace,
             workload,
             driver,
@@ -145,6 +165,10 @@ public final class BenchCommand implements Callable<Integer> {
             warmUp,
             duration,
             pollerCount,
+            new BenchOptions.Background(
+                openWorkflowCount,
+                fleetSize,
+                fleetAddresses.isEmpty() ? clientAddresses : fleetAddresses),
             pidsByGroup);
     BenchReport report = Benchmark.runBenchmark(options, output::printProgress);
     output.print(report, writer -> printReport(report, writer));

@@ -27,12 +27,32 @@ public record BenchOptions(
     Duration warmUp,
     Duration duration,
     int pollerCount,
+    Background background,
     Map<String, List<Long>> serverPids) {
 
   /** The implementation of the workers. */
   public enum Driver {
     SDK,
     PROTOCOL
+  }
+
+  /**
+   * What a large deployment has besides its load.
+   *
+   * @param openWorkflowCount workflows to create first, which then stay open and idle
+   * @param fleetSize if positive, this many protocol workers with a connection each replace the one
+   *     worker per address
+   * @param fleetAddresses the addresses that those workers connect to, which can include standby
+   *     sites
+   */
+  public record Background(int openWorkflowCount, int fleetSize, List<String> fleetAddresses) {
+    public Background {
+      checkArgument(
+          openWorkflowCount >= 0,
+          "the open workflow count must not be negative: %s",
+          openWorkflowCount);
+      checkArgument(fleetSize >= 0, "the worker count must not be negative: %s", fleetSize);
+    }
   }
 
   public BenchOptions {

@@ -46,7 +46,13 @@ public final class Benchmark {
           .addresses()
           .forEach(address -> sites.add(new SiteClient(address, options.namespace())));
       Benchmark benchmark = new Benchmark(options, sites, progress);
-      sites.forEach(site -> workers.add(benchmark.startWorker(site)));
+      sites.forEach(Benchmark::checkNamespace);
+      benchmark.createOpenWorkflows(sites);
+      if (options.background().fleetSize() > 0) {
+        workers.add(benchmark.startFleet(sites.getFirst()));
+      } else {
+        sites.forEach(site -> workers.add(benchmark.startWorker(site)));
+      }
       return benchmark.client.createReport(options, benchmark.measureWorkload());
     } finally {
       workers.forEach(BenchWorker::close);
@@ -54,18 +60,39 @@ public final class Benchmark {
     }
   }
 
-  private BenchWorker startWorker(SiteClient site) {
-    // Reports a wrong address or namespace at once, where the SDK would retry for a minute.
+  /** Reports a wrong address or namespace at once, where the SDK would retry for a minute. */
+  private static void checkNamespace(SiteClient site) {
     site.getWorkflowService()
         .describeNamespace(
-            DescribeNamespaceRequest.newBuilder().setNamespace(options.namespace()).build());
-    int cacheSize = options.workload() == WorkloadKind.COLD ? COLD_CACHE_SIZE : WARM_CACHE_SIZE;
-    BenchWorker.Settings settings =
-        new BenchWorker.Settings(taskQueue, options.pollerCount(), cacheSize);
+            DescribeNamespaceRequest.newBuilder().setNamespace(site.getNamespace()).build());
+  }
+
+  private void createOpenWorkflows(List<SiteClient> sites) throws IOException {
+    int count = options.background().openWorkflowCount();
+    if (count > 0) {
+      progress.accept("Creating " + count + " open workflows");
+      OpenWorkflows.createWorkflows(sites, taskQueue + "-open", count);
+    }
+  }
+
+  private BenchWorker startWorker(SiteClient site) {
     return switch (options.driver()) {
-      case SDK -> new SdkWorker(site, ledger, settings);
-      case PROTOCOL -> new ProtocolWorker(site, ledger, settings);
+      case SDK -> new SdkWorker(site, ledger, getWorkerSettings());
+      case PROTOCOL ->
+          new ProtocolWorker(site, site.getWorkflowService(), ledger, getWorkerSettings());
     };
+  }
+
+  private BenchWorker startFleet(SiteClient site) {
+    BenchOptions.Background background = options.background();
+    progress.accept("Starting " + background.fleetSize() + " workers");
+    return new WorkerFleet(
+        background.fleetAddresses(), background.fleetSize(), site, ledger, getWorkerSettings());
+  }
+
+  private BenchWorker.Settings getWorkerSettings() {
+    int cacheSize = options.workload() == WorkloadKind.COLD ? COLD_CACHE_SIZE : WARM_CACHE_SIZE;
+    return new BenchWorker.Settings(taskQueue, options.pollerCount(), cacheSize);
   }
 
   private List<BenchReport.Phase> measureWorkload() throws IOException {

@@ -1,11 +1,12 @@
 package dev.anabranch.testkit.bench;
 
+import static dev.anabranch.testkit.bench.CallRetries.callWithRetries;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.testkit.client.SiteClient;
-import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.temporal.api.enums.v1.TaskQueueKind;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -20,16 +21,13 @@ import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlockingStub;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,12 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ProtocolWorker implements BenchWorker {
   private static final Logger logger = LoggerFactory.getLogger(ProtocolWorker.class);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-  private static final int MAX_ATTEMPTS = 100;
   private static final int STICKY_TIMEOUT_SECONDS = 5;
-  private static final Set<Status.Code> RETRYABLE_CODES =
-      Set.of(
-          Status.Code.UNAVAILABLE, Status.Code.RESOURCE_EXHAUSTED, Status.Code.DEADLINE_EXCEEDED);
 
   private final SiteClient client;
   private final WorkflowServiceBlockingStub service;
@@ -56,10 +49,14 @@ final class ProtocolWorker implements BenchWorker {
   private final Map<String, ScriptReplayer> replayersByRunId;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-  ProtocolWorker(SiteClient client, StepLedger ledger, Settings settings) {
+  ProtocolWorker(
+      SiteClient client,
+      WorkflowServiceBlockingStub service,
+      StepLedger ledger,
+      Settings settings) {
     this.client = client;
     this.ledger = ledger;
-    service = client.getWorkflowService();
+    this.service = service;
     normalQueue =
         TaskQueue.newBuilder()
             .setName(settings.taskQueue())
@@ -93,7 +90,7 @@ final class ProtocolWorker implements BenchWorker {
         () -> {
           while (!threads.isShutdown()) {
             if (!runCalls(poll)) {
-              Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+              Uninterruptibles.sleepUninterruptibly(CallRetries.RETRY_DELAY);
             }
           }
         });
@@ -202,19 +199,5 @@ final class ProtocolWorker implements BenchWorker {
         () ->
             runCalls(
                 () -> callWithRetries(() -> service.respondActivityTaskCompleted(completion))));
-  }
-
-  private <T> T callWithRetries(Supplier<T> call) {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        return call.get();
-      } catch (StatusRuntimeException exception) {
-        boolean retryable = RETRYABLE_CODES.contains(exception.getStatus().getCode());
-        if (!retryable || attempt == MAX_ATTEMPTS || threads.isShutdown()) {
-          throw exception;
-        }
-        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
-      }
-    }
   }
 }
