@@ -21,7 +21,10 @@ public final class SteadyLoad implements AutoCloseable {
     String taskQueue = "steady-" + UUID.randomUUID();
     BenchWorker.Settings settings = new BenchWorker.Settings(taskQueue, POLLER_COUNT, CACHE_SIZE);
     sites = addresses.stream().map(address -> new SiteClient(address, namespace)).toList();
-    workers = sites.stream().map(site -> new ProtocolWorker(site, ledger, settings)).toList();
+    workers =
+        sites.stream()
+            .map(site -> new ProtocolWorker(site, site.getWorkflowService(), ledger, settings))
+            .toList();
     client = new ScriptClient(sites, ledger, taskQueue);
     load = new LoadSource(StartWorkload.createWarm(client, MAX_STEP_COUNT), client, ledger);
     load.startOpenLoop(stepsPerSecond);
