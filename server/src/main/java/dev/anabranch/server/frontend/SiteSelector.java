@@ -28,8 +28,13 @@ final class SiteSelector {
     return site.equals(localSite);
   }
 
-  boolean isActive(String namespaceId) {
+  boolean holdsLease(String namespaceId) {
     return authority.getAuthority(namespaceId) instanceof Authority.Active;
+  }
+
+  boolean isActiveSite(String namespaceId, String site) {
+    NamespaceRecord namespace = directory.findById(namespaceId);
+    return namespace != null && namespace.getActiveSite().equals(site);
   }
 
   /** Returns the site to call. The local site refuses a write unless it is active. */

@@ -41,6 +41,9 @@ public final class WorkflowRouter {
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(200);
 
+  /** A live site answers within this time, also while it hands a namespace over. */
+  private static final Duration MIN_RELAY_TIME = Duration.ofSeconds(1);
+
   /**
    * A slower reply, as after a pause of this node, is passed on only under this node's lease (R1).
    */
@@ -172,25 +175,49 @@ public final class WorkflowRouter {
       claims.forEach(claim -> envelope.addPollers(claim.getPoller()));
       Duration timeout = Comparators.min(waitTime.plus(ATTEMPT_TIMEOUT), context.getReplyTime());
       long attemptNanos = runtime.getClock().getMonotonicNanos();
-      groupRouter
-          .callLeader(site, group, method.peerMethod(), envelope.build(), timeout)
-          .whenComplete(
-              (reply, failure) -> {
-                if (failure != null) {
-                  handleFailure(claims, ApiException.fromFailure(failure));
-                } else if (isLocal) {
-                  handleLocalReply(claims, reply, attemptNanos);
-                } else {
-                  result.complete(reply);
+      CompletableFuture<WorkflowReply> attempt =
+          groupRouter.callLeader(site, group, method.peerMethod(), envelope.build(), timeout);
+      if (!isLocal) {
+        attempt = attempt.copy();
+        watchRelay(site, attempt, MIN_RELAY_TIME);
+      }
+      attempt.whenComplete(
+          (reply, failure) -> {
+            if (failure != null) {
+              handleFailure(claims, ApiException.fromFailure(failure));
+            } else if (isLocal) {
+              handleLocalReply(claims, reply, attemptNanos);
+            } else {
+              result.complete(reply);
+            }
+          });
+    }
+
+    /** Abandons an attempt at {@code site}, which can be dead, once another site has taken over. */
+    private void watchRelay(String site, CompletableFuture<WorkflowReply> attempt, Duration delay) {
+      getLoop()
+          .schedule(
+              delay,
+              () -> {
+                if (!siteSelector.isActiveSite(key.namespaceId(), site)) {
+                  attempt.completeExceptionally(
+                      new ApiException(Code.UNAVAILABLE, "Site " + site + " is no longer active."));
+                } else if (!attempt.isDone()) {
+                  watchRelay(site, attempt, MAX_RETRY_DELAY);
                 }
               });
+    }
+
+    private EventLoop getLoop() {
+      List<EventLoop> loops = runtime.getDataLoops();
+      return loops.get(group.index() % loops.size());
     }
 
     private void handleLocalReply(List<PollClaim> claims, WorkflowReply reply, long attemptNanos) {
       long latencyNanos = runtime.getClock().getMonotonicNanos() - attemptNanos;
       if (latencyNanos > MAX_LEASE_CHECK_AGE.toNanos()
           && method.kind() != CallKind.READ
-          && !siteSelector.isActive(key.namespaceId())) {
+          && !siteSelector.holdsLease(key.namespaceId())) {
         handleFailure(
             claims, new ApiException(Code.UNAVAILABLE, "The site's lease ended during the call."));
         return;
@@ -233,8 +260,7 @@ public final class WorkflowRouter {
         result.completeExceptionally(
             isRefusal && envelope.getIsRetry() ? createUnavailableError(error) : error);
       } else if (hasTimeForRetry()) {
-        List<EventLoop> loops = runtime.getDataLoops();
-        loops.get(group.index() % loops.size()).schedule(retryDelay, () -> sendAttempt(List.of()));
+        getLoop().schedule(retryDelay, () -> sendAttempt(List.of()));
         retryDelay = Comparators.min(retryDelay.multipliedBy(2), MAX_RETRY_DELAY);
       } else {
         result.completeExceptionally(createUnavailableError(error));

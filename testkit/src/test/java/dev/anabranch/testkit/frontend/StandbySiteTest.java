@@ -139,6 +139,29 @@ class StandbySiteTest {
     scenario.finish();
   }
 
+  @Test
+  void callThatWasRelayedToADeadSiteFollowsTheFailover() {
+    Scenario scenario = startScenario(FORWARDING);
+    scenario.getSite("east").getClient().startWorkflow("shipment");
+    scenario.awaitReplication();
+    scenario.getSite("east").cutPower();
+    var query =
+        scenario
+            .getSite("central")
+            .getClient()
+            .getChannel()
+            .call(
+                WorkflowServiceGrpc.getQueryWorkflowMethod(),
+                scenario.getRequests().createQuery("shipment"),
+                Duration.ofSeconds(60));
+    scenario.getSite("west").startWorker();
+
+    scenario.getSite("west").getClient().failOverByForce();
+    scenario.runFor(Duration.ofSeconds(2));
+
+    assertThat(query).isCompleted();
+  }
+
   /** A new namespace reaches the standby sites a moment after its creation has returned. */
   private static Scenario startScenario(ScenarioOptions options) {
     Scenario scenario = Scenario.start(options);

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.server.frontend.ApiDispatcher;
@@ -25,6 +26,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -40,9 +42,10 @@ public final class GrpcListener implements AutoCloseable {
   private static final int MAX_FRAME_BYTES = 8 * RequestFrame.MAX_REQUEST_BYTES;
 
   private static final int MAX_CALLS_PER_CONNECTION = 10_000;
-  private static final int PROCESSORS_PER_THREAD = 4;
-  private static final int MAX_THREAD_COUNT = 4;
+  private static final int PROCESSORS_PER_THREAD = 3;
+  private static final int MAX_THREAD_COUNT = 8;
   private static final long SHUTDOWN_TIMEOUT_MILLIS = 2_000;
+  private static final String LEAK_DETECTION_PROPERTY = "io.netty.leakDetection.level";
 
   private final HealthStatusManager health = new HealthStatusManager();
   private final List<ServiceDescriptor> services = new ArrayList<>();
@@ -81,6 +84,10 @@ public final class GrpcListener implements AutoCloseable {
       NodeClock clock,
       List<ServiceDescriptor> extraServices)
       throws IOException {
+    if (System.getProperty(LEAK_DETECTION_PROPERTY) == null) {
+      // Sampling buffers for leaks costs 1% of a node's CPU. Set the property to debug a leak.
+      ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    }
     GrpcListener listener = new GrpcListener(address, sslContext, dispatcher, clock, extraServices);
     try {
       listener.server.start();
@@ -160,11 +167,11 @@ public final class GrpcListener implements AutoCloseable {
     ServiceDescriptor.Builder descriptor =
         ServiceDescriptor.newBuilder(service.getName())
             .setSchemaDescriptor(service.getSchemaDescriptor());
-    List<ServerMethodDefinition<RequestFrame, Message>> definitions = new ArrayList<>();
+    List<ServerMethodDefinition<RequestFrame, ByteString>> definitions = new ArrayList<>();
     for (MethodDescriptor<?, ?> untypedMethod : service.getMethods()) {
       var method = (MethodDescriptor<Message, Message>) untypedMethod;
-      MethodDescriptor<RequestFrame, Message> frameMethod =
-          method.toBuilder(RequestFrame.MARSHALLER, method.getResponseMarshaller()).build();
+      MethodDescriptor<RequestFrame, ByteString> frameMethod =
+          method.toBuilder(RequestFrame.MARSHALLER, ResponseStream.MARSHALLER).build();
       descriptor.addMethod(frameMethod);
       definitions.add(
           ServerMethodDefinition.create(

@@ -1,5 +1,6 @@
 package dev.anabranch.server.frontend.grpc;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import com.google.rpc.Code;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes the calls of one unary gRPC method to the {@link ApiDispatcher}. */
 final class UnaryCallHandler<Q extends Message, R extends Message>
-    implements ServerCallHandler<RequestFrame, R> {
+    implements ServerCallHandler<RequestFrame, ByteString> {
   /** Applies to a call without a deadline, and caps longer deadlines. */
   private static final Duration MAX_CALL_TIMEOUT = Duration.ofMinutes(10);
 
@@ -62,7 +63,7 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
 
   @Override
   public ServerCall.Listener<RequestFrame> startCall(
-      ServerCall<RequestFrame, R> call, Metadata metadata) {
+      ServerCall<RequestFrame, ByteString> call, Metadata metadata) {
     call.request(1);
     return new CallListener(call, new CallContext(clock, getTimeout(), parseHeaders(metadata)));
   }
@@ -89,7 +90,7 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
   }
 
   private final class CallListener extends ServerCall.Listener<RequestFrame> {
-    private final ServerCall<RequestFrame, R> call;
+    private final ServerCall<RequestFrame, ByteString> call;
     private final CallContext context;
     private final ResponseBudget budget;
 
@@ -98,7 +99,7 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
 
     private boolean hasRequest;
 
-    CallListener(ServerCall<RequestFrame, R> call, CallContext context) {
+    CallListener(ServerCall<RequestFrame, ByteString> call, CallContext context) {
       this.call = call;
       this.context = context;
       this.budget = Objects.requireNonNull(call.getAttributes().get(ResponseBudget.ATTRIBUTE));
@@ -110,7 +111,8 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
       try {
         budget.requireCapacity();
         openCalls
-            .trackCall(dispatcher.call(method, frame.parseRequest(requestParser), context))
+            .trackCall(
+                dispatcher.callSerialized(method, frame.parseRequest(requestParser), context))
             .whenComplete(this::endCall);
       } catch (ApiException error) {
         sendError(error);
@@ -135,7 +137,7 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
       budget.addBytes(-Math.max(0, unreadBytes.getAndSet(CALL_CLOSED)));
     }
 
-    private void endCall(R response, @Nullable Throwable failure) {
+    private void endCall(ByteString response, @Nullable Throwable failure) {
       if (failure != null) {
         sendError(ApiException.fromFailure(failure));
         return;
@@ -147,8 +149,8 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
       }
     }
 
-    private void sendResponse(R response) {
-      int size = response.getSerializedSize();
+    private void sendResponse(ByteString response) {
+      int size = response.size();
       if (size > SMALL_RESPONSE_BYTES) {
         budget.requireCapacity();
       }
