@@ -12,6 +12,7 @@ import dev.anabranch.cli.tool.BenchCommand;
 import dev.anabranch.cli.tool.CheckCommand;
 import dev.anabranch.cli.tool.ClusterCommand;
 import dev.anabranch.cli.tool.DemoCommand;
+import dev.anabranch.cli.tool.TimeOperationsCommand;
 import java.time.Duration;
 import java.util.Objects;
 import picocli.AutoComplete.GenerateCompletion;
@@ -43,6 +44,7 @@ import picocli.CommandLine.ScopeType;
       WorkflowCommand.class,
       ClusterCommand.class,
       BenchCommand.class,
+      TimeOperationsCommand.class,
       CheckCommand.class,
       SimulateCommand.class,
       HelpCommand.class,
