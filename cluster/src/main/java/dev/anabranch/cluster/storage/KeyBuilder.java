@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.storage;
 
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
@@ -30,6 +31,12 @@ public final class KeyBuilder {
 
   public KeyBuilder addByte(int value) {
     bytes.write(value);
+    return this;
+  }
+
+  /** Adds four bytes, which sort as an unsigned number. */
+  public KeyBuilder addInt(int value) {
+    bytes.writeBytes(Ints.toByteArray(value));
     return this;
   }
 

@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.storage;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -14,6 +15,11 @@ public final class KeyParser {
 
   public int readByte() {
     return Byte.toUnsignedInt(key[position++]);
+  }
+
+  public int readInt() {
+    position += Integer.BYTES;
+    return ByteBuffer.wrap(key).getInt(position - Integer.BYTES);
   }
 
   public long readLong() {

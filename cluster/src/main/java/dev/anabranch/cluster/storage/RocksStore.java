@@ -182,6 +182,9 @@ public final class RocksStore implements KeyValueStore, MeterBinder {
         ReadOptions options = new ReadOptions()) {
       options.setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound);
       options.setSnapshot(snapshot);
+      // Prefix filters are correct only if every key of the range has the same prefix.
+      boolean hasOnePrefix = Arrays.mismatch(startKey, endKey) >= RocksTuning.FILTER_PREFIX_BYTES;
+      options.setTotalOrderSeek(isReversed || !hasOnePrefix);
       try (RocksIterator iterator = database.newIterator(options)) {
         if (isReversed) {
           iterator.seekToLast();

@@ -22,6 +22,12 @@ import org.rocksdb.TablePropertiesCollectorFactory;
  * half is a block cache that also holds indexes and filters, so memory does not grow with the data.
  */
 final class RocksTuning implements AutoCloseable {
+  /**
+   * The key prefix that filters hold besides whole keys. It affects only speed, and fits a key
+   * space, a table, a namespace ID and the hash of a workflow ID.
+   */
+  static final int FILTER_PREFIX_BYTES = 44;
+
   private static final long MEBIBYTE = 1 << 20;
   private static final long MIN_BUDGET_BYTES = 8 * MEBIBYTE;
   private static final long MAX_MEMTABLE_BYTES = 128 * MEBIBYTE;
@@ -59,6 +65,7 @@ final class RocksTuning implements AutoCloseable {
         .setStatsPersistPeriodSec(0)
         .setMaxOpenFiles(4096)
         .setMaxFileOpeningThreads(2)
+        .useFixedLengthPrefixExtractor(FILTER_PREFIX_BYTES)
         .setTableFormatConfig(createTableConfig());
     configureWrites(memtableBytes);
     configureCompaction(memtableBytes);

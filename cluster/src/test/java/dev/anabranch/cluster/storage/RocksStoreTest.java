@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,6 +69,22 @@ final class RocksStoreTest {
   }
 
   @Test
+  void scansFindEveryRowWithinAndAcrossFilterPrefixes() throws IOException {
+    try (RocksStore store = RocksStore.open(directory, MEMORY_BYTES)) {
+      for (int prefix : new int[] {1, 3, 5, 3}) {
+        store.flush();
+        int suffix = countRows(store, createLongKey(prefix, 0), createLongKey(prefix, 9));
+        store.write(writer -> writer.put(createLongKey(prefix, suffix), KEY));
+      }
+
+      assertThat(countRows(store, createLongKey(3, 0), createLongKey(3, 9))).isEqualTo(2);
+      assertThat(countRows(store, createLongKey(2, 0), createLongKey(2, 9))).isZero();
+      assertThat(countRows(store, createLongKey(2, 0), createLongKey(6, 0))).isEqualTo(3);
+      assertThat(countRows(store, new byte[0], new byte[] {1})).isEqualTo(4);
+    }
+  }
+
+  @Test
   void checkpointHoldsUnflushedBatchesAndNoLaterOnes() throws IOException {
     try (RocksStore store = RocksStore.open(directory.resolve("store"), MEMORY_BYTES)) {
       store.write(writer -> writer.put(KEY, new byte[] {1}));
@@ -92,5 +110,21 @@ final class RocksStoreTest {
     assertThatIllegalStateException().isThrownBy(() -> store.get(KEY));
     assertThatIllegalStateException().isThrownBy(() -> snapshot.get(KEY));
     snapshot.close();
+  }
+
+  private static byte[] createLongKey(int lastPrefixByte, int suffix) {
+    byte[] key = new byte[RocksTuning.FILTER_PREFIX_BYTES + 1];
+    key[key.length - 2] = (byte) lastPrefixByte;
+    key[key.length - 1] = (byte) suffix;
+    return key;
+  }
+
+  private static int countRows(RocksStore store, byte[] startKey, byte[] endKey) {
+    List<byte[]> keys = new ArrayList<>();
+    List<byte[]> reversedKeys = new ArrayList<>();
+    store.scan(startKey, endKey, (key, _) -> keys.add(key));
+    store.scanReverse(startKey, endKey, (key, _) -> reversedKeys.add(key));
+    assertThat(reversedKeys.reversed()).containsExactlyElementsOf(keys);
+    return keys.size();
   }
 }

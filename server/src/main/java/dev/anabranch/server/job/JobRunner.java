@@ -6,7 +6,6 @@ import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.ScheduledTask;
-import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.protocol.ApiException;
@@ -86,11 +85,7 @@ public final class JobRunner implements GroupLeader {
         PartitionTable.JOB.startKey().build(),
         PartitionTable.JOB.startKey().buildPrefixEnd(),
         (key, value) -> {
-          KeyParser parser = new KeyParser(key);
-          parser.readByte();
-          wakeTimes.put(
-              new WorkflowKey(parser.readString(), parser.readString()),
-              Longs.fromByteArray(value));
+          wakeTimes.put(WorkflowKey.parseKey(key), Longs.fromByteArray(value));
           return true;
         });
     return wakeTimes;

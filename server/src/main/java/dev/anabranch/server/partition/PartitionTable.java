@@ -58,8 +58,15 @@ public enum PartitionTable {
     return new KeyBuilder().addByte(prefix);
   }
 
-  /** Returns a builder that holds this table's prefix, the namespace ID and the workflow ID. */
+  /**
+   * Returns a builder that holds this table's prefix, the namespace ID and the workflow ID. A hash
+   * precedes the workflow ID, so that a prefix of fixed length selects one workflow, and the
+   * store's filters let a scan skip the files that have none of its rows.
+   */
   public KeyBuilder startKey(WorkflowKey workflow) {
-    return startKey().addString(workflow.namespaceId()).addString(workflow.workflowId());
+    return startKey()
+        .addString(workflow.namespaceId())
+        .addInt(workflow.workflowId().hashCode())
+        .addString(workflow.workflowId());
   }
 }

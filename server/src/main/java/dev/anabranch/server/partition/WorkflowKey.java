@@ -14,7 +14,9 @@ public record WorkflowKey(String namespaceId, String workflowId)
   public static WorkflowKey parseKey(byte[] rowKey) {
     KeyParser parser = new KeyParser(rowKey);
     parser.readByte();
-    return new WorkflowKey(parser.readString(), parser.readString());
+    String namespaceId = parser.readString();
+    parser.readInt();
+    return new WorkflowKey(namespaceId, parser.readString());
   }
 
   /**

@@ -19,8 +19,8 @@ final class SignalWorkload implements Workload {
   /** The mean of 25 steps gives a mean history of about 150 events. */
   private static final int MAX_COLD_STEP_COUNT = 49;
 
-  /** Keeps the busiest workflows' histories at the length of a shipment's. */
-  private static final int COLD_SIGNAL_LIMIT = 375;
+  /** One start per 50 steps. A higher limit lets the mean history grow throughout a long run. */
+  private static final int COLD_SIGNAL_LIMIT = 50;
 
   /** Keeps the busiest workflows below the history limit of 51,200 events. */
   private static final int HOT_SIGNAL_LIMIT = 4_000;

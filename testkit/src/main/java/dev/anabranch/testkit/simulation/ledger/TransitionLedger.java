@@ -113,6 +113,7 @@ public final class TransitionLedger {
     }
     KeyParser fields = PartitionRows.parseKey(key);
     fields.readString();
+    fields.readInt();
     for (StoredTransition transition : getTree(fields.readString()).getTransitions()) {
       if (TransitionIds.ORDER.compare(transition.getId(), head.getPurgeBoundaryId()) < 0
           && !batch.contains(transition)
