@@ -5,6 +5,8 @@ import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
@@ -60,13 +62,31 @@ public final class AddressOptions {
             .build();
     try {
       return calls.apply(channel);
+    } catch (StatusRuntimeException failure) {
+      throw explainClosedConnection(failure);
     } finally {
       channel.shutdownNow();
     }
   }
 
+  private boolean usesTls() {
+    return Objects.requireNonNullElse(tls, apiKey != null || caFile != null);
+  }
+
+  /** A TLS listener closes a plaintext connection without an answer. */
+  private StatusRuntimeException explainClosedConnection(StatusRuntimeException failure) {
+    String details = failure.getMessage() + failure.getCause();
+    if (usesTls() || !(details.contains("reset by peer") || details.contains("Network closed"))) {
+      return failure;
+    }
+    return Status.UNAVAILABLE
+        .withDescription(
+            address + " closed the connection; if it uses TLS, pass --tls or --tls-ca-file")
+        .asRuntimeException();
+  }
+
   private ChannelCredentials createCredentials() {
-    if (!Objects.requireNonNullElse(tls, apiKey != null || caFile != null)) {
+    if (!usesTls()) {
       return InsecureChannelCredentials.create();
     }
     TlsChannelCredentials.Builder credentials = TlsChannelCredentials.newBuilder();

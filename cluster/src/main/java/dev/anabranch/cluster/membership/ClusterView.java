@@ -125,6 +125,15 @@ final class ClusterView implements Topology {
     return List.copyOf(candidates);
   }
 
+  /** Includes the configured nodes, which are the members again after a site is founded anew. */
+  List<NodeId> getKnownAndConfiguredNodes(String site) {
+    Set<NodeId> nodes = new TreeSet<>(getNodes(site));
+    options
+        .getConfiguredMembers(site)
+        .forEach(member -> nodes.add(new NodeId(site, member.getName())));
+    return List.copyOf(nodes);
+  }
+
   /** Returns the nodes that a new local leader of {@code group} announces itself to. */
   Set<NodeId> getAudience(GroupId group) {
     Set<NodeId> audience = new TreeSet<>(getNodes(localSite));

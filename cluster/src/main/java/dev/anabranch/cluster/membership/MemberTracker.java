@@ -39,6 +39,10 @@ final class MemberTracker {
   }
 
   void recordHeartbeat(HeartbeatRequest heartbeat) {
+    // A bad routing key must fail this request, not a later tick.
+    heartbeat
+        .getReportsList()
+        .forEach(report -> WireNames.decodeGroup(report.getGroup(), partitionCount));
     String name = heartbeat.getMember().getName();
     long nowNanos = clock.getMonotonicNanos();
     Contact previous = contactsByName.get(name);

@@ -15,26 +15,26 @@ final class RemoteSitePoller {
 
   private final EventLoop loop;
   private final Transport transport;
-  private final Topology topology;
+  private final ClusterView view;
   private final Consumer<SiteMembers> membersConsumer;
   private int pollCount;
 
   RemoteSitePoller(
       EventLoop loop,
       Transport transport,
-      Topology topology,
+      ClusterView view,
       Consumer<SiteMembers> membersConsumer) {
     this.loop = loop;
     this.transport = transport;
-    this.topology = topology;
+    this.view = view;
     this.membersConsumer = membersConsumer;
   }
 
   /** Each round asks the next node of every site, which also covers a call that failed. */
   void pollSites() {
-    for (String site : topology.getSites()) {
-      List<NodeId> nodes = topology.getNodes(site);
-      if (!site.equals(topology.getLocalNode().site())) {
+    for (String site : view.getSites()) {
+      List<NodeId> nodes = view.getKnownAndConfiguredNodes(site);
+      if (!site.equals(view.getLocalNode().site())) {
         askNode(nodes.get(pollCount % nodes.size()));
       }
     }

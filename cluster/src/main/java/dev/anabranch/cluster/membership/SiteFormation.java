@@ -9,6 +9,7 @@ import dev.anabranch.protocol.membership.Member;
 import dev.anabranch.protocol.membership.SiteState;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -34,6 +35,7 @@ final class SiteFormation {
   private final Transport transport;
   private final SiteState foundingState;
   private final Consumer<SiteState> stateConsumer;
+  private final List<NodeId> configuredNodes;
   private final Set<NodeId> missingNodes = new TreeSet<>();
   private final Set<NodeId> calledNodes = new HashSet<>();
   private final Set<NodeId> disagreeingNodes = new TreeSet<>();
@@ -46,7 +48,8 @@ final class SiteFormation {
     this.transport = transport;
     this.foundingState = view.getState();
     this.stateConsumer = stateConsumer;
-    missingNodes.addAll(view.getNodes(view.getLocalNode().site()));
+    this.configuredNodes = view.getNodes(view.getLocalNode().site());
+    missingNodes.addAll(configuredNodes);
   }
 
   void pollNodes() {
@@ -59,7 +62,7 @@ final class SiteFormation {
           missingNodes,
           disagreeingNodes);
     }
-    missingNodes.stream().filter(calledNodes::add).forEach(this::askNode);
+    configuredNodes.stream().filter(calledNodes::add).forEach(this::askNode);
     loop.schedule(POLL_INTERVAL, this::pollNodes);
   }
 

@@ -67,6 +67,12 @@ final class ConfigValidator {
         List.of(1, 3, 5).contains(config.replicas()),
         "replicas",
         "expected 1, 3 or 5, found " + config.replicas());
+    // A node that lists only itself takes the loss of its disk for the first start of its site.
+    check(
+        config.replicas() == 1 || nodeNames.size() > 1,
+        "node",
+        "site %s lists no other node, but replicas is %d; list its other nodes, or set replicas: 1"
+            .formatted(site.name(), config.replicas()));
   }
 
   private void validateListeners() {

@@ -28,6 +28,7 @@ final class ConfigFileTest {
         - name: east
           nodes:
             - {name: east-1, peer-address: 127.0.0.1:7234, zone: no}
+            - {name: east-2, peer-address: 127.0.0.2:7234}
       """;
 
   @TempDir private Path directory;
@@ -53,6 +54,7 @@ final class ConfigFileTest {
                 new NodeId("s", "n1"),
                 directory,
                 List.of(new NodeConfig.Site("s", List.of(node))))
+            .setValue("replicas", 1)
             .setValue("namespaces", List.of(new NodeConfig.InitialNamespace("default", "s")))
             .setValue("security.api-keys", List.of(key))
             .setValue("membership.dead-node-timeout", Duration.ofSeconds(90))
@@ -79,6 +81,12 @@ final class ConfigFileTest {
   }
 
   @Test
+  void aNodeThatListsOnlyItselfCannotPromiseReplicas() {
+    assertThatThrownBy(() -> readConfig(MINIMAL_CONFIG.replaceFirst(".*east-2.*", ""), Map.of()))
+        .hasMessageContaining(":3: node: site east lists no other node, but replicas is 3");
+  }
+
+  @Test
   void invalidOverrideNamesTheVariable() {
     assertThatThrownBy(() -> readConfig(MINIMAL_CONFIG, Map.of("ANABRANCH_PARTITIONS", "many")))
         .hasMessage("ANABRANCH_PARTITIONS: partitions: invalid value 'many': expected an integer");
@@ -89,19 +97,19 @@ final class ConfigFileTest {
       delimiter = '|',
       textBlock =
           """
-          partitons: 8                              | :9: partitons: unknown key
-          partitions: 0                             | :9: partitions: the value must be from 1 to
-          partitions:                               | :9: partitions: expected a single value
-          replicas: 2                               | :9: replicas: expected 1, 3 or 5, found 2
-          site: west                                | :9: site: duplicate key, first set at
-          listen: {client: localhost}               | :9: listen.client: invalid value 'localhost'
+          partitons: 8                              | :10: partitons: unknown key
+          partitions: 0                             | :10: partitions: the value must be from 1 to
+          partitions:                               | :10: partitions: expected a single value
+          replicas: 2                               | :10: replicas: expected 1, 3 or 5, found 2
+          site: west                                | :10: site: duplicate key, first set at
+          listen: {client: localhost}               | :10: listen.client: invalid value 'localhost'
           listen: {client: 127.0.0.1:7234}          | listen.peer: duplicate value
-          membership: {dead-node-timeout: 30}       | :9: membership.dead-node-timeout: invalid
-          log: {format: xml}                        | :9: log.format: invalid value 'xml'
-          namespaces: [{name: a, active-site: west}]| :9: namespaces[0].active-site: 'west' is not
-          namespaces: [{name: a}]                   | :9: namespaces[0]: the required key 'active-
-          log: [                                    | :9: invalid YAML
-          log: &cycle [*cycle]                      | :9: values are nested deeper
+          membership: {dead-node-timeout: 30}       | :10: membership.dead-node-timeout: invalid
+          log: {format: xml}                        | :10: log.format: invalid value 'xml'
+          namespaces: [{name: a, active-site: west}]| :10: namespaces[0].active-site: 'west' is not
+          namespaces: [{name: a}]                   | :10: namespaces[0]: the required key 'active-
+          log: [                                    | :10: invalid YAML
+          log: &cycle [*cycle]                      | :10: values are nested deeper
           """)
   void errorNamesTheKeyAndTheLine(String line, String expectedMessage) {
     assertThatThrownBy(() -> readConfig(MINIMAL_CONFIG + line, Map.of()))

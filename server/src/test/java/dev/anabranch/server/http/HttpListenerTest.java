@@ -36,6 +36,7 @@ final class HttpListenerTest {
     security =
         NodeSecurity.loadSecurity(
             new NodeConfigBuilder("d", new NodeId("s", "n"), Path.of("unused"), List.of(site))
+                .setValue("replicas", 1)
                 .build(),
             false);
     listener = HttpListener.start(address, security);

@@ -80,7 +80,8 @@ final class StartupChecksTest {
         List.of(
             new NodeConfig.Site("east", List.of(createNode("n1", 1), createNode("n2", 2))),
             new NodeConfig.Site("west", List.of(createNode("n1", 3))));
-    return new NodeConfigBuilder("marlow", new NodeId("east", "n1"), directory, sites);
+    return new NodeConfigBuilder("marlow", new NodeId("east", "n1"), directory, sites)
+        .setValue("replicas", 1);
   }
 
   private static NodeConfig.SiteNode createNode(String name, int port) {

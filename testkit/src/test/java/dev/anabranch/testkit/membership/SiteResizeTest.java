@@ -143,10 +143,10 @@ final class SiteResizeTest {
   }
 
   @Test
-  void theSoleFounderOfAGrownSiteRejoinsWithAnEmptyDisk() {
-    startWorkload(ONE_SITE.withNodesPerSite(1).withConfigValue("replicas", 3));
+  void aFounderOfAGrownSiteRejoinsWithAnEmptyDisk() {
+    startWorkload(ONE_SITE.withNodesPerSite(2).withConfigValue("replicas", 3));
     SimulatedNode founder = east.getNodes().getFirst();
-    IntStream.range(0, 2).forEach(_ -> east.addNode());
+    east.addNode();
     waitUntilSettled(status -> status.getNodesCount() == 3);
 
     founder.getMachine().killProcess();

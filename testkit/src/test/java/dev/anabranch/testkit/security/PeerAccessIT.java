@@ -97,6 +97,7 @@ final class PeerAccessIT {
     issuer.issueCertificate(List.of(name), certificateFile, keyFile);
     NodeConfig config =
         new NodeConfigBuilder("marlow", SecureSite.NODE, directory, site.createConfig().sites())
+            .setValue("replicas", 1)
             .setValue(
                 "security.peer-tls", new SecurityConfig.PeerTls(certificateFile, keyFile, caFile))
             .build();

@@ -93,6 +93,7 @@ final class SecureSite implements Closeable {
             directory.resolve("data"),
             List.of(new Site("east", List.of(new SiteNode("east-1", peerAddress, null)))))
         .setValue("partitions", 1)
+        .setValue("replicas", 1)
         .setValue(
             "listen",
             new NodeConfig.Listen(
