@@ -83,13 +83,10 @@ public final class LocalReplicaHost implements ReplicaHost {
     for (EventLoop loop : host.runtime().getDataLoops()) {
       loops.add(new ReplicaLoop(host, loop, PARTITION_MESSAGES, listener));
     }
-    replicaLoops = List.copyOf(loops);
-    for (ReplicaLoop loop : loops) {
-      List<RecoveredReplica> replicas =
-          recoveredReplicas.stream().filter(each -> getReplicaLoop(each.group()) == loop).toList();
-      loop.getLoop().execute(() -> loop.start(replicas));
-    }
+    recoveredReplicas.forEach(each -> selectLoop(loops, each.group()).addRecoveredReplica(each));
     recoveredReplicas = List.of();
+    replicaLoops = List.copyOf(loops);
+    loops.forEach(loop -> loop.getLoop().execute(loop::start));
     host.transport().subscribe(METADATA_MESSAGES, this::dispatchMessages);
     host.transport().subscribe(PARTITION_MESSAGES, this::dispatchMessages);
     host.transport().addDisconnectListener(this::dispatchDisconnect);
@@ -181,6 +178,10 @@ public final class LocalReplicaHost implements ReplicaHost {
   private ReplicaLoop getReplicaLoop(GroupId group) {
     List<ReplicaLoop> loops = replicaLoops;
     checkState(!loops.isEmpty(), "the replica host has not started");
+    return selectLoop(loops, group);
+  }
+
+  private static ReplicaLoop selectLoop(List<ReplicaLoop> loops, GroupId group) {
     return group.kind() == GroupKind.PARTITION
         ? loops.get(1 + group.index() % (loops.size() - 1))
         : loops.getFirst();

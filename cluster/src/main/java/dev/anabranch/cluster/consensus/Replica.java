@@ -176,6 +176,7 @@ final class Replica {
     status = next;
     publishedMembers = members;
     if (isChanged) {
+      LOGGER.debug("{}", next);
       replicaLoop.getListener().handleStatusChanged(next);
     }
   }

@@ -68,8 +68,13 @@ final class ReplicaLoop {
     return replica == null || replica.isDropped() ? null : replica;
   }
 
-  void start(List<RecoveredReplica> recoveredReplicas) {
-    recoveredReplicas.forEach(this::addReplica);
+  /** Call it before any other thread can reach this object, so that no message finds a gap. */
+  void addRecoveredReplica(RecoveredReplica recovered) {
+    replicas.put(recovered.group().getNumber(), new Replica(host, this, recovered));
+  }
+
+  void start() {
+    replicas.values().forEach(Replica::requestCycle);
     scheduleTick();
   }
 

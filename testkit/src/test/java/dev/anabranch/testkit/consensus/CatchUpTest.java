@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.anabranch.cluster.consensus.ConsensusOptions;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.testkit.simulation.environment.Route;
 import java.time.Duration;
 import java.util.List;
@@ -56,6 +57,31 @@ class CatchUpTest {
     assertThat(cluster.getCounter(ABSENT, TRANSFERRED_BYTES) / seconds)
         .isBetween(1.0, 2.0 * TRANSFER_BYTES_PER_SECOND);
     assertThat(cluster.getCounter(ABSENT, TRANSFERS)).isEqualTo(1);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void finishesCopyOverSlowLinkWhileLogAdvances() {
+    ReplicaCluster cluster = startClusterAfterLongAbsence();
+    cluster.getLedger(GROUP).setLoad(Duration.ofMillis(2), 8);
+    cluster.waitForWrites(Ledger.WINDOW);
+    cluster.getNetwork().reorderFrames(Route.matchClass(TrafficClass.BULK), Duration.ofSeconds(1));
+    cluster.startNode(ABSENT, SMALL_LOG);
+    cluster.getScheduler().runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.findStatus(ABSENT, GROUP).orElseThrow().recovering()).isFalse();
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void refusesChunksOfLeaderThatHasAppliedLess() {
+    ReplicaCluster cluster = startClusterAfterLongAbsence();
+    cluster.getLedger(GROUP).setLoad(Duration.ofMillis(5), VALUE_BYTES);
+    var pause = cluster.getScheduler().awaitResult(cluster.getHost(LEADER).openSnapshot(GROUP));
+    cluster.startNode(ABSENT);
+    cluster.getScheduler().runFor(Duration.ofMillis(900));
+    pause.close();
+    cluster.getLedger(GROUP).setLoad(Duration.ofMillis(40), VALUE_BYTES);
     cluster.verifyConvergence();
   }
 

@@ -114,6 +114,37 @@ class OldDiskTest {
   }
 
   @Test
+  void resumesIfBothWitnessesSawNodeGoSilentBeforeOneDied() {
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+    cluster.getMachine(FORGETFUL).cutPower();
+    cluster.getScheduler().runFor(WITNESS_WINDOW.multipliedBy(2));
+    cluster.getMachine(INTACT).cutPower();
+    cluster.startNode(FORGETFUL);
+    cluster.waitForWrites(100);
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void refusesOldDiskIfWitnessWasCutOffFromThatNodeOnly() {
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+    VirtualDisk.Image image = cluster.getMachine(FORGETFUL).getDisk().copyImage();
+    cluster.getNetwork().cutRoutes(Route.matchOneWay(FORGETFUL, BYSTANDER));
+    cluster.waitForWrites(100);
+    cluster.getMachine(FORGETFUL).cutPower();
+    cluster.getScheduler().runFor(WITNESS_WINDOW.multipliedBy(2));
+    cluster.getMachine(INTACT).cutPower();
+    cluster.getScheduler().runFor(Duration.ofMillis(10));
+    cluster.getMachine(FORGETFUL).getDisk().restoreImage(image);
+    cluster.getNetwork().healAll();
+    cluster.startNode(FORGETFUL);
+
+    assertNoWritesFor(Duration.ofSeconds(30));
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  @Test
   void neverVouchesForDiskThatWasDeclaredRestored() {
     cluster.getScheduler().runFor(WITNESS_WINDOW);
     NODES.forEach(node -> cluster.getMachine(node).cutPower());

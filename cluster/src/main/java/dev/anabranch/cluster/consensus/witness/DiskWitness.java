@@ -12,6 +12,7 @@ import dev.anabranch.protocol.consensus.DiskQuery;
 import dev.anabranch.protocol.consensus.DiskVerdict;
 import dev.anabranch.protocol.consensus.DiskVerdict.Result;
 import dev.anabranch.protocol.consensus.LogRecord;
+import dev.anabranch.protocol.consensus.MarkReport;
 import dev.anabranch.protocol.consensus.WitnessState;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +34,8 @@ import org.slf4j.LoggerFactory;
  * finds it old, the replicas that counted in that mark's run count again.
  *
  * <p>Assumption: no disk is replaced by a copy that was taken within two seconds of the moment at
- * which all its reachable witnesses stopped. Nothing distinguishes that from a power cut.
+ * which all its reachable witnesses stopped, or stopped hearing from it. Nothing distinguishes that
+ * from a power cut.
  */
 public final class DiskWitness {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskWitness.class);
@@ -42,8 +44,8 @@ public final class DiskWitness {
   /** Gives the safer ways of recovery, and witnesses that would object, five seconds. */
   private static final int VERDICT_DELAY_TICKS = 10;
 
-  private static final PeerMessageType<DiskMark> MARK =
-      new PeerMessageType<>("witness.mark", TrafficClass.CONTROL, DiskMark.parser());
+  private static final PeerMessageType<MarkReport> MARK =
+      new PeerMessageType<>("witness.mark", TrafficClass.CONTROL, MarkReport.parser());
   private static final PeerMessageType<DiskQuery> QUERY =
       new PeerMessageType<>("witness.query", TrafficClass.CONTROL, DiskQuery.parser());
   private static final PeerMessageType<DiskVerdict> VERDICT =
@@ -106,7 +108,7 @@ public final class DiskWitness {
   }
 
   public void start(Replicas replicas) {
-    transport.subscribe(MARK, (peer, peerMark) -> loop.execute(() -> handleMark(peer, peerMark)));
+    transport.subscribe(MARK, (peer, report) -> loop.execute(() -> handleMark(peer, report)));
     transport.subscribe(QUERY, (peer, query) -> loop.execute(() -> handleQuery(peer, query)));
     transport.subscribe(
         VERDICT, (peer, verdict) -> loop.execute(() -> handleVerdict(peer, verdict)));
@@ -164,7 +166,11 @@ public final class DiskWitness {
     if (isRunning) {
       mark = mark.toBuilder().setSequence(mark.getSequence() + 1).build();
     }
-    DiskMark writtenMark = mark;
+    MarkReport report =
+        MarkReport.newBuilder()
+            .setMark(mark)
+            .addAllSilentNodes(peerNotes.encodeSilentNodes())
+            .build();
     appendState();
     isSyncRunning = true;
     writeAheadLog.sync(
@@ -173,13 +179,14 @@ public final class DiskWitness {
                 () -> {
                   isSyncRunning = false;
                   if (isRunning) {
-                    witnesses.forEach(witness -> transport.send(witness, MARK, writtenMark));
+                    witnesses.forEach(witness -> transport.send(witness, MARK, report));
                   }
                 }));
   }
 
-  private void handleMark(NodeId peer, DiskMark peerMark) {
-    if (peerNotes.recordMark(peer, peerMark)) {
+  private void handleMark(NodeId peer, MarkReport report) {
+    report.getSilentNodesList().forEach(peerNotes::corroborateSilence);
+    if (peerNotes.recordMark(peer, report.getMark())) {
       appendState();
       writeAheadLog.sync(() -> {});
     }

@@ -9,6 +9,7 @@ import dev.anabranch.protocol.consensus.WitnessNote;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A note shows that a disk is old if the disk's mark is lower. It shows that a disk is current
  * only if the peer stopped when its marks did: the disk's mark must be close to the note, and this
- * node must either have stopped too or have seen the peer's connection close. After silence without
- * either, the peer may have continued behind a network cut, and the note has lapsed.
+ * node must have stopped too, have seen the peer's connection close, or have heard from another
+ * witness that the marks ended there at the same point. After silence without any of these, the
+ * peer may have continued behind a network cut, and the note has lapsed.
  */
 final class PeerNotes {
   /**
@@ -30,6 +32,7 @@ final class PeerNotes {
     private final long tickNumber;
     private boolean isSettled;
     private boolean isLapsed;
+    private boolean isRecovered;
 
     /** The last note of the peer's previous run, which its current run can still ask about. */
     private @Nullable Note previousRun;
@@ -48,6 +51,7 @@ final class PeerNotes {
     for (WitnessNote recovered : recoveredNotes) {
       var note = new Note(recovered.getMark(), tickNumber);
       note.isSettled = true;
+      note.isRecovered = true;
       note.isLapsed = recovered.getLapsed();
       notes.put(GroupMembers.decodeMember(recovered.getNode()), note);
     }
@@ -58,15 +62,22 @@ final class PeerNotes {
   }
 
   List<WitnessNote> encodeNotes() {
-    return notes.entrySet().stream()
-        .map(
-            entry ->
-                WitnessNote.newBuilder()
-                    .setNode(GroupMembers.encodeMember(entry.getKey()))
-                    .setMark(entry.getValue().mark)
-                    .setLapsed(entry.getValue().isLapsed)
-                    .build())
-        .toList();
+    return encodeMatchingNotes(_ -> true);
+  }
+
+  /** Returns the notes of the peers whose marks ended while this process was listening. */
+  List<WitnessNote> encodeSilentNodes() {
+    return encodeMatchingNotes(note -> note.isSettled && !note.isRecovered);
+  }
+
+  /** Takes another witness's note of a peer that it no longer hears from either. */
+  void corroborateSilence(WitnessNote other) {
+    Note note = notes.get(GroupMembers.decodeMember(other.getNode()));
+    if (note != null
+        && note.mark.getRunId() == other.getMark().getRunId()
+        && Math.abs(note.mark.getSequence() - other.getMark().getSequence()) <= 1) {
+      note.isLapsed = false;
+    }
   }
 
   /** Returns whether {@code mark} is the first of its run. */
@@ -124,11 +135,26 @@ final class PeerNotes {
     return isCurrent ? Result.CURRENT : Result.UNKNOWN;
   }
 
+  private List<WitnessNote> encodeMatchingNotes(Predicate<Note> filter) {
+    return notes.entrySet().stream()
+        .filter(entry -> filter.test(entry.getValue()))
+        .map(
+            entry ->
+                WitnessNote.newBuilder()
+                    .setNode(GroupMembers.encodeMember(entry.getKey()))
+                    .setMark(entry.getValue().mark)
+                    .setLapsed(entry.getValue().isLapsed)
+                    .build())
+        .toList();
+  }
+
   private void settleNote(NodeId peer, Note note) {
     if (!note.isSettled) {
       note.isSettled = true;
       // A disconnect can overtake the last mark, which travels on another connection.
-      note.isLapsed = disconnectTicks.getOrDefault(peer, Long.MIN_VALUE) < note.tickNumber - 1;
+      boolean isDisconnected =
+          disconnectTicks.getOrDefault(peer, Long.MIN_VALUE) >= note.tickNumber - 1;
+      note.isLapsed = !isDisconnected;
     }
   }
 }
