@@ -45,7 +45,7 @@ final class SettingsOptions {
   @Option(
       names = "--failover-delay",
       paramLabel = "DURATION",
-      description = "The time from the lapse to an automatic failover. Initially 2s.")
+      description = "The time from the lapse to an automatic failover. Initially 1s.")
   void setFailoverDelay(Duration delay) {
     update.setAutomaticFailoverDelay(Durations.fromMillis(delay.toMillis()));
   }

@@ -25,6 +25,7 @@ import java.util.function.Consumer;
  */
 final class FailoverCoordinator {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration FAILOVER_TICK_INTERVAL = Duration.ofMillis(50);
 
   private final EventLoop loop;
   private final DirectoryWriter writer;
@@ -59,7 +60,9 @@ final class FailoverCoordinator {
         advanceAttempt(namespace);
       }
     }
-    loop.schedule(TICK_INTERVAL, this::runTick);
+    boolean hasPendingFailover =
+        writer.getStaged().listLiveNamespaces().stream().anyMatch(NamespaceRecord::hasPendingFailover);
+    loop.schedule(hasPendingFailover ? FAILOVER_TICK_INTERVAL : TICK_INTERVAL, this::runTick);
   }
 
   private boolean isAutomaticFailoverDue(NamespaceRecord namespace, Map<Lapse, Boolean> lapses) {

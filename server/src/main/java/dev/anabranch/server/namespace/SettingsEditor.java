@@ -14,7 +14,7 @@ final class SettingsEditor {
       NamespaceSettings.newBuilder()
           .setRetention(Durations.fromDays(3))
           .setAutomaticFailover(true)
-          .setAutomaticFailoverDelay(Durations.fromSeconds(2))
+          .setAutomaticFailoverDelay(Durations.fromSeconds(1))
           .build();
 
   private static final Duration MIN_RETENTION = Durations.fromSeconds(1);

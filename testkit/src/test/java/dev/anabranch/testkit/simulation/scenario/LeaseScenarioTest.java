@@ -12,6 +12,8 @@ import dev.anabranch.protocol.admin.SiteRole;
 import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.testkit.simulation.environment.Route;
+import dev.anabranch.testkit.simulation.environment.NetworkFault;
+import dev.anabranch.testkit.simulation.environment.VirtualDisk;
 import dev.anabranch.testkit.simulation.worker.Step;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -251,6 +253,28 @@ final class LeaseScenarioTest {
     oldSite.stop();
 
     assertThat(oldSite.getAcknowledgementNanos().getLast()).isLessThan(activationNanos);
+    fixture.scenario.finish();
+  }
+
+  @Test
+  void voterWithAnOldDiskDoesNotGrantARevokedLease() {
+    FailoverFixture fixture = new FailoverFixture(SMALL);
+    VirtualDisk disk = fixture.central.getNodes().getFirst().getMachine().getDisk();
+    VirtualDisk.Image imageBeforeFailover = disk.copyImage();
+    NetworkFault isolation = fixture.east.isolate();
+    fixture.west.getClient().failOverByForce();
+
+    // East and central are a majority, and neither has a record of the failover.
+    fixture.west.isolate();
+    fixture.central.cutPower();
+    disk.restoreImage(imageBeforeFailover);
+    fixture.central.startNodes();
+    isolation.heal();
+    WriteProbe probe = fixture.startProbe(fixture.east);
+    fixture.scenario.runFor(Duration.ofSeconds(20));
+    probe.stop();
+
+    assertThat(probe.getAcknowledgementNanos()).isEmpty();
     fixture.scenario.finish();
   }
 
