@@ -61,7 +61,8 @@ final class FailoverCoordinator {
       }
     }
     boolean hasPendingFailover =
-        writer.getStaged().listLiveNamespaces().stream().anyMatch(NamespaceRecord::hasPendingFailover);
+        writer.getStaged().listLiveNamespaces().stream()
+            .anyMatch(NamespaceRecord::hasPendingFailover);
     loop.schedule(hasPendingFailover ? FAILOVER_TICK_INTERVAL : TICK_INTERVAL, this::runTick);
   }
 

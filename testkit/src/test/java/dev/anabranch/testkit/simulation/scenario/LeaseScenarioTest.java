@@ -11,8 +11,8 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.SiteRole;
 import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverRecord;
-import dev.anabranch.testkit.simulation.environment.Route;
 import dev.anabranch.testkit.simulation.environment.NetworkFault;
+import dev.anabranch.testkit.simulation.environment.Route;
 import dev.anabranch.testkit.simulation.environment.VirtualDisk;
 import dev.anabranch.testkit.simulation.worker.Step;
 import io.temporal.api.enums.v1.EventType;
@@ -239,21 +239,27 @@ final class LeaseScenarioTest {
 
   @Test
   void restartedVoterOutwaitsTheGrantsOfItsEarlierProcess() {
-    FailoverFixture fixture = new FailoverFixture(SMALL);
-    // Central's voter alone gives east its majority, and then forgets that it did.
-    fixture.scenario.getNetwork().cutRoutes(Route.matchBothWays("east", "west"));
+    FailoverFixture fixture = new FailoverFixture(ScenarioOptions.DEFAULT);
+    fixture.moveGlobalLeaderTo(fixture.central);
+    SimulatedNode leader = fixture.awaitLeader(fixture.central, GroupId.GLOBAL_METADATA);
+    List<SimulatedNode> followers =
+        fixture.central.getNodes().stream().filter(node -> !node.equals(leader)).toList();
+    // Four voters stop granting to east. With a fifth that forgot its grants, they are a majority.
+    fixture
+        .scenario
+        .getNetwork()
+        .cutRoutes(
+            Route.matchBothWays("east", "west")
+                .or(
+                    Route.matchSite("east")
+                        .and(Route.matchNode(followers.getFirst().getNodeId()))));
     fixture.scenario.runFor(Duration.ofSeconds(8));
-    WriteProbe oldSite = fixture.startProbe(fixture.east);
+
     fixture.east.isolate();
-    fixture.central.killNodes();
-    fixture.central.startNodes();
+    followers.getLast().getMachine().killProcess();
+    followers.getLast().start();
 
-    fixture.scenario.getScheduler().awaitResult(fixture.startFailover(fixture.central, true));
-    long activationNanos = fixture.scenario.getScheduler().getNowNanos();
-    oldSite.stop();
-
-    assertThat(oldSite.getAcknowledgementNanos().getLast()).isLessThan(activationNanos);
-    fixture.scenario.finish();
+    assertEastStopsBeforeWestStarts(fixture);
   }
 
   @Test
@@ -279,22 +285,17 @@ final class LeaseScenarioTest {
   }
 
   @Test
-  void leaseHoldsWhenClockRatesDifferByFourPercent() {
+  void leaseHoldsWhenClockRatesAreOffByFourPercent() {
     FailoverFixture fixture = new FailoverFixture(SMALL);
+    fixture.moveGlobalLeaderTo(fixture.central);
     for (SimulatedNode node : fixture.scenario.getNodes()) {
-      node.getMachine()
-          .getClock()
-          .setDrift(fixture.east.getNodes().contains(node) ? -40_000 : 40_000);
+      boolean isSlow = fixture.east.getNodes().contains(node);
+      node.getMachine().getClock().setDrift(isSlow ? -40_000 : 40_000);
     }
-    WriteProbe oldSite = fixture.startProbe(fixture.east);
+
     fixture.east.isolate();
 
-    fixture.scenario.getScheduler().awaitResult(fixture.startFailover(fixture.west, true));
-    long activationNanos = fixture.scenario.getScheduler().getNowNanos();
-    oldSite.stop();
-
-    assertThat(oldSite.getAcknowledgementNanos().getLast()).isLessThan(activationNanos);
-    fixture.scenario.finish();
+    assertEastStopsBeforeWestStarts(fixture);
   }
 
   @Test
@@ -342,6 +343,17 @@ final class LeaseScenarioTest {
     assertThat(fixture.west.getClient().getHistory("timed", ""))
         .extracting(event -> event.getEventTime().getSeconds())
         .isSorted();
+    fixture.scenario.finish();
+  }
+
+  private static void assertEastStopsBeforeWestStarts(FailoverFixture fixture) {
+    WriteProbe oldSite = fixture.startProbe(fixture.east);
+    fixture.scenario.getScheduler().awaitResult(fixture.startFailover(fixture.west, true));
+    long activationNanos = fixture.scenario.getScheduler().getNowNanos();
+    fixture.scenario.runFor(Duration.ofSeconds(6));
+    oldSite.stop();
+
+    assertThat(oldSite.getAcknowledgementNanos().getLast()).isLessThan(activationNanos);
     fixture.scenario.finish();
   }
 

@@ -1,0 +1,33 @@
+# Schedules and batch operations
+
+## Problem
+
+Both are long-lived server-side state that must replicate, fail over, free its disk, and never act
+twice on the winning branch.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| System workflows with a worker inside the server, as in Temporal | The server would need an SDK, with its threads, which the simulator cannot run |
+| New transition records and a new kind of state | They need their own deletion, listing and history purge |
+| Scheduled workflows as children of the schedule | The outbox gives exactly-once starts, but each workflow would show a parent, and the schedule could not replace its run while a child is open |
+| Rows in the global metadata group | Every action would be a commit across sites, and outside the tree that decides rollbacks |
+| **An ordinary run without workflow tasks, with its state in the memo** | |
+
+The chosen form needed no change in the engine. Replication, rollback records, retention and listing
+already apply to it. The run is replaced every 1,000 events, so retention bounds its history.
+
+A step commits what it will do, does it with IDs that derive from the job and the time or target, and
+commits the result. Repeating it at another site is then an ordinary client retry, or an ordinary fork
+of the target's workflow ID.
+
+## Costs
+
+- An action takes two commits on the schedule and one on the workflow.
+- A schedule polls its running workflow once a second, but only while an action is buffered or it must
+  pause on failure. Otherwise it looks just before the next action, and describe looks for itself.
+- An edit of a schedule is not an input, so it is not re-injected after a rollback. Re-injecting an
+  update over a later update needs a conflict rule that no SDK expects.
