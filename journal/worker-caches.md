@@ -1,0 +1,41 @@
+# Worker caches after a rollback
+
+## Problem
+
+SDKs cache a run by its ID and compare only event IDs. After a rollback the same IDs can name other events. Java and Go replace
+their cache when they get a full history. Temporal's Core library, under TypeScript, Python, .NET and Ruby, keeps the cached run and
+skips the IDs that it has seen. In `WorkerCacheIT` a worker saw signal A, and the winning branch has B and then A. Without
+protection the TypeScript worker answers a query with `AA`.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| End stickiness and send the full history | Enough for Java and Go. Core mixes the branches |
+| Refuse each worker's first completion | Core evicts, but only after it has run workflow code and local activities on the wrong state. A query has no completion to refuse |
+| A task with a gap in its event IDs | Evicts a cached run. A worker without the run fetches the history and executes the task, under a token that was never started |
+| One real task that breaks only a cached run | Not possible: if the stale branch is longer than the winner, Core skips every event and completes the task |
+| A task with no events and no query | Core rejects it before it looks at its cache, evicts the run, and reports a failure. No workflow code runs |
+
+The third and fourth rows come from reading Core's `history_update.rs` and `workflow_stream.rs`, and were not run. We use the last.
+
+## Who gets the real task
+
+The first design had the leader record clean workers and offer the task again. With 40,000 workers each offer would reach another
+worker, which would need its own eviction, and the task would not start for hours. The node that holds the poll therefore drives
+the exchange: it delivers the eviction task, waits for the failure report, and claims the same worker's next poll. It attaches a stamp
+of the run and the failover version, which the leader compares. The leader keeps no state, and a lost stamp costs one more eviction.
+
+Starting the real task first and holding it for that worker was rejected. If the worker's next poll goes elsewhere, the task must be
+failed, which writes to the history, and the retry can go the same way.
+
+## Which runs are suspect
+
+A newly active site cannot know what was stranded, and workers can move between sites. Every run that began before a forced or automatic
+failover is suspect, for the rest of its life. The test is a walk over the namespace's failover records from the run's first version. Only
+tasks with a full history are affected, so the cost is one extra round trip per cache miss, for Core workers only.
+
+## Evidence
+
+`WorkerCacheIT` passes with the TypeScript SDK 1.11.8, 1.22.0 and 1.28.0. With the eviction removed it fails with `AA` on 1.28.0. The
+simulator's Core worker models the same behaviour. Python, .NET and Ruby were not run.
