@@ -168,9 +168,10 @@ public final class HistoryReader {
     HistoryScan scan =
         new HistoryScan(
             run, run.getFirstTransitionId(), 1, lastEventId, Integer.MAX_VALUE, Long.MAX_VALUE);
-    return store
-        .readRows(snapshot.key(), rows -> scan.readEvents(rows, snapshot.getBranch()))
-        .thenApply(_ -> new RunHistory(run, scan.getEvents(), tipId));
+    return store.readRows(
+        snapshot.key(),
+        rows ->
+            new RunHistory(run, scan.readEvents(rows, snapshot.getBranch()).parseEvents(), tipId));
   }
 
   private CompletableFuture<RunRecord> resolveRun(
@@ -202,7 +203,8 @@ public final class HistoryReader {
         .thenApply(
             _ -> {
               if (!scan.hasMore() && !followsRun) {
-                return createLastPage(scan.getEvents(), token.getTransientEventsList());
+                return new HistoryPage(
+                    scan.buildHistory(token.getTransientEventsList()), ByteString.EMPTY);
               }
               return createPage(
                   scan, token, isTaskHistory ? token.getPinnedId() : scan.getPositionId());
@@ -226,13 +228,13 @@ public final class HistoryReader {
                 .build();
     HistoryScan scan =
         new HistoryScan(
-            run, position.getPositionId(), position.getNextEventId(), 1, pageSize, MAX_PAGE_BYTES);
+            run, position.getPositionId(), position.getNextEventId(), 0, pageSize, MAX_PAGE_BYTES);
     return runScan(snapshot, scan, token.hasPositionId())
         .thenApply(
             _ ->
                 scan.hasMore()
                     ? createPage(scan, position, position.getPinnedId())
-                    : createLastPage(scan.getEvents(), List.of()));
+                    : new HistoryPage(scan.buildHistory(List.of()), ByteString.EMPTY));
   }
 
   private CompletableFuture<HistoryScan> runScan(
@@ -253,8 +255,7 @@ public final class HistoryReader {
             .setPositionId(scan.getPositionId())
             .setNextEventId(scan.getNextEventId())
             .build();
-    return new HistoryPage(
-        History.newBuilder().addAllEvents(scan.getEvents()).build(), nextToken.toByteString());
+    return new HistoryPage(scan.buildHistory(List.of()), nextToken.toByteString());
   }
 
   private static HistoryPage createLastPage(

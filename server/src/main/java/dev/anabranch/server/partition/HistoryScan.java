@@ -1,10 +1,12 @@
 package dev.anabranch.server.partition;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import dev.anabranch.engine.history.Branch;
-import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.partition.EncodedTransition.EncodedEvent;
+import io.temporal.api.history.v1.History;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,13 +18,13 @@ final class HistoryScan {
   private final int step;
   private final int maxEventCount;
   private final long maxByteCount;
-  private final List<HistoryEvent> events = new ArrayList<>();
+  private final List<ByteString> events = new ArrayList<>();
   private long nextEventId;
   private long byteCount;
   private boolean isFull;
   private TransitionId positionId;
 
-  /** The scan is in reverse if {@code lastEventId} is below {@code firstEventId}. */
+  /** The scan is in reverse if {@code lastEventId} is 0, and then ends at event 1. */
   HistoryScan(
       RunState run,
       TransitionId startId,
@@ -33,27 +35,48 @@ final class HistoryScan {
     this.run = run;
     this.positionId = startId;
     this.nextEventId = firstEventId;
-    this.lastEventId = lastEventId;
-    this.step = lastEventId < firstEventId ? -1 : 1;
+    this.lastEventId = Math.max(1, lastEventId);
+    this.step = lastEventId == 0 ? -1 : 1;
     this.maxEventCount = maxEventCount;
     this.maxByteCount = maxByteCount;
   }
 
   /** Fails with {@code NOT_FOUND} if the events have been deleted since {@code run} was read. */
   HistoryScan readEvents(WorkflowRows rows, Branch branch) {
-    if (step > 0) {
-      rows.scanTransitions(branch.getRangesFrom(positionId), this::addTransition);
-    } else {
-      rows.scanTransitionsReverse(branch.truncateAfter(positionId).ranges(), this::addTransition);
-    }
+    boolean reverse = step < 0;
+    rows.scanTransitionRows(
+        reverse ? branch.truncateAfter(positionId).ranges() : branch.getRangesFrom(positionId),
+        reverse,
+        this::addRow);
     if (hasMore() && !isFull) {
       throw Failures.createNotFoundError(rows.getKey(), run.getRunId());
     }
     return this;
   }
 
-  List<HistoryEvent> getEvents() {
-    return events;
+  List<HistoryEvent> parseEvents() {
+    return events.stream()
+        .map(event -> WorkflowRows.parseRow(HistoryEvent.parser(), event.toByteArray()))
+        .toList();
+  }
+
+  /**
+   * Returns the events, then {@code suffix}. A forward scan leaves them unparsed, as unknown fields
+   * with the number of {@code events}: the result is equal on the wire, but its getters see none.
+   */
+  History buildHistory(List<HistoryEvent> suffix) {
+    if (step < 0) {
+      return History.newBuilder().addAllEvents(parseEvents()).addAllEvents(suffix).build();
+    }
+    UnknownFieldSet.Field.Builder field = UnknownFieldSet.Field.newBuilder();
+    events.forEach(field::addLengthDelimited);
+    suffix.forEach(event -> field.addLengthDelimited(event.toByteString()));
+    return History.newBuilder()
+        .setUnknownFields(
+            UnknownFieldSet.newBuilder()
+                .addField(History.EVENTS_FIELD_NUMBER, field.build())
+                .build())
+        .build();
   }
 
   boolean hasMore() {
@@ -69,18 +92,19 @@ final class HistoryScan {
     return positionId;
   }
 
-  private boolean addTransition(Transition transition) {
-    List<HistoryEvent> candidates = Transitions.getEvents(transition, run.getRunId());
-    for (HistoryEvent event : step > 0 ? candidates : candidates.reversed()) {
-      if (event.getEventId() == nextEventId && !addEvent(event, transition.getId())) {
+  private boolean addRow(byte[] row) {
+    EncodedTransition transition = new EncodedTransition(row, run);
+    for (EncodedEvent event :
+        step > 0 ? transition.getEvents() : transition.getEvents().reversed()) {
+      if (event.eventId() == nextEventId && !addEvent(event.bytes(), transition.getId())) {
         return false;
       }
     }
     return true;
   }
 
-  private boolean addEvent(HistoryEvent event, TransitionId transitionId) {
-    byteCount += event.getSerializedSize();
+  private boolean addEvent(ByteString event, TransitionId transitionId) {
+    byteCount += event.size();
     if (byteCount > maxByteCount && !events.isEmpty()) {
       isFull = true;
       return false;

@@ -1,9 +1,14 @@
 package dev.anabranch.server.partition;
 
 import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.protocol.transition.WorkflowInput;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +22,32 @@ public final class InputLookup {
   InputLookup(WorkflowEntry entry, Map<String, List<InputOccurrence>> storedOccurrences) {
     this.entry = entry;
     this.storedOccurrences = storedOccurrences;
+  }
+
+  public static InputOccurrence createOccurrence(Transition transition, WorkflowInput input) {
+    boolean isCopy = !input.getReceipt().getOriginId().equals(transition.getId());
+    boolean isReset =
+        transition.getRecordsList().stream().anyMatch(TransitionRecord::hasInheritedEvent);
+    // A signal is accepted only if its branch lacks it, and each version writes one chain.
+    boolean isUnique =
+        !isCopy && !isReset && input.getEvent().hasWorkflowExecutionSignaledEventAttributes();
+    return InputOccurrence.newBuilder()
+        .setTransitionId(transition.getId())
+        .setDisposition(input.getReceipt().getDisposition())
+        .setReinjected(isCopy)
+        .setUniqueInVersion(isUnique)
+        .build();
+  }
+
+  /**
+   * Returns the cheapest query that finds all committed occurrences of an input of {@code entry}.
+   * It does not use the entry, so it can run off the loop.
+   */
+  static BiFunction<WorkflowRows, String, List<InputOccurrence>> createQuery(WorkflowEntry entry) {
+    HistoryTree tree = entry.getTree();
+    return entry.getHead().getHasRepeatableInputs()
+        ? WorkflowRows::readInputOccurrences
+        : (rows, inputId) -> rows.readUniqueOccurrences(inputId, tree);
   }
 
   /** Returns the last of {@code occurrences} that is on {@code branch}. */

@@ -52,6 +52,14 @@ public final class OperationQueues {
       this.occurrences = inputIds.isEmpty() ? Map.of() : null;
     }
 
+    /** Looks up the inputs in the read that loads the workflow, off the loop. */
+    void readInputs(WorkflowRows rows, WorkflowEntry entry) {
+      var query = InputLookup.createQuery(entry);
+      Map<String, List<InputOccurrence>> found = new HashMap<>();
+      inputIds.forEach(inputId -> found.put(inputId, query.apply(rows, inputId)));
+      occurrences = found;
+    }
+
     void run(WorkflowEntry entry, Map<String, List<InputOccurrence>> storedOccurrences) {
       Futures.forwardResult(action.apply(entry, new InputLookup(entry, storedOccurrences)), result);
     }
@@ -141,6 +149,7 @@ public final class OperationQueues {
     cache
         .useEntry(
             key,
+            firstOperation::readInputs,
             entry -> {
               attachEntry(queue, entry);
               return CompletableFuture.completedFuture(null);
@@ -217,11 +226,12 @@ public final class OperationQueues {
       drainQueue(queue);
       return;
     }
+    var query = InputLookup.createQuery(entry);
     CompletableFuture<Boolean> read =
         session.read(
             reader -> {
               WorkflowRows rows = new WorkflowRows(reader, queue.key);
-              occurrences.replaceAll((inputId, _) -> rows.readInputOccurrences(inputId));
+              occurrences.replaceAll((inputId, _) -> query.apply(rows, inputId));
               return true;
             });
     Futures.handleOrHalt(

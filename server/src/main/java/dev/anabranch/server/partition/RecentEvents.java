@@ -17,6 +17,12 @@ record RecentEvents(ImmutableList<HistoryEvent> events, int byteCount) {
   private static final int MAX_EVENT_COUNT = 256;
   private static final int MAX_BYTE_COUNT = 256 << 10;
 
+  static RecentEvents copyEvents(List<HistoryEvent> events) {
+    return new RecentEvents(
+        ImmutableList.copyOf(events),
+        events.stream().mapToInt(HistoryEvent::getSerializedSize).sum());
+  }
+
   /** Returns the recent events after {@code transition}, which leaves {@code run} current. */
   RecentEvents addTransition(Transition transition, RunState run) {
     List<HistoryEvent> added = Transitions.getEvents(transition, run.getRunId());

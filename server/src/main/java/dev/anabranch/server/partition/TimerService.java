@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 final class TimerService {
   private static final int MAX_TAKEN_ROWS = 64;
   private static final long OVERDUE_MILLIS = 2_000;
+  private static final long SEAL_IDLE_MILLIS = 1_000;
   // A jump of the wall clock is noticed within this time.
   private static final long MAX_SLEEP_MILLIS = 5_000;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
@@ -184,10 +185,13 @@ final class TimerService {
   }
 
   private void moveRow(TimerQueue queue, TimerRow row, WorkflowEntry entry, long timeMillis) {
-    if (index.moveRow(entry, timeMillis)) {
-      store.getWriter().writeHead(entry);
-    } else {
+    long idleMillis = context.getWallClockMillis() - entry.getState().getTimestampMillis();
+    if (!index.moveRow(entry, timeMillis)) {
       queue.addWaitingRow(row);
+    } else if (idleMillis >= SEAL_IDLE_MILLIS && !entry.isRebuilding()) {
+      store.getWriter().sealHead(entry);
+    } else {
+      store.getWriter().writeHead(entry);
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkflowCache {
   private static final int LOAD_BATCH_SIZE = 16;
   private static final int MAX_SKIPPED_ENTRIES = 64;
+  
 
   private final LeaderSession session;
   private final PartitionContext context;
@@ -49,6 +51,14 @@ public final class WorkflowCache {
   /** Runs {@code action} on the workflow's entry: at once if it is cached, or after its load. */
   public <R> CompletableFuture<R> useEntry(
       WorkflowKey key, Function<WorkflowEntry, CompletableFuture<R>> action) {
+    return useEntry(key, (_, _) -> {}, action);
+  }
+
+  /** If this call starts the load, {@code extraRead} follows it on the same snapshot. */
+  <R> CompletableFuture<R> useEntry(
+      WorkflowKey key,
+      BiConsumer<WorkflowRows, WorkflowEntry> extraRead,
+      Function<WorkflowEntry, CompletableFuture<R>> action) {
     WorkflowEntry entry = entries.get(key);
     if (entry != null) {
       return runAction(entry, action);
@@ -59,7 +69,7 @@ public final class WorkflowCache {
       waiting.add(pending);
     } else {
       loads.put(key, Lists.newArrayList(pending));
-      loadBatch(List.of(key));
+      loadBatch(List.of(key), extraRead);
     }
     return pending.result();
   }
@@ -73,7 +83,7 @@ public final class WorkflowCache {
         absentKeys.add(key);
       }
     }
-    Lists.partition(absentKeys, LOAD_BATCH_SIZE).forEach(this::loadBatch);
+    Lists.partition(absentKeys, LOAD_BATCH_SIZE).forEach(batch -> loadBatch(batch, (_, _) -> {}));
   }
 
   /** Accounts for a change of {@code entry}, and evicts other entries if the cache is full. */
@@ -105,19 +115,27 @@ public final class WorkflowCache {
     }
   }
 
-  private void loadBatch(List<WorkflowKey> keys) {
+  private void loadBatch(
+      List<WorkflowKey> keys, BiConsumer<WorkflowRows, WorkflowEntry> extraRead) {
     context.getMetrics().workflowLoads().increment(keys.size());
     CompletableFuture<List<WorkflowEntry>> read =
         session.read(
             reader ->
                 keys.stream()
-                    .map(key -> WorkflowLoader.loadEntry(new WorkflowRows(reader, key)))
+                    .map(key -> loadEntry(new WorkflowRows(reader, key), extraRead))
                     .toList());
     Futures.handleOrHalt(
         context.getRuntime(),
         read,
         loaded -> loaded.forEach(this::installEntry),
         failure -> failLoads(keys, Failures.reportFailure(keys, failure)));
+  }
+
+  private static WorkflowEntry loadEntry(
+      WorkflowRows rows, BiConsumer<WorkflowRows, WorkflowEntry> extraRead) {
+    WorkflowEntry entry = WorkflowLoader.loadEntry(rows);
+    extraRead.accept(rows, entry);
+    return entry;
   }
 
   private void installEntry(WorkflowEntry entry) {

@@ -6,6 +6,7 @@ import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.CompletedStep;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ public final class WorkflowEntry {
   // Parsed protobuf messages take several times their serialized size.
   private static final int HEAP_BYTES_PER_SERIALIZED_BYTE = 4;
   private static final int FIXED_HEAP_BYTES = 2048;
+  private static final int MAX_STORED_EVENT_BYTES = 2048;
 
   private final WorkflowKey key;
   private final WorkflowHead.Builder head;
@@ -25,7 +27,7 @@ public final class WorkflowEntry {
   private final Map<Long, CompletedStep> salvageableSteps = new LinkedHashMap<>();
   private HistoryTree tree;
   private WorkflowState state;
-  private RecentEvents recentEvents = RecentEvents.EMPTY;
+  private RecentEvents recentEvents;
   private long salvageableBytes;
   private long bytesSinceHead;
   private @Nullable CompletableFuture<Void> lastCommit;
@@ -34,9 +36,10 @@ public final class WorkflowEntry {
 
   WorkflowEntry(WorkflowKey key, WorkflowHead storedHead) {
     this.key = key;
-    this.head = storedHead.toBuilder().clearSegments().clearState();
+    this.head = storedHead.toBuilder().clearSegments().clearState().clearRecentEvents();
     this.tree = new HistoryTree(storedHead.getSegmentsList());
     this.state = storedHead.getState();
+    this.recentEvents = RecentEvents.copyEvents(storedHead.getRecentEventsList());
   }
 
   public WorkflowKey getKey() {
@@ -74,7 +77,9 @@ public final class WorkflowEntry {
   }
 
   WorkflowHead buildHeadRow() {
+    boolean storesEvents = head.getSealed() && recentEvents.byteCount() <= MAX_STORED_EVENT_BYTES;
     return head.clone()
+        .addAllRecentEvents(storesEvents ? recentEvents.events() : List.of())
         .setFormatVersion(WorkflowRows.FORMAT_VERSION)
         .addAllSegments(tree.getSegments())
         .setState(state)

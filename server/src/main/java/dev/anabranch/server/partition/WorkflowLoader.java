@@ -27,7 +27,7 @@ public final class WorkflowLoader {
       return new WorkflowEntry(rows.getKey(), WorkflowHead.getDefaultInstance());
     }
     WorkflowEntry entry = new WorkflowEntry(rows.getKey(), head);
-    if (!head.getRebuilding()) {
+    if (!head.getRebuilding() && !head.getSealed()) {
       TransitionId tipId = entry.getTree().getWinningTipId();
       TransitionRange unfolded =
           new TransitionRange(

@@ -58,8 +58,16 @@ public final class WorkflowRows {
     return addId(PartitionTable.CHECKPOINT.startKey(key), id).build();
   }
 
-  public static byte[] getInputKey(WorkflowKey key, String inputId, TransitionId id) {
-    return addId(PartitionTable.INPUT.startKey(key).addString(inputId), id).build();
+  /** The key of a first acceptance omits the sequence, so that a lookup needs no scan. */
+  public static byte[] getInputKey(WorkflowKey key, String inputId, InputOccurrence occurrence) {
+    TransitionId id = occurrence.getTransitionId();
+    KeyBuilder builder = startInputKey(key, inputId, id.getFailoverVersion());
+    return (occurrence.getUniqueInVersion() ? builder : builder.addLong(id.getOriginSequence()))
+        .build();
+  }
+
+  private static KeyBuilder startInputKey(WorkflowKey key, String inputId, long failoverVersion) {
+    return PartitionTable.INPUT.startKey(key).addString(inputId).addLong(failoverVersion);
   }
 
   public static byte[] getRunKey(WorkflowKey key, RunRecord record) {
@@ -120,13 +128,14 @@ public final class WorkflowRows {
     }
     List<HistorySegment> segments = new ArrayList<>(head.getSegmentsList());
     HistorySegment last = segments.getLast();
-    if (!head.getRebuilding()) {
-      scanTransitionsReverse(
+    if (!head.getRebuilding() && !head.getSealed()) {
+      scanTransitionRows(
           List.of(
               new TransitionRange(
                   last.getFailoverVersion(), last.getLastSequence(), Long.MAX_VALUE)),
-          tip -> {
-            long lastSequence = tip.getId().getOriginSequence();
+          true,
+          row -> {
+            long lastSequence = parseRow(Transition.parser(), row).getId().getOriginSequence();
             segments.set(
                 segments.size() - 1, last.toBuilder().setLastSequence(lastSequence).build());
             return false;
@@ -142,25 +151,26 @@ public final class WorkflowRows {
 
   /** Visits the stored transitions of {@code ranges}, until {@code visitor} returns false. */
   public void scanTransitions(List<TransitionRange> ranges, Predicate<Transition> visitor) {
-    TransitionScan scan = new TransitionScan(visitor);
-    for (int index = 0; index < ranges.size() && !scan.stopped; index++) {
-      TransitionRange range = ranges.get(index);
-      reader.scan(
-          getTransitionKey(key, range.getFirstId()),
-          KeyBuilder.getSuccessor(getTransitionKey(key, range.getLastId())),
-          scan);
-    }
+    scanTransitionRows(ranges, false, row -> visitor.test(parseRow(Transition.parser(), row)));
   }
 
-  /** Like {@link #scanTransitions}, from the last transition to the first. */
-  public void scanTransitionsReverse(List<TransitionRange> ranges, Predicate<Transition> visitor) {
+  /**
+   * Like {@link #scanTransitions}, without parsing. A reverse scan starts at the last transition.
+   */
+  void scanTransitionRows(
+      List<TransitionRange> ranges, boolean reverse, Predicate<byte[]> visitor) {
     TransitionScan scan = new TransitionScan(visitor);
-    for (int index = ranges.size() - 1; index >= 0 && !scan.stopped; index--) {
-      TransitionRange range = ranges.get(index);
-      reader.scanReverse(
-          getTransitionKey(key, range.getFirstId()),
-          KeyBuilder.getSuccessor(getTransitionKey(key, range.getLastId())),
-          scan);
+    for (TransitionRange range : reverse ? ranges.reversed() : ranges) {
+      byte[] startKey = getTransitionKey(key, range.getFirstId());
+      byte[] endKey = KeyBuilder.getSuccessor(getTransitionKey(key, range.getLastId()));
+      if (reverse) {
+        reader.scanReverse(startKey, endKey, scan);
+      } else {
+        reader.scan(startKey, endKey, scan);
+      }
+      if (scan.stopped) {
+        return;
+      }
     }
   }
 
@@ -183,6 +193,20 @@ public final class WorkflowRows {
   public List<InputOccurrence> readInputOccurrences(String inputId) {
     return readRows(
         reader, PartitionTable.INPUT.startKey(key).addString(inputId), InputOccurrence.parser());
+  }
+
+  /**
+   * Reads by key the occurrences of {@code inputId} that are unique in a version of {@code tree}.
+   */
+  List<InputOccurrence> readUniqueOccurrences(String inputId, HistoryTree tree) {
+    List<InputOccurrence> occurrences = new ArrayList<>(0);
+    for (HistorySegment segment : tree.getSegments()) {
+      byte[] value = reader.get(startInputKey(key, inputId, segment.getFailoverVersion()).build());
+      if (value != null) {
+        occurrences.add(parseRow(InputOccurrence.parser(), value));
+      }
+    }
+    return occurrences;
   }
 
   /** Returns the occurrences of all inputs in transitions before {@code id}. */
@@ -226,16 +250,16 @@ public final class WorkflowRows {
   }
 
   private static final class TransitionScan implements KeyValueReader.RowVisitor {
-    private final Predicate<Transition> visitor;
+    private final Predicate<byte[]> visitor;
     private boolean stopped;
 
-    TransitionScan(Predicate<Transition> visitor) {
+    TransitionScan(Predicate<byte[]> visitor) {
       this.visitor = visitor;
     }
 
     @Override
     public boolean visit(byte[] rowKey, byte[] value) {
-      stopped = !visitor.test(parseRow(Transition.parser(), value));
+      stopped = !visitor.test(value);
       return !stopped;
     }
   }

@@ -128,6 +128,12 @@ public final class WorkflowWriter {
     entry.setLastCommit(session.awaitCommit());
   }
 
+  /** Like {@link #writeHead}, for a workflow that is probably not written again soon. */
+  void sealHead(WorkflowEntry entry) {
+    entry.getHead().setSealed(true);
+    writeHead(entry);
+  }
+
   public void writeRunRecords(WorkflowEntry entry, List<RunRecord> records) {
     for (RunRecord record : records) {
       session.put(WorkflowRows.getRunKey(entry.getKey(), record), record.toByteArray());
@@ -157,6 +163,10 @@ public final class WorkflowWriter {
 
   private void writeTransition(WorkflowEntry entry, Transition transition) {
     entry.setTree(entry.getTree().addTransition(transition.getId(), transition.getParentId()));
+    if (entry.getHead().getSealed()) {
+      entry.getHead().setSealed(false);
+      markHeadChanged(entry);
+    }
     writeTransitionRows(entry, transition);
   }
 
@@ -169,20 +179,14 @@ public final class WorkflowWriter {
       entry.getStagedInputs().removeCommittedRows();
     }
     for (WorkflowInput input : Transitions.getInputs(transition)) {
-      writeInput(entry, transition.getId(), input);
+      writeInput(entry, transition, input);
     }
   }
 
-  private void writeInput(WorkflowEntry entry, TransitionId transitionId, WorkflowInput input) {
+  private void writeInput(WorkflowEntry entry, Transition transition, WorkflowInput input) {
     InputReceipt receipt = input.getReceipt();
     writeInputOccurrence(
-        entry,
-        receipt.getInputId(),
-        InputOccurrence.newBuilder()
-            .setTransitionId(transitionId)
-            .setDisposition(receipt.getDisposition())
-            .setReinjected(!receipt.getOriginId().equals(transitionId))
-            .build());
+        entry, receipt.getInputId(), InputLookup.createOccurrence(transition, input));
     if (receipt.getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE) {
       session.put(
           WorkflowRows.getLateSignalKey(entry.getKey(), receipt.getInputId()), input.toByteArray());
@@ -192,8 +196,11 @@ public final class WorkflowWriter {
   public void writeInputOccurrence(
       WorkflowEntry entry, String inputId, InputOccurrence occurrence) {
     session.put(
-        WorkflowRows.getInputKey(entry.getKey(), inputId, occurrence.getTransitionId()),
-        occurrence.toByteArray());
+        WorkflowRows.getInputKey(entry.getKey(), inputId, occurrence), occurrence.toByteArray());
+    if (!occurrence.getUniqueInVersion() && !entry.getHead().getHasRepeatableInputs()) {
+      entry.getHead().setHasRepeatableInputs(true);
+      markHeadChanged(entry);
+    }
     entry.getStagedInputs().addOccurrence(inputId, occurrence, session.awaitCommit());
   }
 

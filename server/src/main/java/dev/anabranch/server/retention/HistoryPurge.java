@@ -15,6 +15,7 @@ import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowKey;
@@ -217,7 +218,9 @@ final class HistoryPurge {
     for (WorkflowInput input : Transitions.getInputs(transition)) {
       String inputId = input.getReceipt().getInputId();
       if (freesInputs || !isWinning) {
-        rowKeys.add(WorkflowRows.getInputKey(key, inputId, transition.getId()));
+        rowKeys.add(
+            WorkflowRows.getInputKey(
+                key, inputId, InputLookup.createOccurrence(transition, input)));
       }
       if (isWinning
           && input.getReceipt().getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE) {
