@@ -1,6 +1,7 @@
 package dev.anabranch.server.schedule;
 
 import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_BOOL;
+import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_KEYWORD;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_UNSPECIFIED;
 
 import com.google.protobuf.util.Timestamps;
@@ -28,8 +29,7 @@ import java.util.List;
 
 /** A mutable copy of one schedule. It turns the spec's times and the patches into actions. */
 final class ScheduleEditor {
-  static final String PAUSED_ATTRIBUTE = "TemporalSchedulePaused";
-
+  private static final String PAUSED_ATTRIBUTE = "TemporalSchedulePaused";
   private static final int MAX_BUFFERED_ACTION_COUNT = 1_000;
   private static final int MAX_TIMES_PER_CALL = 100;
   private static final int MAX_BACKFILL_COUNT = 100;
@@ -138,6 +138,10 @@ final class ScheduleEditor {
     boolean paused = definition.getSchedule().getState().getPaused();
     SearchAttributes attributes =
         definition.getSearchAttributes().toBuilder()
+            .putIndexedFields(
+                SearchAttributeTypes.SCHEDULE_ID,
+                SearchAttributeTypes.createPayload(
+                    INDEXED_VALUE_TYPE_KEYWORD, definition.getScheduleId()))
             .putIndexedFields(
                 PAUSED_ATTRIBUTE,
                 SearchAttributeTypes.createPayload(INDEXED_VALUE_TYPE_BOOL, paused))

@@ -15,6 +15,8 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.LongStream;
 
 /**
@@ -31,6 +33,9 @@ final class SpecTimes {
   private final ScheduleSpec spec;
   private final String jitterSeed;
   private final ZoneId zone;
+
+  /** By calendar index. A rare calendar would otherwise be searched again for every time. */
+  private final Map<Integer, CalendarMatch> lastMatches = new HashMap<>();
 
   SpecTimes(ScheduleSpec spec, String jitterSeed) {
     this.spec = spec;
@@ -87,8 +92,15 @@ final class SpecTimes {
       long elapsedMillis = Math.floorMod(afterMillis - phaseMillis, periodMillis);
       nextMillis = Math.min(nextMillis, afterMillis - elapsedMillis + periodMillis);
     }
-    for (StructuredCalendarSpec calendar : spec.getStructuredCalendarList()) {
-      nextMillis = Math.min(nextMillis, getNextCalendarMatch(calendar, afterMillis));
+    for (int index = 0; index < spec.getStructuredCalendarCount(); index++) {
+      CalendarMatch match = lastMatches.get(index);
+      if (match == null || afterMillis < match.afterMillis() || afterMillis >= match.millis()) {
+        match =
+            new CalendarMatch(
+                afterMillis, getNextCalendarMatch(spec.getStructuredCalendar(index), afterMillis));
+        lastMatches.put(index, match);
+      }
+      nextMillis = Math.min(nextMillis, match.millis());
     }
     return nextMillis;
   }
@@ -157,4 +169,7 @@ final class SpecTimes {
   private static ZonedDateTime getNextHour(ZonedDateTime time) {
     return getNextMinute(time).plusMinutes(59L - time.getMinute());
   }
+
+  /** The first time of a calendar after {@code afterMillis}. */
+  private record CalendarMatch(long afterMillis, long millis) {}
 }

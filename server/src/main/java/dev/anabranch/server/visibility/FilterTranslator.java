@@ -152,6 +152,9 @@ final class FilterTranslator {
     }
     String name = column.getFullyQualifiedName().replace("`", "");
     IndexedValueType type = SearchAttributeTypes.findType(namespace, name);
+    if (type == null && name.equals(SearchAttributeTypes.SCHEDULE_ID)) {
+      return new QueryAttribute(name, IndexedValueType.INDEXED_VALUE_TYPE_KEYWORD);
+    }
     if (type == null) {
       throw createQueryError("column name '" + name + "' is not a valid search attribute");
     }

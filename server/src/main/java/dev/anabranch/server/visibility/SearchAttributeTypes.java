@@ -23,6 +23,9 @@ public final class SearchAttributeTypes {
   /** A run that has this attribute appears only in queries that name its value. */
   public static final String DIVISION = "TemporalNamespaceDivision";
 
+  /** Set on the run that stores a schedule. A query can name it without registration. */
+  public static final String SCHEDULE_ID = "ScheduleId";
+
   /** The attributes that SDKs and the server set without registration. */
   private static final ImmutableMap<String, IndexedValueType> PREDEFINED_TYPES =
       ImmutableMap.<String, IndexedValueType>builder()

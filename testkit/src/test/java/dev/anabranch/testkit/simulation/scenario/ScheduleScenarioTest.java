@@ -170,7 +170,7 @@ final class ScheduleScenarioTest {
     ListSchedulesRequest list =
         ListSchedulesRequest.newBuilder()
             .setNamespace(Scenario.NAMESPACE)
-            .setQuery("TemporalSchedulePaused = true")
+            .setQuery("TemporalSchedulePaused = true AND ScheduleId STARTS_WITH 'night'")
             .build();
 
     patchSchedule(client, SchedulePatch.newBuilder().setPause("test"));
