@@ -41,7 +41,8 @@ ever. A message that has no effect only because of state that can roll back is t
 is confirmed like any other. Re-injection delivers it if the winning branch wants it.
 
 The simulator also found that resending a start could create a deleted child again under its old run ID. The start is now
-an input at the child, and after a reset it can only adopt.
+an input at the child, and after a reset it can only adopt. That was not enough: retention frees input IDs, and a start that
+was still being retried outlived them. The child's tombstone now names the start, and the child's result withdraws it.
 
 ## A child of the losing branch
 

@@ -58,6 +58,7 @@ public final class ChildResults {
       return false;
     }
     addResult(decision, child, result, TransitionRecord.newBuilder().setInput(receipt));
+    Outbox.confirmChildStart(decision, child.getMessageId());
     WorkflowTaskScheduler.notifyWorkflow(decision);
     return true;
   }

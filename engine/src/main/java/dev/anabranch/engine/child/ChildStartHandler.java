@@ -29,9 +29,11 @@ public final class ChildStartHandler {
       return adoptChild(decision.getWorkflowId(), decision.getRun());
     }
     StartWorkflowExecutionRequest request = message.getChildStart().getRequest();
-    if (isDuplicate
-        || message.getChildStart().getAdoptOnly()
-        || StartHandler.findConflict(decision, request) != null) {
+    boolean wasStarted =
+        isDuplicate
+            || message.getChildStart().getAdoptOnly()
+            || message.getId().equals(decision.getState().getDeletedParentMessageId());
+    if (wasStarted || StartHandler.findConflict(decision, request) != null) {
       return MessageReply.newBuilder()
           .setOutcome(MessageReply.Outcome.OUTCOME_ALREADY_EXISTS)
           .build();

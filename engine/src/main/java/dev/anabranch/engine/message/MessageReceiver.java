@@ -55,6 +55,7 @@ public final class MessageReceiver {
    */
   public static void recordUnawaitedResult(Decision decision, WorkflowMessage message) {
     recordRefusal(decision, message.getChildResultEvent(), createReceipt(message));
+    Outbox.confirmChildStart(decision, message.getChildMessageId());
   }
 
   private static InputReceipt.Builder createReceipt(WorkflowMessage message) {

@@ -49,6 +49,14 @@ public final class Outbox {
     }
   }
 
+  /** Removes the message that starts a child whose result has arrived, if it is still here. */
+  public static void confirmChildStart(Decision decision, String startMessageId) {
+    int index = findIndex(decision.getState(), startMessageId);
+    if (index >= 0) {
+      confirmMessage(decision, decision.getState().getOutbox(index));
+    }
+  }
+
   /** Returns the index of the message {@code messageId} in the outbox, or -1. */
   public static int findIndex(WorkflowStateOrBuilder state, String messageId) {
     return Runs.findIndex(state.getOutboxList(), message -> message.getId().equals(messageId));

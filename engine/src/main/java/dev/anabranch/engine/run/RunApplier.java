@@ -57,7 +57,10 @@ public final class RunApplier {
 
   public static void applyRunDeleted(WorkflowState.Builder state, RunDeleted deleted) {
     if (deleted.getRunId().equals(state.getRunOrBuilder().getRunId())) {
-      state.clearRun().setDeletedRunId(deleted.getRunId());
+      state
+          .setDeletedParentMessageId(state.getRunOrBuilder().getOrigin().getParentMessageId())
+          .clearRun()
+          .setDeletedRunId(deleted.getRunId());
     }
   }
 

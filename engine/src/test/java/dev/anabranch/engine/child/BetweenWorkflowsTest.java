@@ -17,6 +17,7 @@ import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.testing.TestBranch;
+import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.command.v1.Command;
 import org.junit.jupiter.api.Test;
 
@@ -198,5 +199,20 @@ class BetweenWorkflowsTest {
 
     assertThat(winner.reinjectFrom(parent)).containsExactly(INPUT_DISPOSITION_DELIVERED);
     assertThat(winner.getEventTypes(8)).containsExactly("ChildWorkflowExecutionTerminated");
+  }
+
+  @Test
+  void withdrawsTheStartOfAChildWhoseResultHasArrived() {
+    parent.completeTask(START_CHILD);
+    WorkflowMessage start = parent.getState().getOutbox(0);
+    parent.deliverMessagesTo(child);
+    child.completeTask(continueAsNew());
+    child.execute(decision -> DeletionHandler.deleteRun(decision, ""));
+    child.deliverMessagesTo(parent);
+    child.execute(
+        decision -> MessageReceiver.receiveMessage(decision, start, /* isDuplicate= */ false));
+
+    assertThat(parent.getState().getOutboxList()).isEmpty();
+    assertThat(child.getState().hasRun()).isFalse();
   }
 }

@@ -136,6 +136,7 @@ final class OutboxSender {
   private CompletableFuture<DeliverMessageResponse> deliverMessage(
       WorkflowMessage message, long startNanos) {
     return retryCall(
+            message,
             () -> client.deliverMessage(key.namespaceId(), failoverVersion, message),
             MIN_RETRY_DELAY)
         .thenCompose(
@@ -169,6 +170,7 @@ final class OutboxSender {
         .thenCompose(
             _ ->
                 retryCall(
+                    message,
                     () ->
                         client.awaitReplication(
                             key.namespaceId(), message, response.getUnreplicatedId()),
@@ -198,7 +200,8 @@ final class OutboxSender {
   }
 
   /** Repeats {@code call} while its target is unavailable or busy, and completes on the loop. */
-  private <R> CompletableFuture<R> retryCall(Supplier<CompletableFuture<R>> call, Duration delay) {
+  private <R> CompletableFuture<R> retryCall(
+      WorkflowMessage message, Supplier<CompletableFuture<R>> call, Duration delay) {
     if (isStopped || !partition.getWriteGate().isWritable(key.namespaceId())) {
       return failedFuture(new ApiException(Code.ABORTED, "The partition cannot write."));
     }
@@ -211,7 +214,22 @@ final class OutboxSender {
                 return failedFuture(failure);
               }
               Duration nextDelay = Comparators.min(delay.multipliedBy(2), MAX_RETRY_DELAY);
-              return awaitDelay(delay).thenCompose(_ -> retryCall(call, nextDelay));
+              return awaitDelay(delay)
+                  .thenCompose(_ -> requireEnqueued(message))
+                  .thenCompose(_ -> retryCall(message, call, nextDelay));
+            });
+  }
+
+  /** A child's result withdraws its start, which a late retry must not deliver. */
+  private CompletableFuture<Void> requireEnqueued(WorkflowMessage message) {
+    return partition
+        .readWorkflow(key)
+        .thenAccept(
+            snapshot -> {
+              if (Outbox.findIndex(snapshot.state(), message.getId()) < 0) {
+                throw new ApiException(
+                    Code.ABORTED, "Message %s has left the outbox.".formatted(message.getId()));
+              }
             });
   }
 

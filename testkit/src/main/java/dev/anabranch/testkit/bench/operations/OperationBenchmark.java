@@ -32,8 +32,12 @@ public final class OperationBenchmark {
       addresses.forEach(address -> servers.add(new TimedServer(address, namespace)));
       List<OperationTiming> timings = new ArrayList<>();
       for (Operation operation : operations) {
-        progress.accept("Timing " + operation);
-        timings.addAll(timeOperation(servers, operation, sampleCount));
+        for (OperationTiming timing : timeOperation(servers, operation, sampleCount)) {
+          progress.accept(
+              "%s at %s: median %.1f ms"
+                  .formatted(operation, timing.address(), timing.medianMillis()));
+          timings.add(timing);
+        }
       }
       return timings;
     } finally {
