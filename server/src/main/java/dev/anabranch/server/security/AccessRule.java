@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 record AccessRule(@Nullable Role role, @Nullable FieldDescriptor namespaceField) {
   private static final Pattern READ_METHOD =
-      Pattern.compile("(Get|Describe|List|Count|Scan|Query|Fetch)[A-Z].*");
+      Pattern.compile("(Get|Describe|List|Count|Scan|Query|Fetch|Read)[A-Z].*");
   private static final ImmutableSet<String> CONNECTION_METHODS =
       ImmutableSet.of("GetSystemInfo", "GetClusterInfo");
 

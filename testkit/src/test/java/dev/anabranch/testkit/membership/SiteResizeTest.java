@@ -168,7 +168,7 @@ final class SiteResizeTest {
   }
 
   private void startWorkload(ScenarioOptions options) {
-    scenario = Scenario.start(options.withSeed(Long.getLong("anabranch.simulation.seed", 1)));
+    scenario = Scenario.start(options);
     east = scenario.getSite("east");
     east.startWorker();
     List<Step> steps = new ArrayList<>();

@@ -11,6 +11,7 @@ import com.google.protobuf.Message;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jwt.PlainJWT;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.backup.BackupServiceGrpc;
 import dev.anabranch.protocol.node.ListNodesRequest;
 import dev.anabranch.protocol.node.NodeRequest;
 import dev.anabranch.protocol.node.NodeServiceGrpc;
@@ -60,7 +61,8 @@ final class ClientAccessIT {
               WorkflowServiceGrpc.getServiceDescriptor(),
               OperatorServiceGrpc.getServiceDescriptor(),
               AdminServiceGrpc.getServiceDescriptor(),
-              NodeServiceGrpc.getServiceDescriptor())
+              NodeServiceGrpc.getServiceDescriptor(),
+              BackupServiceGrpc.getServiceDescriptor())
           .flatMap(service -> service.getMethods().stream())
           .toList();
 
@@ -127,9 +129,9 @@ final class ClientAccessIT {
     String token = SecureSite.signToken(SecureSite.createClaims("default:read"), site.signingKey);
 
     assertThat(listAdmittedMethods("reader"))
-        .contains("GetWorkflowExecutionHistory", "DescribeNamespace", "QueryWorkflow")
+        .contains("GetWorkflowExecutionHistory", "DescribeNamespace", "QueryWorkflow", "ReadBranch")
         .doesNotContain("ListNamespaces", "ListNodes")
-        .allMatch(name -> name.matches("(Get|Describe|List|Count|Scan|Query|Fetch).*"))
+        .allMatch(name -> name.matches("(Get|Describe|List|Count|Scan|Query|Fetch|Read).*"))
         .isEqualTo(listAdmittedMethods(token));
   }
 
@@ -138,7 +140,14 @@ final class ClientAccessIT {
     List<String> namespaceMethods =
         List.of("UpdateNamespace", "FailoverNamespace", "DeleteNamespace", "AddSearchAttributes");
     List<String> deploymentMethods =
-        List.of("RegisterNamespace", "CreateNamespace", "RetireSite", "DrainNode", "RemoveNode");
+        List.of(
+            "RegisterNamespace",
+            "CreateNamespace",
+            "RetireSite",
+            "DrainNode",
+            "RemoveNode",
+            "OpenBackup",
+            "DownloadBackupChunk");
 
     assertThat(listAdmittedMethods("writer"))
         .contains("StartWorkflowExecution", "PollActivityTaskQueue", "RespondWorkflowTaskCompleted")
