@@ -7,7 +7,7 @@ import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.protocol.transition.WorkflowMessage;
-import dev.anabranch.server.partition.Futures;
+import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.server.partition.StateChange;
@@ -129,7 +129,7 @@ final class OutboxDispatcher implements GroupLeader {
       return;
     }
     LeaderSession session = partition.getSession();
-    Futures.handleOrHalt(
+    Continuations.handleOrHalt(
         runtime,
         session
             .awaitCommit()

@@ -12,7 +12,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.outbox.DeliverMessageResponse;
 import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.WorkflowMessage;
-import dev.anabranch.server.partition.Futures;
+import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowKey;
 import java.time.Duration;
@@ -242,7 +242,7 @@ final class OutboxSender {
   /** Stops the sender when its last operation has ended, or when any has failed. */
   private void trackOperation(CompletableFuture<Void> operation) {
     operationCount++;
-    Futures.handleOrHalt(
+    Continuations.handleOrHalt(
         runtime,
         operation.whenCompleteAsync((_, _) -> {}, partition.getSession().getLoop()),
         _ -> {

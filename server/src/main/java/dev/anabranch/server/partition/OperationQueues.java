@@ -61,7 +61,8 @@ public final class OperationQueues {
     }
 
     void run(WorkflowEntry entry, Map<String, List<InputOccurrence>> storedOccurrences) {
-      Futures.forwardResult(action.apply(entry, new InputLookup(entry, storedOccurrences)), result);
+      Continuations.forwardResult(
+          action.apply(entry, new InputLookup(entry, storedOccurrences)), result);
     }
   }
 
@@ -234,7 +235,7 @@ public final class OperationQueues {
               occurrences.replaceAll((inputId, _) -> query.apply(rows, inputId));
               return true;
             });
-    Futures.handleOrHalt(
+    Continuations.handleOrHalt(
         context.getRuntime(),
         read,
         _ -> drainQueue(queue),

@@ -91,7 +91,7 @@ final class TimerService {
   }
 
   private void scanRows(TimerQueue queue) {
-    Futures.handleOrHalt(
+    Continuations.handleOrHalt(
         context.getRuntime(),
         queue.startScan(),
         rows -> {
@@ -107,7 +107,7 @@ final class TimerService {
         nowMillis - row.timeMillis() > OVERDUE_MILLIS
             ? store.getPacer().acquire(VISIT_COST)
             : CompletableFuture.completedFuture(null);
-    Futures.handleOrHalt(
+    Continuations.handleOrHalt(
         context.getRuntime(),
         permit.thenCompose(
             _ -> store.getCache().useEntry(key, entry -> visitEntry(queue, row, entry))),

@@ -171,7 +171,7 @@ public final class UpdatePipeline {
               gate.requireLease(namespaceId, getFailoverVersion(update));
               return snapshot;
             });
-    Futures.forwardResult(confirmed, update.getCommit());
+    Continuations.forwardResult(confirmed, update.getCommit());
     return update.getCommit().thenApply(_ -> result);
   }
 

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class WorkflowCache {
   private static final int LOAD_BATCH_SIZE = 16;
   private static final int MAX_SKIPPED_ENTRIES = 64;
-  
 
   private final LeaderSession session;
   private final PartitionContext context;
@@ -35,7 +34,7 @@ public final class WorkflowCache {
       Function<WorkflowEntry, CompletableFuture<R>> action, CompletableFuture<R> result) {
 
     void run(WorkflowEntry entry) {
-      Futures.forwardResult(runAction(entry, action), result);
+      Continuations.forwardResult(runAction(entry, action), result);
     }
   }
 
@@ -124,7 +123,7 @@ public final class WorkflowCache {
                 keys.stream()
                     .map(key -> loadEntry(new WorkflowRows(reader, key), extraRead))
                     .toList());
-    Futures.handleOrHalt(
+    Continuations.handleOrHalt(
         context.getRuntime(),
         read,
         loaded -> loaded.forEach(this::installEntry),

@@ -3,8 +3,8 @@ package dev.anabranch.server.reconciliation;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.Failures;
-import dev.anabranch.server.partition.Futures;
 import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowStore;
@@ -92,7 +92,7 @@ final class MarkedWorkflows {
 
   private void runJob(WorkflowKey key) {
     runningKeys.put(key, false);
-    Futures.handleOrHalt(
+    Continuations.handleOrHalt(
         store.getContext().getRuntime(),
         job.apply(key),
         _ -> {
@@ -116,7 +116,7 @@ final class MarkedWorkflows {
     }
     isReading = true;
     byte[] startKey = scanCursor;
-    Futures.handleOrHalt(
+    Continuations.handleOrHalt(
         store.getContext().getRuntime(),
         session.awaitCommit().thenCompose(_ -> session.read(reader -> readKeys(reader, startKey))),
         keys -> {

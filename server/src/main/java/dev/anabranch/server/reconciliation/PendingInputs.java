@@ -3,7 +3,7 @@ package dev.anabranch.server.reconciliation;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
-import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.server.partition.WorkflowKey;
@@ -30,6 +30,11 @@ final class PendingInputs {
     writer.delete(getRowKey(key, input));
   }
 
+  static boolean hasRow(
+      KeyValueReader reader, WorkflowKey key, TransitionId originId, String inputId) {
+    return reader.get(getRowKey(key, originId, inputId)) != null;
+  }
+
   /** Reads the next rows after {@code previous}, or the first ones. Empty after the last row. */
   static List<WorkflowInput> readPage(
       KeyValueReader reader, WorkflowKey key, @Nullable WorkflowInput previous) {
@@ -48,9 +53,12 @@ final class PendingInputs {
   }
 
   private static byte[] getRowKey(WorkflowKey key, WorkflowInput input) {
-    InputReceipt receipt = input.getReceipt();
-    return WorkflowRows.addId(PartitionTable.PENDING_INPUT.startKey(key), receipt.getOriginId())
-        .addString(receipt.getInputId())
+    return getRowKey(key, input.getReceipt().getOriginId(), input.getReceipt().getInputId());
+  }
+
+  private static byte[] getRowKey(WorkflowKey key, TransitionId originId, String inputId) {
+    return WorkflowRows.addId(PartitionTable.PENDING_INPUT.startKey(key), originId)
+        .addString(inputId)
         .build();
   }
 }

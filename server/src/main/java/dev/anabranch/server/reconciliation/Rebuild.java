@@ -8,7 +8,7 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.BackgroundPacer;
-import dev.anabranch.server.partition.Futures;
+import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.RunRecords;
 import dev.anabranch.server.partition.StateChange.RunChange;
 import dev.anabranch.server.partition.WorkflowEntry;
@@ -99,7 +99,7 @@ final class Rebuild {
                           return new SliceResult(
                               fold, fold.hasReached(winner) ? rows.readAllRunRecords() : List.of());
                         }));
-    Futures.handleOrHalt(
+    Continuations.handleOrHalt(
         store.getContext().getRuntime(),
         slice,
         sliceResult -> finishSlice(sliceResult, winner),
@@ -169,7 +169,7 @@ final class Rebuild {
       return;
     }
     pause = store.getPacer().acquire(cost);
-    Futures.handleOrHalt(
+    Continuations.handleOrHalt(
         store.getContext().getRuntime(), pause, _ -> runSlice(), result::completeExceptionally);
   }
 

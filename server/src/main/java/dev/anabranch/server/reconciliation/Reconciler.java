@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.protocol.reconciliation.ReconciliationMark;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.Failures;
-import dev.anabranch.server.partition.Futures;
 import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowKey;
@@ -122,7 +122,7 @@ final class Reconciler {
         new RunningRebuild(new Rebuild(store, entry), new CompletableFuture<>());
     rebuilds.put(key, started);
     entry.pin();
-    Futures.handleOrHalt(
+    Continuations.handleOrHalt(
         store.getContext().getRuntime(),
         started.rebuild().start(),
         failure -> finishRebuild(entry, started, failure),

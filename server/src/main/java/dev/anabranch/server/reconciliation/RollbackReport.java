@@ -2,8 +2,10 @@ package dev.anabranch.server.reconciliation;
 
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.reconciliation.ListRollbacksRequest;
 import dev.anabranch.protocol.reconciliation.ListRollbacksResponse;
@@ -18,7 +20,6 @@ import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowRows;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Reads one page of rollback records, and derives their present outcomes. Blocking. */
 final class RollbackReport {
@@ -76,9 +77,14 @@ final class RollbackReport {
     RollbackRecord.Builder report = record.toBuilder();
     for (RolledBackInput.Builder input : report.getInputsBuilderList()) {
       readRowCount++;
-      input.setOutcome(
-          getInputOutcome(
-              InputLookup.selectOccurrence(rows.readInputOccurrences(input.getInputId()), winner)));
+      InputOccurrence occurrence =
+          InputLookup.selectOccurrence(rows.readInputOccurrences(input.getInputId()), winner);
+      if (occurrence != null) {
+        input.setOutcome(getInputOutcome(occurrence));
+      } else if (!PendingInputs.hasRow(
+          reader, rows.getKey(), input.getOriginId(), input.getInputId())) {
+        input.setOutcome(InputOutcome.INPUT_OUTCOME_EXPIRED);
+      }
     }
     if (record.getStepsCount() > 0) {
       addStepOutcomes(rows, winner, report);
@@ -108,12 +114,14 @@ final class RollbackReport {
           }
           return !openSteps.isEmpty();
         });
+    WorkflowHead head = rows.findHead();
+    if (head != null
+        && TransitionIds.ORDER.compare(head.getPurgeBoundaryId(), report.getForkId()) > 0) {
+      openSteps.values().forEach(step -> step.setOutcome(StepOutcome.STEP_OUTCOME_EXPIRED));
+    }
   }
 
-  private static InputOutcome getInputOutcome(@Nullable InputOccurrence occurrence) {
-    if (occurrence == null) {
-      return InputOutcome.INPUT_OUTCOME_PENDING;
-    }
+  private static InputOutcome getInputOutcome(InputOccurrence occurrence) {
     return switch (occurrence.getDisposition()) {
       case INPUT_DISPOSITION_DELIVERED ->
           occurrence.getReinjected()

@@ -4,8 +4,8 @@ import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.Failures;
-import dev.anabranch.server.partition.Futures;
 import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.replication.Settlement;
@@ -25,6 +25,7 @@ public final class PartitionRetention {
   private final LeaderSession session;
   private final RunExpiry expiry;
   private final PurgeQueue purges;
+  private final RollbackExpiry rollbackExpiry;
   private final Set<String> droppedNamespaceIds = new HashSet<>();
 
   /** {@code settlements} takes a namespace ID and a committed transition. */
@@ -33,6 +34,7 @@ public final class PartitionRetention {
     this.store = store;
     this.session = store.getSession();
     this.expiry = new RunExpiry(store);
+    this.rollbackExpiry = new RollbackExpiry(store);
     this.purges = new PurgeQueue(store, settlements);
   }
 
@@ -48,6 +50,7 @@ public final class PartitionRetention {
       if (!namespace.getDeleted()) {
         expiry.sweepNamespace(namespace.getId());
         purges.sweepNamespace(namespace.getId());
+        rollbackExpiry.sweepNamespace(namespace);
       } else if (droppedNamespaceIds.add(namespace.getId())) {
         dropNamespace(namespace.getId());
       }
@@ -57,7 +60,7 @@ public final class PartitionRetention {
 
   private void dropNamespace(String namespaceId) {
     KeyBuilder heads = PartitionTable.WORKFLOW_HEAD.startKey().addString(namespaceId);
-    Futures.handleOrHalt(
+    Continuations.handleOrHalt(
         store.getContext().getRuntime(),
         session.read(reader -> RowSweep.readKeys(reader, heads.build(), heads.buildPrefixEnd(), 1)),
         firstKeys -> {

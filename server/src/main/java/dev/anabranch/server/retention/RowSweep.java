@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.Failures;
-import dev.anabranch.server.partition.Futures;
 import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.server.partition.WorkflowStore;
 import java.util.ArrayList;
@@ -85,7 +85,7 @@ final class RowSweep {
     cursor.nextKey = null;
     cursor.isSweeping = true;
     byte[] endKey = table.startKey().addString(namespaceId).buildPrefixEnd();
-    Futures.handleOrHalt(
+    Continuations.handleOrHalt(
         store.getContext().getRuntime(),
         session
             .awaitCommit()
@@ -118,7 +118,7 @@ final class RowSweep {
         handler.isDue(namespaceId, parseFields(key))
             ? handler.processRow(namespaceId, parseFields(key))
             : completedFuture(false);
-    Futures.handleOrHalt(
+    Continuations.handleOrHalt(
         store.getContext().getRuntime(),
         processed,
         continues -> {

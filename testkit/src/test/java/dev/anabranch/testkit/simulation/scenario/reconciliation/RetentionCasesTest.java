@@ -7,13 +7,17 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.testkit.simulation.client.RequestFactory;
+import dev.anabranch.testkit.simulation.environment.VirtualClock;
 import dev.anabranch.testkit.simulation.ledger.PartitionRows;
 import dev.anabranch.testkit.simulation.scenario.Scenario;
 import dev.anabranch.testkit.simulation.scenario.SimulatedSite;
 import dev.anabranch.testkit.simulation.worker.Step;
+import io.temporal.api.operatorservice.v1.DeleteNamespaceRequest;
+import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
 import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
@@ -62,6 +66,7 @@ class RetentionCasesTest extends ThreeSiteFixture {
         assertThat(countRows(site, table)).as("%s at %s", table, site.getName()).isZero();
       }
     }
+    assertThat(listInputOutcomes(east)).containsExactly(InputOutcome.INPUT_OUTCOME_EXPIRED);
     central.getClient().startWorkflow(WORKFLOW_ID, Step.runActivity());
     assertThat(central.getClient().awaitResult(WORKFLOW_ID)).isEmpty();
     finishScenario();
@@ -166,6 +171,47 @@ class RetentionCasesTest extends ThreeSiteFixture {
         .pollUntil(
             "a late signal", () -> getStatus(east), status -> status.getLateSignalCount() == 1);
     finishScenario();
+  }
+
+  @Test
+  void rollbackRecordsExpireAfterThirtyDays() {
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    sendSignal(east, "stranded");
+    central.getClient().failOverByForce();
+    sendSignal(central, "rival");
+    finishScenario();
+    VirtualClock clock = east.getNodes().getFirst().getMachine().getClock();
+
+    clock.shiftWallClock(Duration.ofDays(29));
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(listRollbacks(east)).hasSize(1);
+    clock.shiftWallClock(Duration.ofDays(2));
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(listRollbacks(east)).isEmpty();
+  }
+
+  @Test
+  void deletedNamespaceLeavesNoWorkflowRows() {
+    startReplicatedWithWorker(new Step.Sleep(Duration.ofHours(1)));
+    sendSignal(east, "indexed");
+    scenario.awaitReplication();
+    east.getClient()
+        .call(
+            OperatorServiceGrpc.getDeleteNamespaceMethod(),
+            DeleteNamespaceRequest.newBuilder().setNamespace(Scenario.NAMESPACE).build());
+    scenario.runFor(Duration.ofSeconds(30));
+
+    for (PartitionTable table :
+        List.of(
+            PartitionTable.WORKFLOW_HEAD,
+            PartitionTable.TRANSITION,
+            PartitionTable.INPUT,
+            PartitionTable.TIMER)) {
+      scenario
+          .getSites()
+          .forEach(site -> assertThat(countRows(site, table)).as("%s", table).isZero());
+    }
   }
 
   /** Writes more than the log limit at central, and waits until the log has been trimmed. */

@@ -4,9 +4,9 @@ import dev.anabranch.cluster.runtime.NodeRuntime;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Continuations that do not swallow exceptions. */
-public final class Futures {
-  private Futures() {}
+/** Continuations that run at once, in the completing task, and do not swallow exceptions. */
+public final class Continuations {
+  private Continuations() {}
 
   /** Completes {@code target} as {@code source} completes. */
   public static <T> void forwardResult(CompletableFuture<T> source, CompletableFuture<T> target) {

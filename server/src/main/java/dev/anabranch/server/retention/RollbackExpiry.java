@@ -1,0 +1,67 @@
+package dev.anabranch.server.retention;
+
+import com.google.protobuf.util.Durations;
+import com.google.protobuf.util.Timestamps;
+import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.server.partition.Continuations;
+import dev.anabranch.server.partition.Failures;
+import dev.anabranch.server.partition.PartitionTable;
+import dev.anabranch.server.partition.WorkflowRows;
+import dev.anabranch.server.partition.WorkflowStore;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Deletes the rollback records that are older than both 30 days and their namespace's retention.
+ */
+final class RollbackExpiry {
+  private static final long MIN_AGE_MILLIS = Duration.ofDays(30).toMillis();
+  private static final long SWEEP_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();
+
+  private final WorkflowStore store;
+  private final Map<String, Long> nextSweepMillisByNamespace = new HashMap<>();
+
+  RollbackExpiry(WorkflowStore store) {
+    this.store = store;
+  }
+
+  void sweepNamespace(NamespaceRecord namespace) {
+    long nowMillis = store.getContext().getWallClockMillis();
+    if (nowMillis < nextSweepMillisByNamespace.getOrDefault(namespace.getId(), 0L)) {
+      return;
+    }
+    nextSweepMillisByNamespace.put(namespace.getId(), nowMillis + SWEEP_INTERVAL_MILLIS);
+    long retentionMillis = Durations.toMillis(namespace.getSettings().getRetention());
+    long limitMillis = nowMillis - Math.max(MIN_AGE_MILLIS, retentionMillis);
+    KeyBuilder prefix = PartitionTable.ROLLBACK.startKey().addString(namespace.getId());
+    Continuations.handleOrHalt(
+        store.getContext().getRuntime(),
+        store.getSession().read(reader -> findLastExpiredKey(reader, prefix, limitMillis)),
+        lastKey -> {
+          if (lastKey.length > 0) {
+            store.getSession().deleteRange(prefix.build(), KeyBuilder.getSuccessor(lastKey));
+          }
+        },
+        failure -> Failures.reportFailure(PartitionTable.ROLLBACK, failure));
+  }
+
+  /** Returns an empty key if the first record has not expired. */
+  private static byte[] findLastExpiredKey(
+      KeyValueReader reader, KeyBuilder prefix, long limitMillis) {
+    byte[][] lastKey = {{}};
+    reader.scan(
+        prefix.build(),
+        prefix.buildPrefixEnd(),
+        (key, value) -> {
+          RollbackRecord record = WorkflowRows.parseRow(RollbackRecord.parser(), value);
+          boolean isExpired = Timestamps.toMillis(record.getRecordTime()) < limitMillis;
+          lastKey[0] = isExpired ? key : lastKey[0];
+          return isExpired;
+        });
+    return lastKey[0];
+  }
+}

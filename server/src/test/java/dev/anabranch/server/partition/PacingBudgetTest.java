@@ -1,0 +1,77 @@
+package dev.anabranch.server.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.cluster.runtime.NodeClock;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class PacingBudgetTest {
+  private static final Duration WINDOW = Duration.ofMillis(100);
+  private static final Duration STEADY_LATENCY = Duration.ofMillis(2);
+
+  private long nowNanos;
+  private final PacingBudget budget =
+      new PacingBudget(
+          new NodeClock() {
+            @Override
+            public long getMonotonicNanos() {
+              return nowNanos;
+            }
+
+            @Override
+            public long getWallClockMillis() {
+              throw new UnsupportedOperationException("pacing must not depend on the wall clock");
+            }
+          },
+          1);
+
+  @Test
+  void reservationsAreSpacedByTheRate() {
+    int oneSecondCost = (int) budget.getRate();
+
+    assertThat(budget.reserve(oneSecondCost)).isZero();
+    assertThat(budget.reserve(1)).isEqualTo(Duration.ofSeconds(1).toNanos());
+  }
+
+  @Test
+  void rateRisesWhileLiveLatencyIsSteady() {
+    runWindows(10, STEADY_LATENCY, false);
+    double initialRate = budget.getRate();
+    runWindows(10, STEADY_LATENCY, true);
+
+    assertThat(budget.getRate()).isGreaterThan(3 * initialRate);
+  }
+
+  @Test
+  void rateFallsToAPositiveMinimumWhileLiveLatencyIsHighAndThenRecovers() {
+    runWindows(10, STEADY_LATENCY, false);
+    double initialRate = budget.getRate();
+    runWindows(50, STEADY_LATENCY.multipliedBy(3), true);
+    assertThat(budget.getRate()).isStrictlyBetween(initialRate / 10, initialRate / 2);
+
+    runWindows(20, STEADY_LATENCY, true);
+    assertThat(budget.getRate()).isGreaterThan(initialRate);
+  }
+
+  @Test
+  void latencyWithoutBackgroundWorkBecomesTheBaseline() {
+    runWindows(10, STEADY_LATENCY, false);
+    runWindows(100, STEADY_LATENCY.multipliedBy(3), false);
+    double initialRate = budget.getRate();
+    runWindows(10, STEADY_LATENCY.multipliedBy(3), true);
+
+    assertThat(budget.getRate()).isGreaterThan(initialRate);
+  }
+
+  private void runWindows(int windowCount, Duration liveLatency, boolean hasBacklog) {
+    for (int window = 0; window < windowCount; window++) {
+      long delayNanos = 0;
+      while (hasBacklog && delayNanos < WINDOW.toNanos()) {
+        delayNanos = budget.reserve(10);
+      }
+      nowNanos += WINDOW.toNanos();
+      budget.recordLiveCommit(nowNanos - liveLatency.toNanos());
+    }
+  }
+}
