@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
     description = "Run shipments on three local sites, kill the active one, and check the results.")
 public final class DemoCommand implements Callable<Integer> {
   @Option(names = "--shipments", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-  private int shipmentCount = 240;
+  private int shipmentCount = 210;
 
   @Option(
       names = "--dir",

@@ -54,6 +54,8 @@ public final class Demo {
             .setBasePort(basePort)
             .setRoundTrips(Duration.ofMillis(40), Duration.ofMillis(150))
             .addJvmOptions(ClusterOptions.SHORT_RUN_JVM_OPTIONS)
+            // Fewer wake-ups and fsyncs, because nine nodes may share two cores.
+            .addSettings(Map.of("resources.min-loop-cycle", "3ms"))
             .build();
     try (LocalCluster cluster =
         LocalCluster.create(directory, options, LocalCluster.Lifetime.THIS_PROCESS)) {
