@@ -6,6 +6,8 @@ enum FaultKind {
   FORCED_FAILOVER(3),
   /** Holds the active site's replication, then forces a failover, which strands transitions. */
   STRANDING_FAILOVER(6),
+  /** Stalls the active site's disks and forces a failover, so that commits outlast the lease. */
+  STALLED_FAILOVER(2),
   KILL_NODE(3),
   CUT_NODE_POWER(2),
   /** Cuts the power inside one of the node's next syncs. */

@@ -2,23 +2,19 @@ package dev.anabranch.testkit.simulation;
 
 import com.google.common.collect.Comparators;
 import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.testkit.simulation.environment.NetworkFault;
 import dev.anabranch.testkit.simulation.environment.Route;
 import dev.anabranch.testkit.simulation.environment.Scheduler;
 import dev.anabranch.testkit.simulation.environment.VirtualClock;
 import dev.anabranch.testkit.simulation.environment.VirtualMachine;
 import dev.anabranch.testkit.simulation.environment.VirtualNetwork;
-import dev.anabranch.testkit.simulation.ledger.StoredTransition;
-import dev.anabranch.testkit.simulation.ledger.WorkflowTree;
 import dev.anabranch.testkit.simulation.scenario.Scenario;
 import dev.anabranch.testkit.simulation.scenario.SimulatedNode;
 import dev.anabranch.testkit.simulation.scenario.SimulatedSite;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -31,7 +27,8 @@ final class FaultSchedule {
   private static final int MAX_DRIFT_PARTS_PER_MILLION = 40_000;
 
   private static final Duration MAX_CLOCK_SHIFT = Duration.ofMinutes(3);
-  private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration MAX_TRIGGER_DELAY = Duration.ofMillis(10);
+  private static final Duration TRIGGER_TIMEOUT = Duration.ofMillis(500);
 
   private final Scenario scenario;
   private final Scheduler scheduler;
@@ -41,6 +38,7 @@ final class FaultSchedule {
   private final Coverage coverage;
   private final SplittableRandom random;
   private final DiskFaults diskFaults;
+  private final FailoverFaults failovers;
   private final MemberChanges memberChanges;
   private final WeightedChoice<FaultKind> kinds;
   private final int meanIntervalMillis;
@@ -58,6 +56,7 @@ final class FaultSchedule {
     this.random = scheduler.splitRandom();
     this.diskFaults = new DiskFaults(scenario, this::scheduleAction, coverage);
     this.memberChanges = new MemberChanges(scheduler, diskFaults, coverage);
+    this.failovers = new FailoverFaults(scenario, workers, this::scheduleAction);
     double enabledFraction = random.nextDouble(0.2, 0.8);
     this.kinds =
         new WeightedChoice<>(
@@ -104,12 +103,26 @@ final class FaultSchedule {
     if (imageDelay.plus(DiskFaults.WITNESS_PERIOD).compareTo(delay) < 0) {
       scheduleAction(imageDelay, diskFaults::copyImages);
     }
-    scheduleAction(
-        delay,
+    scheduleAction(delay, this::triggerFault);
+  }
+
+  /** Most faults closely follow a commit, where replies and further proposals are in flight. */
+  private void triggerFault() {
+    Runnable injection =
         () -> {
           injectFault(kinds.drawItem(), drawSite(), drawDuration());
           scheduleNextFault();
-        });
+        };
+    if (random.nextInt(3) == 0) {
+      injection.run();
+      return;
+    }
+    Duration delay =
+        Duration.ofNanos(random.nextBoolean() ? 0 : random.nextLong(MAX_TRIGGER_DELAY.toNanos()));
+    CompletableFuture<Boolean> trigger = new CompletableFuture<>();
+    trigger.thenRun(() -> scheduleAction(delay, injection));
+    scenario.runAfterNextCommit(() -> trigger.complete(true));
+    scheduleAction(TRIGGER_TIMEOUT, () -> trigger.complete(true));
   }
 
   private void injectFault(FaultKind kind, SimulatedSite site, Duration duration) {
@@ -118,9 +131,10 @@ final class FaultSchedule {
     scheduler.getLog().logAction("%s at %s for %s".formatted(kind, node.getNodeId(), duration));
     coverage.addCount("fault." + Coverage.formatName(kind), 1);
     switch (kind) {
-      case GRACEFUL_FAILOVER -> requestFailover(drawNamespace(), false);
-      case FORCED_FAILOVER -> requestFailover(drawNamespace(), true);
-      case STRANDING_FAILOVER -> strandTransitions(drawNamespace(), duration);
+      case GRACEFUL_FAILOVER -> failovers.requestFailover(drawNamespace(), false);
+      case FORCED_FAILOVER -> failovers.requestFailover(drawNamespace(), true);
+      case STRANDING_FAILOVER -> failovers.strandTransitions(drawNamespace(), duration);
+      case STALLED_FAILOVER -> failovers.stallActiveSite(drawNamespace());
       case KILL_NODE -> stopNodes(List.of(node), VirtualMachine::killProcess, duration);
       case CUT_NODE_POWER -> stopNodes(List.of(node), VirtualMachine::cutPower, duration);
       case TEAR_WRITE -> diskFaults.tearWrite(node, duration);
@@ -158,35 +172,6 @@ final class FaultSchedule {
       case KILL_WORKER -> workers.replaceWorker();
       case MOVE_WORKER -> workers.moveWorker(site);
     }
-  }
-
-  private void strandTransitions(String namespace, Duration duration) {
-    SimulatedSite source = findActiveSite(namespace);
-    Predicate<Route> routes =
-        Route.matchReplication().and(route -> route.source().site().equals(source.getName()));
-    Duration lag = Duration.ofMillis(random.nextInt(200, 4000));
-    NetworkFault fault =
-        random.nextBoolean() ? network.holdFrames(routes) : network.cutRoutes(routes);
-    healLater(fault, lag.plusSeconds(6).plus(duration));
-    scheduleAction(lag, () -> requestFailover(namespace, true));
-  }
-
-  private void requestFailover(String namespace, boolean isForced) {
-    List<SimulatedSite> targets = new ArrayList<>(scenario.getSites());
-    if (targets.size() > 1) {
-      targets.remove(findActiveSite(namespace));
-    }
-    String target = WeightedChoice.drawUniformly(random, targets).getName();
-    scheduler
-        .getLog()
-        .logAction("failover of %s to %s, forced: %s".formatted(namespace, target, isForced));
-    WeightedChoice.drawUniformly(random, scenario.getSites())
-        .getClient()
-        .getChannel()
-        .call(
-            AdminServiceGrpc.getFailoverNamespaceMethod(),
-            scenario.getContext(namespace).requests().createFailover(target, isForced),
-            FAILOVER_TIMEOUT);
   }
 
   private void stopNodes(
@@ -228,23 +213,13 @@ final class FaultSchedule {
         });
   }
 
-  /** Returns the site that wrote the highest failover version of {@code namespace}. */
-  private SimulatedSite findActiveSite(String namespace) {
-    return scenario.getLedger().getTrees().stream()
-        .filter(tree -> tree.getWorkflowId().startsWith(namespace))
-        .map(WorkflowTree::getWinningTip)
-        .max(Comparator.comparingLong(StoredTransition::getVersion))
-        .map(tip -> scenario.getSite(tip.getOriginSite()))
-        .orElse(scenario.getSites().getFirst());
-  }
-
   private String drawNamespace() {
     return WeightedChoice.drawUniformly(random, namespaces);
   }
 
   private SimulatedSite drawSite() {
     return random.nextBoolean()
-        ? findActiveSite(drawNamespace())
+        ? failovers.findActiveSite(drawNamespace())
         : WeightedChoice.drawUniformly(random, scenario.getSites());
   }
 

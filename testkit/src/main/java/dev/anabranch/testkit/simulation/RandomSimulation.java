@@ -59,7 +59,9 @@ public final class RandomSimulation {
   }
 
   private void runPhases() {
-    Scenario scenario = startScenario();
+    ScenarioOptions options =
+        DeploymentGenerator.generateOptions(random).withSeed(scheduler.getSeed());
+    Scenario scenario = startScenario(options);
     WorkerPool workers = new WorkerPool(scenario, namespaces);
     List<Workload> workloads =
         namespaces.stream().map(namespace -> new Workload(scenario, namespace)).toList();
@@ -70,6 +72,10 @@ public final class RandomSimulation {
 
     faults.stop();
     workloads.forEach(Workload::stop);
+    if (random.nextInt(3) == 0) {
+      new PartialOutage(scenario, coverage).checkProgress(namespaces, options);
+    }
+    sendAwaitedSignals(scenario);
     do {
       awaitProgress(scenario);
       scenario.finish();
@@ -84,9 +90,7 @@ public final class RandomSimulation {
     }
   }
 
-  private Scenario startScenario() {
-    ScenarioOptions options =
-        DeploymentGenerator.generateOptions(random).withSeed(scheduler.getSeed());
+  private Scenario startScenario(ScenarioOptions options) {
     getLog().logAction(options.toString().replace('\n', ' '));
     for (String firstSite : options.sites()) {
       for (String secondSite : options.sites()) {
@@ -103,23 +107,18 @@ public final class RandomSimulation {
     return scenario;
   }
 
-  /**
-   * Waits until every workflow has closed. It signals only the runs whose script waits for a
-   * signal, because a signal would also revive a run whose task or timer was lost.
-   */
   private void awaitProgress(Scenario scenario) {
-    long deadlineNanos = scheduler.getNowNanos() + PROGRESS_TIMEOUT.toNanos();
-    for (List<WorkflowTree> trees = findOpenTrees(scenario);
-        !trees.isEmpty();
-        trees = findOpenTrees(scenario)) {
-      if (scheduler.getNowNanos() > deadlineNanos) {
-        throw scenario.createFailure(
-            "Progress: %s is still open %s after healing"
-                .formatted(trees.getFirst().getWorkflowId(), PROGRESS_TIMEOUT));
-      }
-      trees.forEach(tree -> sendAwaitedSignal(scenario, tree));
-      scenario.runFor(SIGNAL_INTERVAL);
+    if (!scenario.tryWaitUntil(PROGRESS_TIMEOUT, () -> findOpenTrees(scenario).isEmpty())) {
+      throw scenario.createFailure(
+          "Progress: %s is still open %s after healing"
+              .formatted(findOpenTrees(scenario).getFirst().getWorkflowId(), PROGRESS_TIMEOUT));
     }
+  }
+
+  /** Signals only the runs whose script waits for it: a signal would hide a lost task or timer. */
+  private void sendAwaitedSignals(Scenario scenario) {
+    findOpenTrees(scenario).forEach(tree -> sendAwaitedSignal(scenario, tree));
+    scheduler.schedule(SIGNAL_INTERVAL, () -> sendAwaitedSignals(scenario));
   }
 
   private void sendAwaitedSignal(Scenario scenario, WorkflowTree tree) {

@@ -38,6 +38,16 @@ final class WorkerPool {
     startMissingWorkers();
   }
 
+  void swapWorkers(SimulatedSite firstSite, SimulatedSite secondSite) {
+    for (Member member : members) {
+      if (member.worker().getSite().equals(firstSite.getName())) {
+        member.worker().moveToSite(secondSite.getBalancer());
+      } else if (member.worker().getSite().equals(secondSite.getName())) {
+        member.worker().moveToSite(firstSite.getBalancer());
+      }
+    }
+  }
+
   void endTaskFailures() {
     members.forEach(member -> member.worker().setTaskFailureProbability(0));
   }

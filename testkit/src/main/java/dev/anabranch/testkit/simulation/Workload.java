@@ -42,6 +42,10 @@ import org.jspecify.annotations.Nullable;
 /** Clients at all sites that act on a few workflow IDs, some far busier than others. */
 final class Workload {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(4);
+
+  /** Outlasts a lease. */
+  private static final Duration LONG_ATTEMPT_TIMEOUT = Duration.ofSeconds(15);
+
   private static final int MAX_ATTEMPT_COUNT = 4;
   private static final int SCHEDULE_ACTION_COUNT = 3;
   private static final RetryPolicy RETRY_POLICY =
@@ -197,7 +201,8 @@ final class Workload {
       ApiChannel channel,
       int attemptCount) {
     scheduler.handleOutcome(
-        channel.call(method, request, ATTEMPT_TIMEOUT),
+        channel.call(
+            method, request, random.nextBoolean() ? ATTEMPT_TIMEOUT : LONG_ATTEMPT_TIMEOUT),
         _ -> activeChannel = channel,
         failure -> {
           boolean isRetryable =

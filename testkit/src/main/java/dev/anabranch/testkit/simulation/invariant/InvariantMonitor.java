@@ -12,6 +12,7 @@ import dev.anabranch.testkit.simulation.worker.WorkerListener;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ public final class InvariantMonitor implements WorkerListener {
   private final WinningBranchDispatchInvariant dispatchInvariant;
   private final ElectionSafetyInvariant electionInvariant = new ElectionSafetyInvariant();
   private final List<Invariant> invariants;
+  private final List<Runnable> commitListeners = new ArrayList<>();
 
   public InvariantMonitor(Scheduler scheduler, List<String> sites) {
     this.scheduler = scheduler;
@@ -53,6 +55,11 @@ public final class InvariantMonitor implements WorkerListener {
 
   public TransitionLedger getLedger() {
     return ledger;
+  }
+
+  /** Runs {@code task} outside any node, just after the next transition has committed. */
+  public void runAfterNextCommit(Runnable task) {
+    commitListeners.add(task);
   }
 
   public void observeCall(CallRecord call) {
@@ -106,6 +113,8 @@ public final class InvariantMonitor implements WorkerListener {
     if (isOrigin) {
       scheduler.addToTrace(transition.getTransition().toByteString().hashCode());
       checkAll(invariant -> invariant.observeTransition(transition));
+      commitListeners.forEach(listener -> scheduler.scheduleNanos(0, listener));
+      commitListeners.clear();
     }
   }
 

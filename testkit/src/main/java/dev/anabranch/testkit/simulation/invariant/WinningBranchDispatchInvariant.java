@@ -4,14 +4,19 @@ import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.testkit.simulation.client.CallRecord;
+import dev.anabranch.testkit.simulation.ledger.PartitionRows;
 import dev.anabranch.testkit.simulation.ledger.RunEvent;
 import dev.anabranch.testkit.simulation.ledger.StoredTransition;
 import dev.anabranch.testkit.simulation.ledger.TransitionLedger;
+import dev.anabranch.testkit.simulation.ledger.WorkflowTree;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +48,13 @@ final class WinningBranchDispatchInvariant implements Invariant {
 
   @Override
   public void observeCall(CallRecord call) {
+    if (call.error() == null
+        && call.request() instanceof RespondActivityTaskCompletedRequest completion) {
+      checkCompletion(call, completion.getTaskToken());
+    } else if (call.error() == null
+        && call.request() instanceof RespondWorkflowTaskCompletedRequest completion) {
+      checkCompletion(call, completion.getTaskToken());
+    }
     for (DispatchedTask dispatch : DispatchedTask.extractTasks(call, ledger)) {
       StoredTransition start = dispatch.startTransition();
       verify(
@@ -72,6 +84,23 @@ final class WinningBranchDispatchInvariant implements Invariant {
         dispatch.startTransition(),
         storedEvents.size(),
         history.size());
+  }
+
+  /** An accepted completion extends the branch that started its task. A by-ID token has none. */
+  private void checkCompletion(CallRecord call, ByteString tokenBytes) {
+    TaskToken token = PartitionRows.parseRow(TaskToken.parser(), tokenBytes);
+    WorkflowTree tree = ledger.getTree(token.getWorkflowId());
+    StoredTransition start = tree.findTransition(token.getStartTransitionId());
+    verify(
+        start == null
+            || tree.getTransitions().stream()
+                .anyMatch(
+                    transition ->
+                        transition.getCommitNanos() >= call.startNanos()
+                            && transition.descendsFrom(start)),
+        "%s accepted the completion of a task of %s on another branch",
+        call.site(),
+        start);
   }
 
   private static void checkActivityTask(

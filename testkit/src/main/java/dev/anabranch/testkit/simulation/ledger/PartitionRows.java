@@ -13,6 +13,7 @@ import com.google.protobuf.Parser;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.protocol.consensus.AppliedState;
 import dev.anabranch.server.partition.PartitionTable;
 import java.util.Arrays;
 import java.util.List;
@@ -62,13 +63,16 @@ public final class PartitionRows {
     return checksum.getValue();
   }
 
-  /** Returns the replica's serialized log position, or null if the store has no such replica. */
+  /**
+   * Returns the replica's serialized log position, or null if it is absent or still being copied.
+   */
   public static @Nullable ByteString findAppliedState(KeyValueReader store, int partitionIndex) {
     byte[] value =
         store.get(
             Bytes.concat(
                 new byte[PREFIX_BYTES], Ints.toByteArray(FIRST_PARTITION_PREFIX + partitionIndex)));
-    return value == null ? null : ByteString.copyFrom(value);
+    ByteString state = value == null ? null : ByteString.copyFrom(value);
+    return state == null || parseRow(AppliedState.parser(), state).hasTransfer() ? null : state;
   }
 
   public static <M> M parseRow(Parser<M> parser, ByteString value) {

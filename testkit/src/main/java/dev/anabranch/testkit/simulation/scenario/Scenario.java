@@ -148,6 +148,11 @@ public final class Scenario {
     client.awaitActive();
   }
 
+  /** Runs {@code task} just after the next transition has committed, before any reply to it. */
+  public void runAfterNextCommit(Runnable task) {
+    monitor.runAfterNextCommit(task);
+  }
+
   public void runFor(Duration duration) {
     getScheduler().runFor(duration);
   }

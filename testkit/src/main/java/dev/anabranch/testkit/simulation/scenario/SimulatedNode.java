@@ -2,6 +2,7 @@ package dev.anabranch.testkit.simulation.scenario;
 
 import dev.anabranch.cluster.consensus.ConsensusOptions;
 import dev.anabranch.cluster.consensus.InitialState;
+import dev.anabranch.cluster.consensus.ReplicaStatus;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.node.Node;
@@ -53,6 +54,15 @@ public final class SimulatedNode {
 
   public boolean isReady() {
     return machine.isRunning() && node != null && node.isReady();
+  }
+
+  /** Returns whether the node is gone for good, or runs and has no replica that is recovering. */
+  public boolean hasRecovered() {
+    Node runningNode = findNode();
+    return isDecommissioned
+        || (runningNode != null
+            && runningNode.getReplicaHost().getStatuses().stream()
+                .noneMatch(ReplicaStatus::recovering));
   }
 
   /** Starts a process, unless one is running. */
