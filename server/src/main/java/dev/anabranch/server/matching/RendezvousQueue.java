@@ -1,6 +1,7 @@
 package dev.anabranch.server.matching;
 
 import com.google.common.collect.Comparators;
+import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.matching.AssignTasksResponse;
@@ -170,7 +171,7 @@ final class RendezvousQueue {
     }
   }
 
-  /** Tells every live node that tasks wait here, and repeats that while they do. */
+  /** Tells every node of the site that tasks wait here, and repeats that while they do. */
   private void announceTasks(Duration interval) {
     long expiryNanos = context.getNowNanos() - HINT_LIFETIME.toNanos();
     offerNanosByHint.values().removeIf(offerNanos -> offerNanos - expiryNanos < 0);
@@ -179,14 +180,19 @@ final class RendezvousQueue {
       return;
     }
     CompletableFuture<Boolean> hasPollers = CompletableFuture.completedFuture(false);
-    for (NodeId node : context.topology().getLiveNodes()) {
+    Topology topology = context.topology();
+    List<NodeId> liveNodes = topology.getLiveNodes();
+    // A node that is draining, or wrongly suspected, is not live and can still hold polls.
+    for (NodeId node : topology.getNodes(topology.getLocalNode().site())) {
       CompletableFuture<Boolean> nodeHasPollers =
           context
               .transport()
               .call(
                   node, MatchingMethods.ANNOUNCE_TASKS, key.toProto(), MatchingMethods.CALL_TIMEOUT)
               .handle((response, failure) -> failure == null && response.getHasRecentPoller());
-      hasPollers = hasPollers.thenCombine(nodeHasPollers, Boolean::logicalOr);
+      if (liveNodes.contains(node)) {
+        hasPollers = hasPollers.thenCombine(nodeHasPollers, Boolean::logicalOr);
+      }
     }
     hasPollers.thenAccept(result -> loop.execute(() -> finishAnnouncement(result, interval)));
   }

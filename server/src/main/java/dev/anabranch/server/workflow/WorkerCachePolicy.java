@@ -43,9 +43,9 @@ final class WorkerCachePolicy {
     String stamp = run.getRunId() + "@" + decision.getFailoverVersion();
     NamespaceRecord namespace = directory.findById(decision.getContext().namespaceId());
     List<FailoverRecord> failovers = namespace == null ? List.of() : namespace.getFailoversList();
-    long firstVersion = run.getFirstTransitionId().getFailoverVersion();
     if (stamp.equals(poller.getEvictionStamp())
-        || isLossless(failovers, firstVersion, decision.getFailoverVersion())) {
+        || isLossless(
+            failovers, getEarliestVersion(run, failovers), decision.getFailoverVersion())) {
       return null;
     }
     // Core evicts the run and fails the task when it has neither events nor a query. It does so
@@ -58,6 +58,20 @@ final class WorkerCachePolicy {
             .setAttempt(1)
             .setHistory(History.getDefaultInstance());
     return StartedTasks.forEviction(poller.getClaimId(), stamp, task.build());
+  }
+
+  /**
+   * Returns the earliest version under which a run with this ID can have existed. A child's run ID
+   * is derived from its parent, so a child that was lost in a failover is created again under it.
+   */
+  static long getEarliestVersion(RunState run, List<FailoverRecord> failovers) {
+    boolean hasDerivedId =
+        !run.getOrigin().getParentMessageId().isEmpty()
+            && run.getRunId().equals(Runs.getFirstRunId(run));
+    long firstVersion = run.getFirstTransitionId().getFailoverVersion();
+    return hasDerivedId && !failovers.isEmpty()
+        ? Math.min(firstVersion, failovers.getFirst().getSourceVersion())
+        : firstVersion;
   }
 
   /** Returns whether only graceful failovers lead from {@code firstVersion} to the current one. */

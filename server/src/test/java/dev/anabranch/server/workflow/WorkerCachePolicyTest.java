@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.FailoverState;
+import dev.anabranch.protocol.state.RunState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +39,18 @@ class WorkerCachePolicyTest {
   @Test
   void runThatPredatesTheRecordedFailoversIsSuspect() {
     assertThat(WorkerCachePolicy.isLossless(FAILOVERS, 10, 30)).isFalse();
+  }
+
+  @Test
+  void childCanHaveExistedUnderItsRunIdBeforeAnyRecordedFailover() {
+    RunState.Builder run = RunState.newBuilder().setRunId("child");
+    run.getFirstTransitionIdBuilder().setFailoverVersion(30);
+    run.getStartBuilder().setFirstExecutionRunId("child");
+    assertThat(WorkerCachePolicy.getEarliestVersion(run.build(), FAILOVERS)).isEqualTo(30);
+
+    run.getOriginBuilder().setParentMessageId("child");
+
+    assertThat(WorkerCachePolicy.getEarliestVersion(run.build(), FAILOVERS)).isEqualTo(20);
   }
 
   private static FailoverRecord createFailover(

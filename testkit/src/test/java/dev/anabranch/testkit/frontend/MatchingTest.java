@@ -7,10 +7,13 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.DoubleValue;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.node.NodeRequest;
+import dev.anabranch.protocol.node.NodeServiceGrpc;
 import dev.anabranch.testkit.simulation.client.RequestFactory;
 import dev.anabranch.testkit.simulation.environment.NetworkFault;
 import dev.anabranch.testkit.simulation.scenario.Scenario;
 import dev.anabranch.testkit.simulation.scenario.ScenarioOptions;
+import dev.anabranch.testkit.simulation.scenario.SimulatedNode;
 import dev.anabranch.testkit.simulation.scenario.SimulatedSite;
 import dev.anabranch.testkit.simulation.worker.Step;
 import io.temporal.api.command.v1.Command;
@@ -19,12 +22,14 @@ import io.temporal.api.enums.v1.TaskQueueType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.workflowservice.v1.DescribeTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.ListTaskQueuePartitionsRequest;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,6 +133,36 @@ class MatchingTest {
               .callOnce(WorkflowServiceGrpc.getPollActivityTaskQueueMethod(), poll.build());
       assertThat(task.getActivityId()).isEqualTo("step-" + index);
     }
+  }
+
+  @Test
+  void pollsOnADrainingNodeAreServedByTheNextRendezvousNode() {
+    SimulatedNode replacement = east.addNode();
+    scenario.waitUntil("readiness of the added node", replacement::isReady);
+    List<CompletableFuture<?>> polls = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      polls.add(new ProtocolWorker(scenario, "east", "worker-" + index).startActivityPoll());
+    }
+    scenario.runFor(Duration.ofSeconds(1));
+    var request =
+        ListTaskQueuePartitionsRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskQueue(RequestFactory.TASK_QUEUE);
+    String owner =
+        east.getClient()
+            .call(WorkflowServiceGrpc.getListTaskQueuePartitionsMethod(), request.build())
+            .getActivityTaskQueuePartitions(0)
+            .getOwnerHostName();
+    east.getClient()
+        .call(
+            NodeServiceGrpc.getDrainNodeMethod(),
+            NodeRequest.newBuilder().setName(owner.substring("east/".length())).build());
+    scenario.runFor(Duration.ofSeconds(10));
+
+    scheduleBacklog(1, polls.size());
+    scenario.runFor(Duration.ofSeconds(3));
+
+    assertThat(polls).allSatisfy(poll -> assertThat(poll).isCompleted());
   }
 
   @Test
