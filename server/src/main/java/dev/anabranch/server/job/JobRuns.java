@@ -65,7 +65,8 @@ public final class JobRuns {
 
   private static void startRun(
       Decision decision, JobType type, Job job, SearchAttributes attributes) {
-    StartHandler.start(
+    // Not validated again: the job must go on after one of its search attributes is unregistered.
+    StartHandler.beginChain(
         decision,
         StartWorkflowExecutionRequest.newBuilder()
             .setWorkflowId(decision.getWorkflowId())
