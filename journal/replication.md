@@ -32,8 +32,16 @@ and per standby commit.
 | Option | Keys per commit | Notes |
 | --- | --- | --- |
 | A row per transition, and a watermark row | transitions + 1 | The obvious layout. |
-| Pointers into the history table | 1 | Half the bytes, but catch-up becomes a point read per transition, and deleting a workflow punches holes in the log. |
-| **One row per proposal, with whole entries** | 1 | The last row is the watermark. Catch-up is a scan. Rows are trimmed after 30 s. |
+| One row per proposal, with whole entries | 1 | The last row is the watermark. Catch-up is a scan. Rows are trimmed after 30 s. |
+| **One row per proposal, with references into the history table** | 1 | Half the bytes. Catch-up is a point read per transition, and a purge can remove what a reference names. |
+
+Whole entries came first (72b9c4a and its parents), on the guess that a row which lives for 30 s is
+nearly free. It was not: the copy went through the write-ahead log, the Raft messages, the memtable
+and a flush on every replica, and a short-lived row still reaches level 0. The commit "Store references
+in the origin log" replaced them; journal/step-cost.md has the figures. Live shipping reads a tail in
+memory, so only catch-up pays for the point reads. A purge waits until every peer has the transitions
+that it frees, and a reference that cannot be resolved all the same trims the log, which sends the
+peer a full copy.
 
 ## Why a stream is stored strictly in order
 
