@@ -22,9 +22,11 @@ final class MemberTracker {
   private final NodeClock clock;
   private final String site;
   private final int partitionCount;
-  private final long startNanos;
+
   private final Map<String, Contact> contactsByName = new TreeMap<>();
   private final Map<GroupId, ReportedGroup> reportsByGroup = new TreeMap<>();
+  private long startNanos;
+  private long lastRefreshNanos;
 
   /** The nodes that {@code view} lists as live count as live until they miss their heartbeats. */
   MemberTracker(NodeClock clock, ClusterView view) {
@@ -32,6 +34,7 @@ final class MemberTracker {
     this.site = view.getLocalNode().site();
     this.partitionCount = view.getPartitionCount();
     this.startNanos = clock.getMonotonicNanos();
+    this.lastRefreshNanos = startNanos;
     for (NodeId node : view.getLiveNodes()) {
       contactsByName.put(
           node.name(), new Contact(HeartbeatRequest.getDefaultInstance(), startNanos, startNanos));
@@ -53,6 +56,12 @@ final class MemberTracker {
 
   /** Selects the most recent report of each group among the last heartbeats of the live nodes. */
   void refreshReports() {
+    long nowNanos = clock.getMonotonicNanos();
+    if (nowNanos - lastRefreshNanos > LIVENESS_TIMEOUT.toNanos()) {
+      // This process was paused, so the silence of other nodes says nothing about them.
+      startNanos = nowNanos;
+    }
+    lastRefreshNanos = nowNanos;
     reportsByGroup.clear();
     contactsByName.forEach(
         (name, contact) -> {
@@ -71,7 +80,9 @@ final class MemberTracker {
   }
 
   boolean isLive(String name) {
-    return contactsByName.containsKey(name) && getSilence(name).compareTo(LIVENESS_TIMEOUT) < 0;
+    Contact contact = contactsByName.get(name);
+    return contact != null
+        && clock.getMonotonicNanos() - contact.lastNanos() < LIVENESS_TIMEOUT.toNanos();
   }
 
   /** Returns whether the node is live and is not shutting down. */
@@ -88,11 +99,15 @@ final class MemberTracker {
         && clock.getMonotonicNanos() - contact.liveSinceNanos() >= duration.toNanos();
   }
 
-  /** Returns the time since the node's last heartbeat, or since the session's start. */
+  /** Returns how long this controller has been listening without a heartbeat from the node. */
   Duration getSilence(String name) {
     Contact contact = contactsByName.get(name);
+    long nowNanos = clock.getMonotonicNanos();
+    long listeningNanos = nowNanos - startNanos;
     return Duration.ofNanos(
-        clock.getMonotonicNanos() - (contact == null ? startNanos : contact.lastNanos()));
+        contact == null
+            ? listeningNanos
+            : Math.min(listeningNanos, nowNanos - contact.lastNanos()));
   }
 
   private void addReport(String reporterName, GroupReport report) {

@@ -244,8 +244,11 @@ final class SiteController implements GroupLeader {
 
   /** The commit fails only if the session closes, which ends this controller. */
   private void stageState(SiteState changedState) {
-    SiteState plannedState =
-        changedState.getFounding() ? changedState : SiteStates.updatePlacements(changedState);
+    boolean needsPlan =
+        !changedState.getFounding()
+            && (stagedState.getFounding()
+                || !changedState.getMembersList().equals(stagedState.getMembersList()));
+    SiteState plannedState = needsPlan ? SiteStates.updatePlacements(changedState) : changedState;
     SiteState state = plannedState.toBuilder().setVersion(stagedState.getVersion() + 1).build();
     stagedState = state;
     session.put(STATE_KEY, state.toByteArray());

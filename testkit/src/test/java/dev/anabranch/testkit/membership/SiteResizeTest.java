@@ -21,6 +21,7 @@ import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,20 @@ final class SiteResizeTest {
     waitUntilSettled(
         status -> status.getNodesList().stream().allMatch(node -> node.getReplicaCount() >= 6));
     finishWorkload();
+  }
+
+  @Test
+  void aPauseOfTheWholeSiteMovesNoReplica() {
+    startWorkload(
+        ONE_SITE.withNodesPerSite(5).withConfigValue("membership.dead-node-timeout", "10s"));
+    List<Set<String>> votersBefore = listVoters(waitUntilSettled(_ -> true));
+
+    east.getNodes().forEach(node -> node.getMachine().pauseProcess());
+    scenario.runFor(Duration.ofSeconds(30));
+    east.startNodes();
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(listVoters(waitUntilSettled(_ -> true))).isEqualTo(votersBefore);
   }
 
   @Test
@@ -207,6 +222,12 @@ final class SiteResizeTest {
                 status.getMovingGroupCount() == 0
                     && status.getLeaderlessGroupCount() == 0
                     && condition.test(status));
+  }
+
+  private static List<Set<String>> listVoters(SiteStatus status) {
+    return status.getPartitionsList().stream()
+        .map(partition -> Set.copyOf(partition.getVotersList()))
+        .toList();
   }
 
   private static long countNodes(SiteStatus status, MemberState state) {
