@@ -7,13 +7,10 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.DoubleValue;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.cluster.transport.TrafficClass;
-import dev.anabranch.protocol.node.NodeRequest;
-import dev.anabranch.protocol.node.NodeServiceGrpc;
 import dev.anabranch.testkit.simulation.client.RequestFactory;
 import dev.anabranch.testkit.simulation.environment.NetworkFault;
 import dev.anabranch.testkit.simulation.scenario.Scenario;
 import dev.anabranch.testkit.simulation.scenario.ScenarioOptions;
-import dev.anabranch.testkit.simulation.scenario.SimulatedNode;
 import dev.anabranch.testkit.simulation.scenario.SimulatedSite;
 import dev.anabranch.testkit.simulation.worker.Step;
 import io.temporal.api.command.v1.Command;
@@ -136,11 +133,9 @@ class MatchingTest {
   }
 
   @Test
-  void pollsOnADrainingNodeAreServedByTheNextRendezvousNode() {
-    SimulatedNode replacement = east.addNode();
-    scenario.waitUntil("readiness of the added node", replacement::isReady);
-    List<CompletableFuture<?>> polls = new ArrayList<>();
-    for (int index = 0; index < 40; index++) {
+  void pollsOnASuspectedNodeAreServedByTheNextRendezvousNode() {
+    List<CompletableFuture<PollActivityTaskQueueResponse>> polls = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
       polls.add(new ProtocolWorker(scenario, "east", "worker-" + index).startActivityPoll());
     }
     scenario.runFor(Duration.ofSeconds(1));
@@ -153,16 +148,20 @@ class MatchingTest {
             .call(WorkflowServiceGrpc.getListTaskQueuePartitionsMethod(), request.build())
             .getActivityTaskQueuePartitions(0)
             .getOwnerHostName();
-    east.getClient()
-        .call(
-            NodeServiceGrpc.getDrainNodeMethod(),
-            NodeRequest.newBuilder().setName(owner.substring("east/".length())).build());
+    scenario
+        .getNetwork()
+        .cutRoutes(
+            route ->
+                route.trafficClass() == TrafficClass.CONTROL
+                    && route.source().toString().equals(owner));
     scenario.runFor(Duration.ofSeconds(10));
 
     scheduleBacklog(1, polls.size());
     scenario.runFor(Duration.ofSeconds(3));
 
-    assertThat(polls).allSatisfy(poll -> assertThat(poll).isCompleted());
+    assertThat(polls)
+        .allSatisfy(
+            poll -> assertThat(poll).isCompletedWithValueMatching(task -> task.getAttempt() == 1));
   }
 
   @Test
