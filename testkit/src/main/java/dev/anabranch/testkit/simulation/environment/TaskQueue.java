@@ -16,6 +16,9 @@ import java.util.SplittableRandom;
 final class TaskQueue implements EventLoop {
   private static final int MEAN_TASKS_PER_EVENT = 6;
 
+  /** A task is charged for all its syncs at once, so the end of a disk fault cannot shorten it. */
+  private static final long MAX_BLOCKED_NANOS = Duration.ofSeconds(15).toNanos();
+
   private final String name;
   private final VirtualProcess process;
   private final Scheduler scheduler;
@@ -66,7 +69,7 @@ final class TaskQueue implements EventLoop {
   }
 
   void addBlockedTime(long durationNanos) {
-    blockedNanos += durationNanos;
+    blockedNanos = Math.min(blockedNanos + durationNanos, MAX_BLOCKED_NANOS);
   }
 
   void scheduleDrain() {

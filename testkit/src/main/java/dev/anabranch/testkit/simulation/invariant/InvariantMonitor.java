@@ -130,6 +130,8 @@ public final class InvariantMonitor implements WorkerListener {
     } catch (VerifyException violation) {
       scheduler.reportFailure(
           appendTrees(checker.getClass().getSimpleName() + ": " + violation.getMessage()), null);
+    } catch (RuntimeException exception) {
+      scheduler.reportFailure(checker.getClass().getSimpleName() + ": " + exception, exception);
     }
   }
 }

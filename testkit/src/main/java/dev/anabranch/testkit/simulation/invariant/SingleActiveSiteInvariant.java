@@ -2,6 +2,8 @@ package dev.anabranch.testkit.simulation.invariant;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.testkit.simulation.client.CallRecord;
@@ -32,8 +34,9 @@ final class SingleActiveSiteInvariant implements Invariant {
   private final Map<String, NavigableMap<Long, StoredTransition>> firstTransitions =
       new HashMap<>();
 
-  /** The latest transition that holds each signal payload, activity result or start request ID. */
-  private final Map<String, StoredTransition> transitionsByWrite = new HashMap<>();
+  /** The transitions that hold each signal payload, activity result or start request ID. */
+  private final ListMultimap<String, StoredTransition> transitionsByWrite =
+      MultimapBuilder.hashKeys().arrayListValues().build();
 
   SingleActiveSiteInvariant(TransitionLedger ledger, List<String> sites) {
     this.ledger = ledger;
@@ -80,13 +83,18 @@ final class SingleActiveSiteInvariant implements Invariant {
               TextPayloads.decodeText(step.getResult());
           default -> "";
         };
-    StoredTransition transition = write.isEmpty() ? null : transitionsByWrite.get(write);
-    // A successor that has received the transition can acknowledge a relayed retry as a duplicate.
-    if (transition != null
-        && transition.getCommitNanos() >= call.startNanos()
-        && sites.stream().filter(transition::isStoredAt).toList().equals(List.of(call.site()))) {
-      checkNoSuccessor(transition, call, "acknowledged");
+    List<StoredTransition> transitions =
+        write.isEmpty() ? List.of() : transitionsByWrite.get(write);
+    // Any other site that has the write can acknowledge a relayed call as a duplicate.
+    if (!transitions.isEmpty()
+        && transitions.stream().allMatch(transition -> isLocalResult(transition, call))) {
+      checkNoSuccessor(transitions.getLast(), call, "acknowledged");
     }
+  }
+
+  private boolean isLocalResult(StoredTransition transition, CallRecord call) {
+    return transition.getCommitNanos() >= call.startNanos()
+        && sites.stream().filter(transition::isStoredAt).toList().equals(List.of(call.site()));
   }
 
   private void checkNoSuccessor(StoredTransition transition, CallRecord call, String action) {
