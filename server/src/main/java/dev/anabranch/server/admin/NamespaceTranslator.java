@@ -1,6 +1,7 @@
 package dev.anabranch.server.admin;
 
 import com.google.rpc.Code;
+import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.FailoverState;
@@ -25,7 +26,6 @@ import java.util.List;
 
 /** Converts between Temporal's namespace messages and namespace records. A cluster is a site. */
 final class NamespaceTranslator {
-  private static final long MAX_PAYLOAD_BYTES = 2 * 1024 * 1024;
 
   private NamespaceTranslator() {}
 
@@ -131,8 +131,8 @@ final class NamespaceTranslator {
                 .setWorkerHeartbeats(true))
         .setLimits(
             NamespaceInfo.Limits.newBuilder()
-                .setBlobSizeLimitError(MAX_PAYLOAD_BYTES)
-                .setMemoSizeLimitError(MAX_PAYLOAD_BYTES));
+                .setBlobSizeLimitError(WorkflowLimits.DEFAULTS.maxPayloadBytes())
+                .setMemoSizeLimitError(WorkflowLimits.DEFAULTS.maxPayloadBytes()));
   }
 
   private static NamespaceConfig.Builder createConfig(NamespaceSettings settings) {
