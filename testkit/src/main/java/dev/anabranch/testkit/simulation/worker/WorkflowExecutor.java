@@ -103,7 +103,7 @@ final class WorkflowExecutor {
               if (!applyEvents(task, run, events)) {
                 failTask(task, releaseRun);
               } else if (task.hasQuery()) {
-                answerQuery(task, run, releaseRun);
+                answerQuery(task, run, run.equals(cachedRun), releaseRun);
               } else if (random.nextDouble() < taskFailureProbability) {
                 failTask(task, releaseRun);
               } else {
@@ -196,15 +196,15 @@ final class WorkflowExecutor {
     return request.build();
   }
 
-  /** A query's events do not enter the cache, since they need not end at a workflow task. */
+  /** As in the SDKs, a run that was replayed only for a query does not enter the cache. */
   private void answerQuery(
-      PollWorkflowTaskQueueResponse task, ScriptedRun run, Runnable releaseRun) {
+      PollWorkflowTaskQueueResponse task, ScriptedRun run, boolean wasCached, Runnable releaseRun) {
     var request =
         startQueryReply(task)
             .setCompletedType(QueryResultType.QUERY_RESULT_TYPE_ANSWERED)
             .setQueryResult(run.getResult())
             .build();
-    if (run.getEvents().getLast().hasWorkflowTaskStartedEventAttributes()) {
+    if (wasCached && run.getEvents().getLast().hasWorkflowTaskStartedEventAttributes()) {
       cacheRun(task, run);
     }
     channel.callWithRetries(WorkflowServiceGrpc.getRespondQueryTaskCompletedMethod(), request);

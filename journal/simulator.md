@@ -1,0 +1,101 @@
+# The deterministic simulator
+
+## Problem
+
+The promises concern rare overlaps: a commit that outlasts a lease, a second failover during a
+re-injection, a power cut during a state transfer. A real-process run takes a minute, meets few of
+them, and cannot be repeated. The simulator runs production nodes on one thread from one seed.
+
+## Decisions
+
+**Blocking calls.** Disk calls block, and one thread cannot wait. Running each virtual thread as a
+continuation would be exact, but needs JDK internals. Instead a sync returns at once and charges
+its latency to the calling thread, which delays that thread's next task and whatever the task
+submits afterwards. A power cut can also strike inside a sync, by unwinding the task. Two flaws of
+this model appeared:
+
+- A task is charged for all its syncs at once. With 7 s syncs, one task stayed blocked long after
+  the fault had ended, which looked like stalled replication in up to 20 of 36,000 seeds (500151,
+  504550, 515700). The first guesses were the pacer and a cache eviction livelock, and both were
+  wrong. The charge is now capped at 15 s per task.
+- A direct effect of a blocked task can overtake a task that it submitted earlier. Real threads
+  cannot do that. It let a peer message reach a loop before the recovered replicas did (see below).
+
+**The store** is a treap with path copying. A snapshot, a disk image and the set of states that a
+crash can leave are each a list of references.
+
+**The oracle.** Checking only what clients see misses most violations, because few reads meet the
+right moment. Reusing the server's tree code would share its errors. A ledger therefore watches
+the rows that replicas apply and builds the trees itself, and each response is checked against the
+tips that the site had during the call. The price is knowledge of the key layout. When replicas
+began to apply merged and sorted batches, the order between versions inside a batch was lost, and
+3% of seeds failed falsely until the ledger treated a batch as unordered.
+
+**The final phase signals only runs whose script waits for a signal.** Signalling every open run
+would schedule a new task, and so hide a lost one.
+
+## Can the checks fail?
+
+Each rule was removed in a scratch copy. Seeds ran in order from 1.
+
+| Removed | Caught by | First seed |
+| --- | --- | --- |
+| R1: the lease never expires | `SingleActiveSiteInvariant` | 23 |
+| R1: no lease check between commit and reply, in the partition and in the router | `LateCommitScenarioTest`, through `SingleActiveSiteInvariant` | scripted |
+| R4: reply and dispatch before the commit | `SavedStepInvariant`, `SingleEffectInvariant` | 1 |
+| R4: a token's transition ID is not compared | `WinningBranchDispatchInvariant` | 98 |
+| R5: a transition is stored without its parent | `TransitionLedger` | 2 |
+| R6: only the origin ships its log | `PartialOutage` | 8 |
+| R7: lost inputs are not indexed | `SignalDeliveryInvariant` | 2 |
+| R8: no rollback record | `RollbackReportInvariant` | 1 |
+| R8: page tokens are not pinned | `StableHistoryInvariant` | 24 |
+| Step salvage | `SavedStepInvariant` | 2 |
+| Eviction of worker caches | `WinningBranchDispatchInvariant` | 53 |
+
+This found gaps in the simulator:
+
+- Every seed healed all sites before its final check, so nothing needed R6. A third of the seeds
+  now keep a site down first.
+- Without the token check, 250 seeds passed. A stale result is usually the right result, so the
+  invariant now checks the branch of each accepted completion.
+- Without eviction, 1 seed in 160 failed, since workers rarely moved. With workers that follow
+  failovers, 7 in 250 do.
+- Without the partition's lease check after the commit, 200 seeds and the scripted test pass,
+  because the router checks the lease of a slow reply again.
+
+## Defects found in the server
+
+A seed replays only on the commit that ran it. `regression-seeds.csv` keeps these seeds for their
+deployment shapes and fault mixes.
+
+| Seeds | Commit | Defect |
+| --- | --- | --- |
+| 146 | 2c439db | A child has the same run ID on every branch. Once the winner's run was superseded, the loser's row hid it, and it read as rolled back. |
+| 1170, 200556 | d04d8ea, e2225a4 | For the same reason a run that began after a forced failover could still be cached from another branch. Core workers mixed two branches. |
+| 83, 199, 202092 | d04d8ea (199), e2225a4 | A resent start message started a deleted child again under the same run ID, and its steps ran again. |
+| 517, 649 | d04d8ea, a23f7b5 | A child's result reached a parent that had closed on the losing branch, and was dropped. After the rollback the parent waited for ever. |
+| 526 | d04d8ea | Waiting tasks were announced only to active members, so workers on a draining node never got them. |
+| 399, 537 | a23f7b5 | A retried cancel or update was applied again by the next run. |
+| 94, 273, 5206 | e42498d (5206) | A peer message created an empty replica before the recovered one was added: two leaders in a term, and different rows. It needed the reordering described above, and is now impossible by construction. |
+| 217 | | A restarted voter waited for a lost site, although two witnesses had seen it stop. |
+
+Most of them are in features that connect workflows. None is in the tree, rebuild or re-injection
+of one workflow ID, which a model had checked before any code existed.
+
+## False alarms
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| A task came from a transition older than the poll | The server hands a recovered task to a later poll | The task's branch must win during the call, and a token is delivered once |
+| A signal arrived twice | A client retried after the first run had been deleted | Allowed only for a client's retry after a deletion |
+| The old site acknowledged a late commit (315164) | It had relayed the call, and the new site had its own copy | Applies only if no other site has the write |
+| A query was stale (507034) | The simulated worker cached a replay that the Java SDK discards | The worker follows the SDK |
+| Replicas differed | One was in a state transfer | Such a replica has no log position |
+
+## Cost
+
+The goal was 0.2 s of CPU per seed. It is missed: 1,500 seeds took 0.46 s each on a busy 32-vCPU
+machine, JIT compilation included, for about 35 virtual seconds and 300 transitions. The profile is
+flat. The invariants take 14%, the virtual store 7%, the scheduler 5%, and production code the
+rest. Comparing replicas by checksum instead of by sorted map removed 9%. Shorter runs would be
+cheaper but would rarely hold two failovers, each of which outwaits a 5 s lease.
