@@ -50,6 +50,7 @@ public final class RunRecords {
             record ->
                 record.getFate() == RunFate.RUN_FATE_LOST
                     && !branch.contains(record.getTransitionId()))
+        .filter(record -> !isPurged(record, branch, purgeBoundaryId))
         .findFirst()
         .orElse(null);
   }

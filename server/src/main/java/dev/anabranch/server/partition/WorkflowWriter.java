@@ -85,7 +85,7 @@ public final class WorkflowWriter {
     writeRunRecords(
         entry,
         RunRecords.createRecords(transition.getId(), folded.supersededRuns(), deletedRunIds));
-    removeObsoleteSteps(entry, transition, after);
+    removeCompletedSteps(entry, transition);
     entry.setState(
         after,
         cause == Cause.DECISION
@@ -161,6 +161,16 @@ public final class WorkflowWriter {
     cache.updateSize(entry);
   }
 
+  /** Drops the steps of all runs but the current one. No switch may be able to bring them back. */
+  public void removeStepsOfOtherRuns(WorkflowEntry entry) {
+    for (CompletedStep step : List.copyOf(entry.getSalvageableSteps())) {
+      if (!step.getRunId().equals(entry.getState().getRun().getRunId())) {
+        removeSalvageableStep(entry, step);
+      }
+    }
+    entry.setLastCommit(session.awaitCommit());
+  }
+
   private void writeTransition(WorkflowEntry entry, Transition transition) {
     entry.setTree(entry.getTree().addTransition(transition.getId(), transition.getParentId()));
     if (entry.getHead().getSealed()) {
@@ -204,24 +214,22 @@ public final class WorkflowWriter {
     entry.getStagedInputs().addOccurrence(inputId, occurrence, session.awaitCommit());
   }
 
-  private void removeObsoleteSteps(
-      WorkflowEntry entry, Transition transition, WorkflowState after) {
+  private void removeCompletedSteps(WorkflowEntry entry, Transition transition) {
     if (!entry.hasSalvageableSteps()) {
       return;
     }
-    List<CompletedStep> completedSteps = Transitions.getCompletedSteps(transition);
-    for (CompletedStep step : completedSteps) {
+    for (CompletedStep step : Transitions.getCompletedSteps(transition)) {
       if (step.getReceipt().getSalvaged()) {
         context.getMetrics().salvagedSteps().increment();
       }
+      removeSalvageableStep(entry, step);
     }
-    boolean isSameRun = after.getRun().getRunId().equals(transition.getRunId());
-    for (CompletedStep step :
-        isSameRun ? completedSteps : List.copyOf(entry.getSalvageableSteps())) {
-      long stepKey = step.getReceipt().getStepKey();
-      if (entry.removeSalvageableStep(stepKey)) {
-        session.delete(WorkflowRows.getSalvageableStepKey(entry.getKey(), stepKey));
-      }
+  }
+
+  private void removeSalvageableStep(WorkflowEntry entry, CompletedStep step) {
+    long stepKey = step.getReceipt().getStepKey();
+    if (entry.removeSalvageableStep(stepKey)) {
+      session.delete(WorkflowRows.getSalvageableStepKey(entry.getKey(), stepKey));
     }
   }
 

@@ -127,7 +127,13 @@ final class Rebuild {
     boolean isCurrent = winner.contains(foldedBranch.getTipId());
     boolean hasReadRuns = fold.hasReached(foldedBranch);
     if (isCurrent && hasReadRuns) {
-      arrivals.forEach(fold::addTransition);
+      // A switch since the slice began leaves some of them on a losing branch, and omits one.
+      for (Transition arrival : arrivals) {
+        if (winner.contains(arrival.getId())
+            && TransitionIds.isSame(arrival.getParentId(), fold.getState().getTipId())) {
+          fold.addTransition(arrival);
+        }
+      }
     }
     writeProgress(fold);
     int cost =

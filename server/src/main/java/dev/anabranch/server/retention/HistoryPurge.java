@@ -156,6 +156,9 @@ final class HistoryPurge {
       entry.getHead().setPurgeBoundaryId(boundaryId);
       store.getWriter().writeCheckpoint(key, boundaryState);
       store.getWriter().writeHead(entry);
+      if (boundaryState.getRun().getRunId().equals(entry.getState().getRun().getRunId())) {
+        store.getWriter().removeStepsOfOtherRuns(entry);
+      }
     }
     plan.obsoleteRuns().forEach(record -> session.delete(WorkflowRows.getRunKey(key, record)));
     freesInputs =
