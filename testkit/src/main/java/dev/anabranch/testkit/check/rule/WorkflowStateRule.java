@@ -4,7 +4,7 @@ import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.testkit.check.record.CheckRecord;
 import dev.anabranch.testkit.check.record.FinalRun;
-import dev.anabranch.testkit.check.record.StepInput;
+import dev.anabranch.testkit.check.record.StepText;
 import dev.anabranch.testkit.check.record.TextPayloads;
 import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -18,8 +18,7 @@ import java.util.Set;
 /**
  * Each final history is one that the checked workflow can produce. Event IDs have no gaps, and
  * neither workflow time nor failover version decreases. Each step's input matches the results and
- * signals before it, which a worker with another branch in its cache would get wrong. Each step,
- * timer and child ends at most once, and no timer fires early.
+ * signals before it, which a worker with another branch in its cache would get wrong. Each result comes from an execution with that input. Each step, timer and child ends at most once, and no timer fires early.
  */
 final class WorkflowStateRule implements Rule {
   @Override
@@ -42,7 +41,8 @@ final class WorkflowStateRule implements Rule {
 
   private static final class RunState {
     private final Map<Long, Long> dueMillisByTimerEventId = new HashMap<>();
-    private final Set<Long> pendingEventIds = new HashSet<>();
+    private final Map<Long, String> inputsByPendingEventId = new HashMap<>();
+    private final Set<Long> pendingChildEventIds = new HashSet<>();
     private HistoryEvent previous = HistoryEvent.getDefaultInstance();
     private String previousResult = "";
     private long workflowTimeMillis;
@@ -71,14 +71,15 @@ final class WorkflowStateRule implements Rule {
           yield true;
         }
         case EVENT_TYPE_ACTIVITY_TASK_SCHEDULED -> {
-          pendingEventIds.add(event.getEventId());
-          yield TextPayloads.decodeText(event.getActivityTaskScheduledEventAttributes().getInput())
-              .equals(StepInput.formatInput(stepCount++, previousResult, signalCount));
+          String input = TextPayloads.decodeText(event.getActivityTaskScheduledEventAttributes().getInput());
+          inputsByPendingEventId.put(event.getEventId(), input);
+          yield input.equals(StepText.formatInput(stepCount++, previousResult, signalCount));
         }
         case EVENT_TYPE_ACTIVITY_TASK_COMPLETED -> {
           var completed = event.getActivityTaskCompletedEventAttributes();
           previousResult = TextPayloads.decodeText(completed.getResult());
-          yield pendingEventIds.remove(completed.getScheduledEventId());
+          String input = inputsByPendingEventId.remove(completed.getScheduledEventId());
+          yield input != null && StepText.isResultOf(input, previousResult);
         }
         case EVENT_TYPE_TIMER_STARTED -> {
           var delay = event.getTimerStartedEventAttributes().getStartToFireTimeout();
@@ -92,9 +93,9 @@ final class WorkflowStateRule implements Rule {
           yield dueMillis != null && timeMillis >= dueMillis;
         }
         case EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED ->
-            pendingEventIds.add(event.getEventId());
+            pendingChildEventIds.add(event.getEventId());
         case EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED ->
-            pendingEventIds.remove(
+            pendingChildEventIds.remove(
                 event.getChildWorkflowExecutionCompletedEventAttributes().getInitiatedEventId());
         case EVENT_TYPE_WORKFLOW_TASK_FAILED ->
             event.getWorkflowTaskFailedEventAttributes().getCause()

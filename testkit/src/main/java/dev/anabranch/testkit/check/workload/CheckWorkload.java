@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multiset;
 import dev.anabranch.testkit.check.record.FinalRun;
 import dev.anabranch.testkit.check.record.Observation;
+import dev.anabranch.testkit.check.record.StepText;
 import dev.anabranch.testkit.check.workload.CheckedWorkflow.Parameters;
 import dev.anabranch.testkit.client.Parallel;
 import dev.anabranch.testkit.client.SiteClient;
@@ -33,6 +34,11 @@ public final class CheckWorkload implements AutoCloseable {
   private static final int CONCURRENCY = 32;
   private static final int STEPS_PER_RUN = 12;
   private static final int MAX_STEP_MILLIS = 200;
+
+  /** Slow steps outlast their timeout or a failover, and then report with a stale token. */
+  private static final int MAX_SLOW_STEP_MILLIS = 10_000;
+
+  private static final double SLOW_STEP_SHARE = 0.04;
   private static final int POLLER_COUNT = 4;
 
   private final Recorder recorder = new Recorder();
@@ -243,9 +249,10 @@ public final class CheckWorkload implements AutoCloseable {
   private static final class UniqueResultStep implements CheckedWorkflow.Step {
     @Override
     public String executeStep(String input) {
-      int durationMillis = ThreadLocalRandom.current().nextInt(MAX_STEP_MILLIS);
+      boolean isSlow = ThreadLocalRandom.current().nextDouble() < SLOW_STEP_SHARE;
+      int durationMillis = ThreadLocalRandom.current().nextInt(isSlow ? MAX_SLOW_STEP_MILLIS : MAX_STEP_MILLIS);
       LockSupport.parkNanos(Duration.ofMillis(durationMillis).toNanos());
-      return Long.toHexString(ThreadLocalRandom.current().nextLong());
+      return StepText.formatResult(input, ThreadLocalRandom.current().nextLong());
     }
   }
 }

@@ -1,6 +1,6 @@
 package dev.anabranch.testkit.check.workload;
 
-import dev.anabranch.testkit.check.record.StepInput;
+import dev.anabranch.testkit.check.record.StepText;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.common.RetryOptions;
 import io.temporal.failure.ChildWorkflowFailure;
@@ -28,7 +28,7 @@ public final class CheckedWorkflowRunner implements CheckedWorkflow {
     boolean continuesAsNew = parameters.generation() >= 0;
     String result = "";
     for (int index = 0; index < parameters.stepCount() && !finishRequested; index++) {
-      result = step.executeStep(StepInput.formatInput(index, result, signalCount));
+      result = step.executeStep(StepText.formatInput(index, result, signalCount));
       if (continuesAsNew && index == parameters.stepCount() / 2) {
         runChild(parameters.generation());
       } else if (parameters.pauseMillis() > 0) {

@@ -18,7 +18,7 @@ import dev.anabranch.testkit.check.record.Observation.OpenRun;
 import dev.anabranch.testkit.check.record.Observation.OpenRunList;
 import dev.anabranch.testkit.check.record.Observation.Write;
 import dev.anabranch.testkit.check.record.Observation.WriteKind;
-import dev.anabranch.testkit.check.record.StepInput;
+import dev.anabranch.testkit.check.record.StepText;
 import dev.anabranch.testkit.check.record.TextPayloads;
 import io.temporal.api.enums.v1.EventType;
 import java.util.Arrays;
@@ -191,7 +191,22 @@ class PromiseTest {
     record
         .addFinalEvent(EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDULED)
         .getActivityTaskScheduledEventAttributesBuilder()
-        .setInput(TextPayloads.encodeValue(StepInput.formatInput(2, "lost-result", 1)));
+        .setInput(TextPayloads.encodeValue(StepText.formatInput(2, "lost-result", 1)));
+    assertViolated(Promise.WORKFLOW_STATE);
+  }
+
+  @Test
+  void detectsResultOfAnotherStep() {
+    record
+        .addFinalEvent(EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDULED)
+        .getActivityTaskScheduledEventAttributesBuilder()
+        .setInput(TextPayloads.encodeValue(StepText.formatInput(2, RecordBuilder.SECOND_RESULT, 1)));
+    long scheduledEventId = record.finalEvents.size();
+    record
+        .addFinalEvent(EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED)
+        .getActivityTaskCompletedEventAttributesBuilder()
+        .setScheduledEventId(scheduledEventId)
+        .setResult(TextPayloads.encodeValue(StepText.formatResult("another input", 3)));
     assertViolated(Promise.WORKFLOW_STATE);
   }
 

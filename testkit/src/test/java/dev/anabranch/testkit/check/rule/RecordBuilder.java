@@ -30,7 +30,7 @@ import dev.anabranch.testkit.check.record.Observation.Write;
 import dev.anabranch.testkit.check.record.Observation.WriteKind;
 import dev.anabranch.testkit.check.record.PublishedReports;
 import dev.anabranch.testkit.check.record.PublishedReports.SiteRollback;
-import dev.anabranch.testkit.check.record.StepInput;
+import dev.anabranch.testkit.check.record.StepText;
 import dev.anabranch.testkit.check.record.TextPayloads;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -51,9 +51,11 @@ final class RecordBuilder {
   static final String WORKFLOW_ID = "shipment";
   static final String RUN_ID = "run";
   static final long WATERMARK = 7;
+  static final String FIRST_RESULT = StepText.formatResult(StepText.formatInput(0, "", 0), 1);
+  static final String SECOND_RESULT = StepText.formatResult(StepText.formatInput(1, FIRST_RESULT, 0), 2);
 
   final StepDispatch firstStep = createDispatch("east", 1_000, "first", "");
-  final StepDispatch lostStep = createDispatch("east", 3_000, "second", "result-0");
+  final StepDispatch lostStep = createDispatch("east", 3_000, "second", FIRST_RESULT);
   final List<Observation> observations = new ArrayList<>();
   final List<Isolation> isolations = new ArrayList<>();
   final List<HistoryEvent.Builder> finalEvents = new ArrayList<>();
@@ -63,21 +65,21 @@ final class RecordBuilder {
   int eventCountAtWest = Integer.MAX_VALUE;
 
   RecordBuilder() {
-    StepDispatch repeatedStep = createDispatch("west", 11_000, "second", "result-0");
+    StepDispatch repeatedStep = createDispatch("west", 11_000, "second", FIRST_RESULT);
     observations.addAll(
         List.of(
             firstStep,
-            new SavedStep(createCall("east", 1_100), firstStep, "result-0"),
+            new SavedStep(createCall("east", 1_100), firstStep, FIRST_RESULT),
             lostStep,
             new SavedStep(createCall("east", 3_100), lostStep, "lost-result"),
             createSignal("east", 3_500, "stranded"),
             createView("east", 4_000, 1, 2, 3, 40, 50, 60),
             repeatedStep,
-            new SavedStep(createCall("west", 11_100), repeatedStep, "result-1"),
+            new SavedStep(createCall("west", 11_100), repeatedStep, SECOND_RESULT),
             createView("east", 21_000, 1, 2, 3, 4, 5, 6, 7)));
     addFinalEvent(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_STARTED);
-    addFinalStep(firstStep, "result-0");
-    addFinalStep(repeatedStep, "result-1");
+    addFinalStep(firstStep, FIRST_RESULT);
+    addFinalStep(repeatedStep, SECOND_RESULT);
     addFinalSignal("stranded");
   }
 
@@ -87,7 +89,7 @@ final class RecordBuilder {
 
   static StepDispatch createDispatch(
       String site, long millis, String activityId, String previousResult) {
-    String input = StepInput.formatInput(previousResult.isEmpty() ? 0 : 1, previousResult, 0);
+    String input = StepText.formatInput(previousResult.isEmpty() ? 0 : 1, previousResult, 0);
     return new StepDispatch(
         createCall(site, millis), WORKFLOW_ID, RUN_ID, activityId, input, 1, millis, millis);
   }
