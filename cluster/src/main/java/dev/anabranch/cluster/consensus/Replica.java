@@ -171,7 +171,7 @@ final class Replica {
             members.voters(),
             members.learners(),
             replicatedLog.getLaggingMembers(),
-            replicatedLog.isRecovering(),
+            isCatchingUp(),
             getAppliedIndex());
     status = next;
     publishedMembers = members;
@@ -269,6 +269,10 @@ final class Replica {
     }
   }
 
+  private boolean isCatchingUp() {
+    return replicatedLog.isRecovering() || !transfer.isComplete();
+  }
+
   private long getAppliedIndex() {
     return rows.getApplied().getIndex();
   }
@@ -278,7 +282,7 @@ final class Replica {
     return published == null
         || published.term() != log.getCurrentTerm()
         || !Objects.equals(published.leader(), replicatedLog.getLeader())
-        || published.recovering() != replicatedLog.isRecovering()
+        || published.recovering() != isCatchingUp()
         || !log.getMembers().equals(publishedMembers);
   }
 

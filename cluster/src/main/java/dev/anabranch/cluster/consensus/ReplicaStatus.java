@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param leader the leader of {@code term}, if this replica has heard from it recently
  * @param voters empty until a new replica has received the members from its leader
  * @param laggingMembers on the leader, the members that are unreachable, recovering or far behind
- * @param recovering whether the replica has yet to catch up since it started, and so does not vote
+ * @param recovering whether the replica has yet to catch up since it started, or is copying the
+ *     state
  */
 public record ReplicaStatus(
     GroupId group,

@@ -36,23 +36,24 @@ public final class LogScanner {
   private LogScan scanSegments(List<Integer> segments) throws IOException {
     int firstSegment = segments.isEmpty() ? 1 : segments.getFirst();
     long endPosition = LogPosition.create(firstSegment, 0);
-    byte[] content = new byte[0];
+    ByteBuffer content = ByteBuffer.allocate(0);
     for (int segment : segments) {
-      byte[] nextContent = readSegment(segment);
-      OptionalInt previousEndOffset = SegmentFormat.decodeHeader(segment, nextContent);
-      if (previousEndOffset.isEmpty()) {
-        if (segment == segments.getLast() && nextContent.length <= SegmentFormat.HEADER_BYTES) {
-          break;
+      try (DiskFile file = disk.openFile(SegmentFormat.getPath(segment))) {
+        OptionalInt previousEndOffset = SegmentFormat.readHeader(segment, file);
+        if (previousEndOffset.isEmpty()) {
+          if (segment == segments.getLast() && file.getSize() <= SegmentFormat.HEADER_BYTES) {
+            break;
+          }
+          String corruption = "invalid header in " + SegmentFormat.getPath(segment);
+          return new LogScan(firstSegment, endPosition, corruption);
         }
-        String corruption = "invalid header in " + SegmentFormat.getPath(segment);
-        return new LogScan(firstSegment, endPosition, corruption);
+        if (segment != firstSegment
+            && endPosition != LogPosition.create(segment - 1, previousEndOffset.getAsInt())) {
+          String corruption = "missing or invalid records before " + SegmentFormat.getPath(segment);
+          return new LogScan(firstSegment, endPosition, corruption);
+        }
+        content = readContent(file, content);
       }
-      if (segment != firstSegment
-          && endPosition != LogPosition.create(segment - 1, previousEndOffset.getAsInt())) {
-        String corruption = "missing or invalid records before " + SegmentFormat.getPath(segment);
-        return new LogScan(firstSegment, endPosition, corruption);
-      }
-      content = nextContent;
       endPosition = visitRecords(segment, content);
     }
     boolean isCorrupt = containsLaterBatch(content, endPosition);
@@ -62,27 +63,30 @@ public final class LogScanner {
         isCorrupt ? new CorruptLogException(endPosition).getMessage() : null);
   }
 
-  private byte[] readSegment(int segment) throws IOException {
-    try (DiskFile file = disk.openFile(SegmentFormat.getPath(segment))) {
-      byte[] content = new byte[Math.toIntExact(file.getSize())];
-      // A file channel allocates a direct buffer as large as each read.
-      for (int offset = 0; offset < content.length; offset += SegmentWriter.BUFFER_BYTES) {
-        int length = Math.min(SegmentWriter.BUFFER_BYTES, content.length - offset);
-        file.read(offset, ByteBuffer.wrap(content, offset, length));
-      }
-      return content;
+  /**
+   * Reuses {@code spareBuffer} if it is large enough, so that a scan holds one segment in memory.
+   */
+  private static ByteBuffer readContent(DiskFile file, ByteBuffer spareBuffer) throws IOException {
+    int size = Math.toIntExact(file.getSize());
+    ByteBuffer content =
+        size <= spareBuffer.capacity()
+            ? spareBuffer.clear()
+            : ByteBuffer.allocate(size + size / 16);
+    // A file channel allocates a direct buffer as large as each read.
+    for (int offset = 0; offset < size; offset += SegmentWriter.BUFFER_BYTES) {
+      file.read(offset, content.slice(offset, Math.min(SegmentWriter.BUFFER_BYTES, size - offset)));
     }
+    return content.limit(size);
   }
 
   /** Returns the position of the first invalid record. */
-  private long visitRecords(int segment, byte[] content) throws IOException {
-    ByteBuffer buffer = ByteBuffer.wrap(content);
+  private long visitRecords(int segment, ByteBuffer buffer) throws IOException {
     int offset = SegmentFormat.HEADER_BYTES;
     while (true) {
       long position = LogPosition.create(segment, offset);
       RecordHeader header = RecordHeader.decode(buffer, offset, position);
       int payloadOffset = offset + RecordHeader.BYTES;
-      if (header == null || !header.matchesPayload(content, payloadOffset)) {
+      if (header == null || !header.matchesPayload(buffer, payloadOffset)) {
         return position;
       }
       visitor.visit(position, buffer.slice(payloadOffset, header.payloadLength()));
@@ -90,11 +94,10 @@ public final class LogScanner {
     }
   }
 
-  private static boolean containsLaterBatch(byte[] content, long endPosition) {
-    ByteBuffer buffer = ByteBuffer.wrap(content);
+  private static boolean containsLaterBatch(ByteBuffer buffer, long endPosition) {
     int segment = LogPosition.getSegment(endPosition);
     int endOffset = LogPosition.getOffset(endPosition);
-    for (int offset = endOffset + 1; offset < content.length; offset++) {
+    for (int offset = endOffset + 1; offset < buffer.limit(); offset++) {
       RecordHeader header =
           RecordHeader.decode(buffer, offset, LogPosition.create(segment, offset));
       if (header != null && header.batchOffset() > endOffset) {

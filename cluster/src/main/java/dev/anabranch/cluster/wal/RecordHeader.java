@@ -48,9 +48,10 @@ record RecordHeader(int payloadLength, int batchOffset, int payloadChecksum) {
     buffer.putInt(computeHeaderChecksum(position));
   }
 
-  boolean matchesPayload(byte[] bytes, int start) {
-    return bytes.length - start >= payloadLength
-        && computeChecksum(bytes, start, payloadLength) == payloadChecksum;
+  boolean matchesPayload(ByteBuffer buffer, int index) {
+    return buffer.limit() - index >= payloadLength
+        && computeChecksum(buffer.array(), buffer.arrayOffset() + index, payloadLength)
+            == payloadChecksum;
   }
 
   private int computeHeaderChecksum(long position) {

@@ -104,7 +104,7 @@ final class SegmentArchive {
     }
     byte[] payload = new byte[header.payloadLength()];
     file.read((long) offset + RecordHeader.BYTES, ByteBuffer.wrap(payload));
-    if (!header.matchesPayload(payload, 0)) {
+    if (!header.matchesPayload(ByteBuffer.wrap(payload), 0)) {
       throw new CorruptLogException(position);
     }
     return payload;

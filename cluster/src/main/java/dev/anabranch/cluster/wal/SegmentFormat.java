@@ -1,6 +1,7 @@
 package dev.anabranch.cluster.wal;
 
 import dev.anabranch.cluster.storage.Disk;
+import dev.anabranch.cluster.storage.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -53,9 +54,10 @@ final class SegmentFormat {
    *
    * @throws IOException if the header is intact but has an unsupported version
    */
-  static OptionalInt decodeHeader(int segment, byte[] content) throws IOException {
+  static OptionalInt readHeader(int segment, DiskFile file) throws IOException {
+    byte[] content = new byte[HEADER_BYTES];
     ByteBuffer header = ByteBuffer.wrap(content);
-    if (content.length < HEADER_BYTES
+    if (file.read(0, ByteBuffer.wrap(content)) < HEADER_BYTES
         || header.getInt() != MAGIC
         || header.getInt(CHECKSUM_OFFSET) != computeChecksum(content)) {
       return OptionalInt.empty();

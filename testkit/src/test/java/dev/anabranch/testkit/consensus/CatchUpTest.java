@@ -86,6 +86,25 @@ class CatchUpTest {
   }
 
   @Test
+  void resumesWithMemberThatMustCopyStateAfterOtherFollowerDied() {
+    var cluster = ReplicaCluster.startCluster(1, SLOW_TRANSFER, NODES, 1);
+    cluster.getLedger(GROUP).setLoad(Duration.ofMillis(40), VALUE_BYTES);
+    cluster.waitUntilCaughtUp();
+    var cut = cluster.getNetwork().cutRoutes(Route.matchNode(ABSENT));
+    cluster.waitForWrites(600);
+    cluster.getMachine(NODES.get(1)).cutPower();
+    cluster.getScheduler().runFor(Duration.ofSeconds(5));
+    cut.heal();
+    List<Long> initialCounts = cluster.getAcknowledgedCounts();
+    waitForTransferredBytes(cluster, STATE_BYTES / 2);
+    assertThat(cluster.getAcknowledgedCounts()).isEqualTo(initialCounts);
+
+    cluster.waitForWrites(50);
+    cluster.startNode(NODES.get(1));
+    cluster.verifyConvergence();
+  }
+
+  @Test
   void resumesCopyAfterRestartOfBothSides() {
     ReplicaCluster cluster = startClusterAfterLongAbsence();
     cluster.getLedger(GROUP).setWriting(false);

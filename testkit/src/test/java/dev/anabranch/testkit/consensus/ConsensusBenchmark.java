@@ -105,14 +105,12 @@ class ConsensusBenchmark {
               .toList();
       affected.forEach(Ledger::pollLongestPause);
       fault.accept(cluster.getMachine(leader));
-      cluster.getScheduler().runFor(Duration.ofSeconds(15));
-      for (Ledger ledger : affected) {
-        if (leader.equals(ledger.getLastWriter())) {
-          System.out.printf("pause of over 15 s: seed %d, %s%n", seed, ledger.getGroup());
-        } else {
-          pausesNanos.add(ledger.pollLongestPause().toNanos());
-        }
-      }
+      cluster
+          .getScheduler()
+          .runUntil(
+              "new leaders",
+              () -> affected.stream().noneMatch(each -> leader.equals(each.getLastWriter())));
+      affected.forEach(ledger -> pausesNanos.add(ledger.pollLongestPause().toNanos()));
     }
     return pausesNanos;
   }

@@ -4,6 +4,7 @@ import static dev.anabranch.testkit.consensus.ReplicaCluster.SMALL_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.consensus.ReplicaStatus;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.testkit.simulation.environment.Route;
 import dev.anabranch.testkit.simulation.environment.VirtualDisk;
@@ -140,6 +141,23 @@ class OldDiskTest {
     cluster.startNode(FORGETFUL);
 
     assertNoWritesFor(Duration.ofSeconds(30));
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void vouchesForNodeWhoseDiskWasStalledAtPowerCut() {
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+    cluster.getMachine(INTACT).cutPower();
+    cluster.getMachine(FORGETFUL).getDisk().setSyncLatency(Duration.ofMinutes(10));
+    cluster.getScheduler().runFor(WITNESS_WINDOW.multipliedBy(3));
+    NODES.forEach(node -> cluster.getMachine(node).cutPower());
+    cluster.getMachine(FORGETFUL).getDisk().setSyncLatency(Duration.ofMillis(1));
+    cluster.startNode(FORGETFUL);
+    cluster.startNode(BYSTANDER);
+    cluster.getScheduler().runFor(Duration.ofSeconds(7));
+
+    assertThat(cluster.getHost(FORGETFUL).getStatuses()).noneMatch(ReplicaStatus::recovering);
     cluster.startNode(INTACT);
     cluster.verifyConvergence();
   }

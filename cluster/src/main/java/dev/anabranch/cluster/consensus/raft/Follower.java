@@ -98,7 +98,7 @@ final class Follower {
       return false;
     }
     if (request.hasTransferBase()) {
-      state.startRecovery();
+
       replicatedState.startTransfer(request.getTransferBase());
       state.raiseCommitIndex(previousIndex);
       return true;

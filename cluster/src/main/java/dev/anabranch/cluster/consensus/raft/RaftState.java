@@ -17,7 +17,7 @@ final class RaftState {
     this.context = context;
     storage = context.storage();
     commitIndex = context.replicatedState().getApplied().getIndex();
-    startRecovery();
+    recoveryNonce = context.random().nextLong() | 1;
   }
 
   RaftContext getContext() {
@@ -63,10 +63,6 @@ final class RaftState {
   /** Returns the number that identifies this period of recovery, or 0 outside one. */
   long getRecoveryNonce() {
     return recoveryNonce;
-  }
-
-  void startRecovery() {
-    recoveryNonce = context.random().nextLong() | 1;
   }
 
   void finishRecovery() {

@@ -37,6 +37,7 @@ final class Replicator {
   private long generation;
   private boolean isHeartbeatDue = true;
   private boolean hasResponded;
+  private boolean isCopyingState;
   private int silentTicks;
   private @Nullable Admission admission;
 
@@ -74,7 +75,11 @@ final class Replicator {
   }
 
   boolean isCaughtUp(long index) {
-    return hasResponded && isReachable() && admission == null && matchIndex >= index;
+    return hasResponded
+        && isReachable()
+        && admission == null
+        && !isCopyingState
+        && matchIndex >= index;
   }
 
   void requestHeartbeat() {
@@ -109,8 +114,12 @@ final class Replicator {
     hasResponded = true;
     silentTicks = 0;
     trackRecovery(response.getRecoveryNonce());
-    if (admission == null) {
+    isCopyingState = response.hasCommittedEntry();
+    // A member that is copying the state votes as if it had only the committed entries.
+    if (admission == null && !isCopyingState) {
       quorumIndex = Math.max(quorumIndex, response.getMatchIndex());
+    }
+    if (admission == null) {
       quorumRound = Math.max(quorumRound, response.getRound());
     }
     if (admission == null || admission.isGranted()) {

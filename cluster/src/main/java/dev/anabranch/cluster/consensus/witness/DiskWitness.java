@@ -73,6 +73,7 @@ public final class DiskWitness {
   private final Set<NodeId> vouchers = new TreeSet<>();
   private List<NodeId> witnesses = List.of();
   private DiskMark mark;
+  private DiskMark durableMark = DiskMark.getDefaultInstance();
   private boolean isDecided;
   private boolean isSyncRunning;
   private long tickCount;
@@ -152,7 +153,10 @@ public final class DiskWitness {
   private void handleTick(Replicas replicas) {
     witnesses = WitnessSelection.selectWitnesses(transport.getLocalNode(), replicas.getMembers());
     peerNotes.handleTick();
-    if (!isSyncRunning && !(witnesses.isEmpty() && peerNotes.isEmpty())) {
+    if (isSyncRunning) {
+      // A stalled disk must not look like a network cut, which would make the notes lapse.
+      sendDurableMark();
+    } else if (!witnesses.isEmpty() || !peerNotes.isEmpty()) {
       writeMark();
     }
     if (!isDecided) {
@@ -162,15 +166,10 @@ public final class DiskWitness {
   }
 
   private void writeMark() {
-    boolean isRunning = mark.getRunId() == runId;
-    if (isRunning) {
+    if (mark.getRunId() == runId) {
       mark = mark.toBuilder().setSequence(mark.getSequence() + 1).build();
     }
-    MarkReport report =
-        MarkReport.newBuilder()
-            .setMark(mark)
-            .addAllSilentNodes(peerNotes.encodeSilentNodes())
-            .build();
+    DiskMark writtenMark = mark;
     appendState();
     isSyncRunning = true;
     writeAheadLog.sync(
@@ -178,10 +177,20 @@ public final class DiskWitness {
             loop.execute(
                 () -> {
                   isSyncRunning = false;
-                  if (isRunning) {
-                    witnesses.forEach(witness -> transport.send(witness, MARK, report));
-                  }
+                  durableMark = writtenMark;
+                  sendDurableMark();
                 }));
+  }
+
+  private void sendDurableMark() {
+    if (durableMark.getRunId() == runId) {
+      MarkReport report =
+          MarkReport.newBuilder()
+              .setMark(durableMark)
+              .addAllSilentNodes(peerNotes.encodeSilentNodes())
+              .build();
+      witnesses.forEach(witness -> transport.send(witness, MARK, report));
+    }
   }
 
   private void handleMark(NodeId peer, MarkReport report) {

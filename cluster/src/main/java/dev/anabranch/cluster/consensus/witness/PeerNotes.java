@@ -90,7 +90,7 @@ final class PeerNotes {
       last.previousRun = null;
       note.previousRun = last;
     } else if (last != null) {
-      if (mark.getSequence() <= last.mark.getSequence()) {
+      if (mark.getSequence() < last.mark.getSequence()) {
         return false;
       }
       note.previousRun = last.previousRun;
