@@ -91,6 +91,9 @@ public final class ChildCommandHandler {
   private static void enqueueStart(
       Decision decision, String messageId, HistoryEvent initiated, boolean adoptOnly) {
     RunState run = decision.getRun();
+    // The ID of a child that a reset inherits derives from an earlier run, of unknown version.
+    boolean isInherited = initiated.getEventId() <= run.getOrigin().getBaseEventId();
+    long rootVersion = isInherited ? 0 : run.getOrigin().getRootVersion();
     StartWorkflowExecutionRequest.Builder request =
         toStartRequest(run, initiated).setRequestId(messageId);
     Outbox.enqueueMessage(
@@ -103,6 +106,7 @@ public final class ChildCommandHandler {
                 ChildStart.newBuilder()
                     .setRequest(request)
                     .setAdoptOnly(adoptOnly)
+                    .setRootVersion(rootVersion)
                     .setRootExecution(
                         run.getStart().hasRootWorkflowExecution()
                             ? run.getStart().getRootWorkflowExecution()

@@ -6,7 +6,6 @@ import static io.temporal.api.enums.v1.StartChildWorkflowExecutionFailedCause.ST
 
 import dev.anabranch.engine.message.MessageIds;
 import dev.anabranch.engine.message.Outbox;
-import dev.anabranch.engine.run.CloseEvents;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.EventBuffer;
@@ -33,11 +32,13 @@ import org.jspecify.annotations.Nullable;
 public final class ChildResults {
   private ChildResults() {}
 
-  /** Sends the result of the closed current run to its parent, if it ends a child's chain. */
+  /**
+   * Sends the result of the current run, which has ended its chain, to its parent if it has one.
+   */
   public static void reportToParent(Decision decision) {
     RunState run = decision.getRun();
     String startMessageId = run.getOrigin().getParentMessageId();
-    if (startMessageId.isEmpty() || !CloseEvents.getNextRunId(run.getCloseEvent()).isEmpty()) {
+    if (startMessageId.isEmpty()) {
       return;
     }
     Outbox.enqueueMessage(

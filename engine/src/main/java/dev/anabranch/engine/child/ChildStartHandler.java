@@ -49,7 +49,10 @@ public final class ChildStartHandler {
     StartHandler.beginChain(
         decision,
         request,
-        RunStarted.newBuilder().setRunId(message.getId()).setParentMessageId(message.getId()),
+        RunStarted.newBuilder()
+            .setRunId(message.getId())
+            .setParentMessageId(message.getId())
+            .setRootVersion(message.getChildStart().getRootVersion()),
         event,
         TransitionRecord.newBuilder().setInput(receipt));
     WorkflowTaskScheduler.notifyWorkflow(decision);

@@ -25,8 +25,6 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Lineage;
 import dev.anabranch.protocol.transition.RunStarted;
 import dev.anabranch.protocol.transition.TransitionRecord;
-import io.temporal.api.enums.v1.ResetReapplyExcludeType;
-import io.temporal.api.enums.v1.ResetReapplyType;
 import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.failure.v1.ResetWorkflowFailureInfo;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -69,8 +67,9 @@ public final class ResetHandler {
     List<HistoryEvent> skippedEvents =
         new ArrayList<>(base.events().subList(inheritedCount, base.events().size()));
     skippedEvents.addAll(base.laterEvents());
+    RunState previous = decision.getRun();
     if (base.reachesCurrentRun()) {
-      skippedEvents.addAll(decision.getRun().getBufferedEventsList());
+      skippedEvents.addAll(previous.getBufferedEventsList());
     }
     beginRun(
         decision,
@@ -80,6 +79,13 @@ public final class ResetHandler {
         request.getReason());
     reapplyEvents(decision, request, skippedEvents);
     WorkflowTaskScheduler.scheduleTask(decision);
+    if (Runs.isOpen(previous)) {
+      if (base.reachesCurrentRun() && includesUpdates(request)) {
+        UpdateHandler.carryOverReinjectedUpdates(decision, previous);
+      } else {
+        UpdateHandler.refuseReinjectedUpdates(decision, previous);
+      }
+    }
     return decision.getRun().getRunId();
   }
 
@@ -144,6 +150,7 @@ public final class ResetHandler {
                 RunStarted.newBuilder()
                     .setRunId(runId)
                     .setRequestId(requestId)
+                    .setRootVersion(decision.getFailoverVersion())
                     .setLineage(Lineage.newBuilder().setOriginRunId(runId))
                     .setParentMessageId(baseRun.getOrigin().getParentMessageId())
                     .setBaseRunId(baseRun.getRunId())
@@ -197,21 +204,23 @@ public final class ResetHandler {
   /** The reapplied inputs need no new receipts: their IDs are already on this branch. */
   private static void reapplyEvents(
       Decision decision, ResetWorkflowExecutionRequest request, List<HistoryEvent> events) {
-    List<ResetReapplyExcludeType> excludedTypes = request.getResetReapplyExcludeTypesList();
-    ResetReapplyType type = request.getResetReapplyType();
-    boolean includesSignals =
-        type != RESET_REAPPLY_TYPE_NONE
-            && !excludedTypes.contains(RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL);
-    boolean includesUpdates =
-        type != RESET_REAPPLY_TYPE_NONE
-            && type != RESET_REAPPLY_TYPE_SIGNAL
-            && !excludedTypes.contains(RESET_REAPPLY_EXCLUDE_TYPE_UPDATE);
     for (HistoryEvent event : events) {
-      if (includesSignals && event.hasWorkflowExecutionSignaledEventAttributes()) {
+      if (includesSignals(request) && event.hasWorkflowExecutionSignaledEventAttributes()) {
         decision.appendEvent(decision.stampEvent(event.toBuilder()));
-      } else if (includesUpdates) {
+      } else if (includesUpdates(request)) {
         UpdateHandler.reapplyEvent(decision, event);
       }
     }
+  }
+
+  private static boolean includesSignals(ResetWorkflowExecutionRequest request) {
+    return request.getResetReapplyType() != RESET_REAPPLY_TYPE_NONE
+        && !request.getResetReapplyExcludeTypesList().contains(RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL);
+  }
+
+  private static boolean includesUpdates(ResetWorkflowExecutionRequest request) {
+    return request.getResetReapplyType() != RESET_REAPPLY_TYPE_NONE
+        && request.getResetReapplyType() != RESET_REAPPLY_TYPE_SIGNAL
+        && !request.getResetReapplyExcludeTypesList().contains(RESET_REAPPLY_EXCLUDE_TYPE_UPDATE);
   }
 }

@@ -26,7 +26,11 @@ public final class RunCloser {
     List<PendingChild> children = decision.getRun().getChildrenList();
     decision.appendEvent(closeEvent, record);
     ParentClosePolicies.closeChildren(decision, children);
-    ChildResults.reportToParent(decision);
+    RunState run = decision.getRun();
+    if (CloseEvents.getNextRunId(run.getCloseEvent()).isEmpty()) {
+      ChildResults.reportToParent(decision);
+      UpdateHandler.refuseReinjectedUpdates(decision, run);
+    }
   }
 
   public static void closeRun(Decision decision, HistoryEvent.Builder closeEvent) {

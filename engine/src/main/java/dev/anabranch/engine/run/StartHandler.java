@@ -65,7 +65,9 @@ public final class StartHandler {
     beginChain(
         decision,
         request,
-        RunStarted.newBuilder().setRunId(decision.generateUuid()),
+        RunStarted.newBuilder()
+            .setRunId(decision.generateUuid())
+            .setRootVersion(decision.getFailoverVersion()),
         StartRequests.createStartedEvent(decision, request),
         TransitionRecord.newBuilder());
   }

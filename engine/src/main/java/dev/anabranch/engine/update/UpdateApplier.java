@@ -27,7 +27,10 @@ public final class UpdateApplier {
     putUpdate(
         run,
         updateId,
-        update -> update.setRequest(admitted.getRequest()).setReinjected(admitted.getReinjected()));
+        update ->
+            admitted.hasReinjection()
+                ? update.setRequest(admitted.getRequest()).setReinjection(admitted.getReinjection())
+                : update.setRequest(admitted.getRequest()));
   }
 
   public static void applyAdmittedEvent(RunState.Builder run, HistoryEvent event) {
@@ -42,7 +45,12 @@ public final class UpdateApplier {
     putUpdate(
         run,
         event.getWorkflowExecutionUpdateAcceptedEventAttributes().getProtocolInstanceId(),
-        update -> update.clearRequest().clearDelivered().setAcceptedEventId(event.getEventId()));
+        update ->
+            update
+                .clearRequest()
+                .clearDelivered()
+                .clearReinjection()
+                .setAcceptedEventId(event.getEventId()));
   }
 
   public static void applyCompleted(

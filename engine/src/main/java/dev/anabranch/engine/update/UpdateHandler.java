@@ -1,11 +1,13 @@
 package dev.anabranch.engine.update;
 
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 import static io.temporal.api.enums.v1.ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_CONCURRENT_LIMIT;
 
 import com.google.rpc.Code;
 import dev.anabranch.engine.signal.SignalHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Fields;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
@@ -73,7 +75,7 @@ public final class UpdateHandler {
         TransitionRecord.newBuilder()
             .setInput(receipt)
             .setUpdateAdmitted(
-                UpdateAdmitted.newBuilder().setRequest(request).setReinjected(true)));
+                UpdateAdmitted.newBuilder().setRequest(request).setReinjection(receipt)));
     return true;
   }
 
@@ -81,15 +83,43 @@ public final class UpdateHandler {
   public static void carryOverUpdates(Decision decision, RunState previous) {
     for (PendingUpdate update : previous.getUpdatesList()) {
       if (!Updates.isAccepted(update)) {
-        appendAdmission(
-            decision,
-            TransitionRecord.newBuilder()
-                .setUpdateAdmitted(
-                    UpdateAdmitted.newBuilder()
-                        .setRequest(update.getRequest())
-                        .setReinjected(update.getReinjected())));
+        readmitUpdate(decision, update);
       }
     }
+  }
+
+  /**
+   * Moves the re-injected updates of a run that a reset ended, which no event holds, to the new
+   * run.
+   */
+  public static void carryOverReinjectedUpdates(Decision decision, RunState previous) {
+    for (PendingUpdate update : previous.getUpdatesList()) {
+      if (update.hasReinjection() && !Updates.hasUpdate(decision.getRun(), update.getUpdateId())) {
+        readmitUpdate(decision, update);
+      }
+    }
+  }
+
+  /** Records the re-injected updates of {@code closedRun} as refused: no run will receive them. */
+  public static void refuseReinjectedUpdates(Decision decision, RunState closedRun) {
+    closedRun.getUpdatesList().forEach(update -> refuseIfReinjected(decision, update));
+  }
+
+  /** The later record of an input supersedes the one of its admission. */
+  static void refuseIfReinjected(Decision decision, PendingUpdate update) {
+    if (update.hasReinjection()) {
+      decision.appendRecord(
+          TransitionRecord.newBuilder()
+              .setUndeliveredEvent(Updates.toAdmittedEvent(update.getRequest()))
+              .setInput(
+                  update.getReinjection().toBuilder().setDisposition(INPUT_DISPOSITION_REFUSED)));
+    }
+  }
+
+  private static void readmitUpdate(Decision decision, PendingUpdate update) {
+    UpdateAdmitted.Builder admitted = UpdateAdmitted.newBuilder().setRequest(update.getRequest());
+    Fields.copyIfSet(update.getReinjection(), admitted::setReinjection);
+    appendAdmission(decision, TransitionRecord.newBuilder().setUpdateAdmitted(admitted));
   }
 
   /** Writes an Admitted event if {@code event}, which a reset skipped, holds an update request. */

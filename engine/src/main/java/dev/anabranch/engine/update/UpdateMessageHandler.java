@@ -117,7 +117,7 @@ public final class UpdateMessageHandler {
     TransitionRecord.Builder record = TransitionRecord.newBuilder();
     if (!update.getInHistory()) {
       attributes.setAcceptedRequest(update.getRequest());
-      if (!update.getReinjected()) {
+      if (!update.hasReinjection()) {
         RunState run = decision.getRun();
         record.setInput(
             InputIds.createChainReceipt(Updates.getInputId(run, update.getUpdateId()), run));
@@ -137,6 +137,7 @@ public final class UpdateMessageHandler {
                 UpdateRejected.newBuilder()
                     .setUpdateId(update.getUpdateId())
                     .setFailure(decision.getLimits().limitFailure(failure))));
+    UpdateHandler.refuseIfReinjected(decision, update);
   }
 
   private void completeUpdate(PendingUpdate update, Response response) {

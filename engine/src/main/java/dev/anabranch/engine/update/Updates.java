@@ -49,8 +49,7 @@ public final class Updates {
 
   /** Returns whether an update that a losing branch accepted still awaits the worker. */
   public static boolean hasReinjectedUpdate(RunState run) {
-    return run.getUpdatesList().stream()
-        .anyMatch(update -> update.getReinjected() && !isAccepted(update));
+    return run.getUpdatesList().stream().anyMatch(PendingUpdate::hasReinjection);
   }
 
   /** Returns whether the run has used nine tenths of its updates. */

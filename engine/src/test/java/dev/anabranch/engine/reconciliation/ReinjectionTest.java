@@ -5,6 +5,7 @@ import static dev.anabranch.engine.testing.Commands.continueAsNew;
 import static dev.anabranch.engine.testing.Commands.recordMarker;
 import static dev.anabranch.engine.testing.TestBranch.assertFailsWith;
 import static dev.anabranch.engine.testing.UpdateMessages.acceptUpdate;
+import static dev.anabranch.engine.testing.UpdateMessages.rejectUpdate;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
@@ -15,6 +16,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.rpc.Code;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.testing.TestBranch;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.WorkflowInput;
 import org.junit.jupiter.api.Test;
 
 class ReinjectionTest {
@@ -133,5 +136,44 @@ class ReinjectionTest {
     assertThat(winner.completeTask(completeRun("done")).rejection()).hasMessage("UnhandledCommand");
     winner.completeTask(request -> request.addMessages(acceptUpdate("u")));
     assertThat(winner.getInputIds()).isEqualTo(loser.getInputIds());
+  }
+
+  @Test
+  void carriesAReinjectedUpdateAcrossAReset() {
+    TestBranch winner = reinjectUpdate();
+    winner.reset(4);
+
+    assertThat(winner.startTask().response().getMessagesList()).hasSize(1);
+    assertThat(getLastUpdateDisposition(winner)).isEqualTo(INPUT_DISPOSITION_DELIVERED);
+  }
+
+  @Test
+  void recordsAReinjectedUpdateAsRefusedIfNoRunAcceptsIt() {
+    TestBranch rejecting = reinjectUpdate();
+    TestBranch terminated = rejecting.fork();
+    rejecting.completeTask(request -> request.addMessages(rejectUpdate("u")));
+    terminated.terminate();
+
+    assertThat(getLastUpdateDisposition(rejecting)).isEqualTo(INPUT_DISPOSITION_REFUSED);
+    assertThat(getLastUpdateDisposition(terminated)).isEqualTo(INPUT_DISPOSITION_REFUSED);
+  }
+
+  /** Returns a winning branch on which an update of the loser awaits the worker. */
+  private TestBranch reinjectUpdate() {
+    loser.completeTask();
+    TestBranch winner = loser.fork();
+    loser.admitUpdate("u");
+    loser.completeTask(request -> request.addMessages(acceptUpdate("u")));
+    winner.reinjectFrom(loser);
+    return winner;
+  }
+
+  private static InputDisposition getLastUpdateDisposition(TestBranch branch) {
+    return branch.getInputs().stream()
+        .map(WorkflowInput::getReceipt)
+        .filter(receipt -> receipt.getInputId().startsWith("update/"))
+        .toList()
+        .getLast()
+        .getDisposition();
   }
 }

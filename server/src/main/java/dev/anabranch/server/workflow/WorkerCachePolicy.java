@@ -70,7 +70,9 @@ final class WorkerCachePolicy {
             && run.getRunId().equals(Runs.getFirstRunId(run));
     long firstVersion = run.getFirstTransitionId().getFailoverVersion();
     return hasDerivedId && !failovers.isEmpty()
-        ? Math.min(firstVersion, failovers.getFirst().getSourceVersion())
+        ? Math.max(
+            run.getOrigin().getRootVersion(),
+            Math.min(firstVersion, failovers.getFirst().getSourceVersion()))
         : firstVersion;
   }
 

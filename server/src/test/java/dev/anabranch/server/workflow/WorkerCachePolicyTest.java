@@ -51,6 +51,10 @@ class WorkerCachePolicyTest {
     run.getOriginBuilder().setParentMessageId("child");
 
     assertThat(WorkerCachePolicy.getEarliestVersion(run.build(), FAILOVERS)).isEqualTo(20);
+
+    run.getOriginBuilder().setRootVersion(30);
+
+    assertThat(WorkerCachePolicy.getEarliestVersion(run.build(), FAILOVERS)).isEqualTo(30);
   }
 
   private static FailoverRecord createFailover(
