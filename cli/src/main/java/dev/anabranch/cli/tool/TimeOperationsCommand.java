@@ -46,8 +46,7 @@ public final class TimeOperationsCommand implements Callable<Integer> {
   @Option(
       names = "--samples",
       paramLabel = "N",
-      description =
-          "Samples of a small operation. A large one gets a twentieth, and at least 3. Default: ${DEFAULT-VALUE}.")
+      description = "Samples of a small operation. A large one gets 3. Default: ${DEFAULT-VALUE}.")
   private int sampleCount = 100;
 
   @Mixin private OutputOptions output;

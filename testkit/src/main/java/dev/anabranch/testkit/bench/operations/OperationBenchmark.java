@@ -9,8 +9,7 @@ import java.util.function.Consumer;
 
 /** Samples each operation on each server in turn, so that a change of load affects all alike. */
 public final class OperationBenchmark {
-  private static final int LARGE_SAMPLE_DIVISOR = 20;
-  private static final int MIN_LARGE_SAMPLE_COUNT = 3;
+  private static final int LARGE_SAMPLE_COUNT = 3;
   private static final double NANOS_PER_MILLI = 1e6;
 
   private OperationBenchmark() {}
@@ -48,10 +47,7 @@ public final class OperationBenchmark {
   private static List<OperationTiming> timeOperation(
       List<TimedServer> servers, Operation operation, int smallSampleCount) {
     int warmUpCount = operation.isLarge() ? 1 : smallSampleCount;
-    int sampleCount =
-        operation.isLarge()
-            ? Math.max(MIN_LARGE_SAMPLE_COUNT, smallSampleCount / LARGE_SAMPLE_DIVISOR)
-            : smallSampleCount;
+    int sampleCount = operation.isLarge() ? LARGE_SAMPLE_COUNT : smallSampleCount;
     takeSamples(servers, operation, warmUpCount);
     long[][] nanosByServer = takeSamples(servers, operation, sampleCount);
     List<OperationTiming> timings = new ArrayList<>();
