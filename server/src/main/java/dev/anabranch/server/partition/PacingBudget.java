@@ -10,7 +10,8 @@ import java.util.concurrent.atomic.LongAdder;
  * <p>Time is divided into windows. The mean commit latency of live updates in windows without
  * background work is the baseline. After a window with background work, the rate falls if latency
  * exceeded the baseline by a margin, and otherwise rises if the budget delayed any work. It never
- * falls below a minimum, so reconciliation also finishes on an overloaded node.
+ * falls below a minimum. Latency that stays high at the minimum has another cause, and slowly
+ * becomes the baseline, so reconciliation also finishes on an overloaded node.
  */
 final class PacingBudget {
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -21,8 +22,9 @@ final class PacingBudget {
   private static final double DECREASE_FACTOR = 0.7;
   private static final double INCREASE_FACTOR = 1.2;
   private static final double BASELINE_WEIGHT = 0.05;
-  private static final int MIN_RATE_PER_LOOP = 2_000;
-  private static final int INITIAL_RATE_PER_LOOP = 5_000;
+  private static final double BASELINE_WEIGHT_AT_MIN_RATE = 0.005;
+  private static final int MIN_RATE_PER_LOOP = 400;
+  private static final int INITIAL_RATE_PER_LOOP = 1_500;
   private static final int MAX_RATE_PER_LOOP = 500_000;
 
   private final NodeClock clock;
@@ -76,27 +78,30 @@ final class PacingBudget {
     windowEndNanos = nowNanos + WINDOW_NANOS;
     long count = latencyCount.sumThenReset();
     double meanNanos = (double) latencySumNanos.sumThenReset() / Math.max(1, count);
-    // Work below a quarter of the minimum rate cannot be slowed, and is part of the baseline.
-    double idleCost = MIN_RATE_PER_LOOP * loopCount * (WINDOW_NANOS / 1e9) / 4;
+    double minRate = (double) MIN_RATE_PER_LOOP * loopCount;
+    // Work below the minimum rate cannot be slowed, and is part of the baseline.
+    double idleCost = minRate * (WINDOW_NANOS / 1e9);
     if (windowCost < idleCost && nextPermitNanos - nowNanos <= 0) {
-      updateBaseline(count, meanNanos);
+      updateBaseline(count, meanNanos, BASELINE_WEIGHT);
       rate = Math.min(rate, (double) INITIAL_RATE_PER_LOOP * loopCount);
     } else if (baselineNanos > 0 && meanNanos > baselineNanos * MARGIN_FACTOR + MARGIN_NANOS) {
-      rate = Math.max(rate * DECREASE_FACTOR, (double) MIN_RATE_PER_LOOP * loopCount);
+      rate = Math.max(rate * DECREASE_FACTOR, minRate);
+      if (rate == minRate) {
+        updateBaseline(count, meanNanos, BASELINE_WEIGHT_AT_MIN_RATE);
+      }
     } else if (delayedInWindow) {
       rate = Math.min(rate * INCREASE_FACTOR, (double) MAX_RATE_PER_LOOP * loopCount);
     }
     if (baselineNanos == 0) {
-      updateBaseline(count, meanNanos);
+      updateBaseline(count, meanNanos, 1);
     }
     windowCost = 0;
     delayedInWindow = false;
   }
 
-  private void updateBaseline(long count, double meanNanos) {
+  private void updateBaseline(long count, double meanNanos, double weight) {
     if (count > 0) {
-      double weight = baselineNanos == 0 ? 1 : BASELINE_WEIGHT;
-      baselineNanos += weight * (meanNanos - baselineNanos);
+      baselineNanos += (baselineNanos == 0 ? 1 : weight) * (meanNanos - baselineNanos);
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.anabranch.server.replication;
 
 import dev.anabranch.cluster.runtime.ScheduledTask;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.replication.LogEntry;
 import dev.anabranch.protocol.replication.LogSegment;
@@ -43,8 +44,7 @@ final class LogReceiver {
     if (waitingSegments.size() >= MAX_WAITING_SEGMENTS) {
       return respond(ShipResponse.newBuilder());
     }
-    ReceivedSegment received = new ReceivedSegment(segment, parseTransitions(segment));
-    sink.prefetch(log.getNamespaceId(), received.transitions);
+    ReceivedSegment received = new ReceivedSegment(segment);
     waitingSegments.add(received);
     waitingSegments.sort(Comparator.comparingLong(ReceivedSegment::getFirstSequence));
     // In a task of its own, an exception from the sink halts the node instead of failing the call.
@@ -72,10 +72,28 @@ final class LogReceiver {
       }
       if (nextIndex >= received.segment.getEntriesCount()) {
         finish(received, false);
+      } else if (!received.isParsed) {
+        prepareSegment(received);
+        // Live requests run between any two segments of a backlog.
+        session.leader().getLoop().execute(this::storeSegments);
+        return;
       } else {
         storeEntry(received, (int) nextIndex);
       }
     }
+  }
+
+  /** A healed link delivers many copies of a segment at once. Only the one in turn is parsed. */
+  private void prepareSegment(ReceivedSegment received) {
+    try {
+      received.transitions = parseTransitions(received.segment);
+    } catch (ApiException error) {
+      waitingSegments.remove(received);
+      received.outcome.completeExceptionally(error);
+      return;
+    }
+    received.isParsed = true;
+    sink.prefetch(log.getNamespaceId(), received.transitions);
   }
 
   private void storeEntry(ReceivedSegment received, int index) {
@@ -139,12 +157,12 @@ final class LogReceiver {
   /** A segment that waits to be stored. Two senders can deliver equal ones. */
   private static final class ReceivedSegment {
     private final LogSegment segment;
-    private final List<Transition> transitions;
     private final CompletableFuture<ShipResponse.Builder> outcome = new CompletableFuture<>();
+    private List<Transition> transitions = List.of();
+    private boolean isParsed;
 
-    ReceivedSegment(LogSegment segment, List<Transition> transitions) {
+    ReceivedSegment(LogSegment segment) {
       this.segment = segment;
-      this.transitions = transitions;
     }
 
     long getFirstSequence() {

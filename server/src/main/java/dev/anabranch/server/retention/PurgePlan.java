@@ -71,7 +71,9 @@ record PurgePlan(TransitionId boundaryId, List<RunRecord> obsoleteRuns) {
       boolean isPurged =
           TransitionIds.ORDER.compare(record.getTransitionId(), snapshot.purgeBoundaryId()) <= 0;
       if (!isPurged && !deletedRunIds.contains(record.getRun().getRunId())) {
-        limits.add(record.getRun().getFirstTransitionId());
+        // A run that one transition starts and supersedes is not in the state after it.
+        TransitionId firstId = record.getRun().getFirstTransitionId();
+        limits.add(firstId.equals(record.getTransitionId()) ? TransitionIds.NONE : firstId);
       }
     }
     if (snapshot.state().hasRun()) {

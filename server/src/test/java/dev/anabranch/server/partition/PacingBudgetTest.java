@@ -55,6 +55,15 @@ class PacingBudgetTest {
   }
 
   @Test
+  void latencyThatStaysHighAtTheMinimumRateStopsLimitingIt() {
+    runWindows(10, STEADY_LATENCY, false);
+    double initialRate = budget.getRate();
+    runWindows(300, STEADY_LATENCY.multipliedBy(3), true);
+
+    assertThat(budget.getRate()).isGreaterThan(initialRate);
+  }
+
+  @Test
   void latencyWithoutBackgroundWorkBecomesTheBaseline() {
     runWindows(10, STEADY_LATENCY, false);
     runWindows(100, STEADY_LATENCY.multipliedBy(3), false);

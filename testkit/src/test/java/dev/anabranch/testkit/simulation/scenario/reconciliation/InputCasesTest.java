@@ -17,7 +17,6 @@ import dev.anabranch.protocol.admin.ListLateSignalsRequest;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.reconciliation.LateSignal;
 import dev.anabranch.testkit.simulation.client.ApiChannel;
-import dev.anabranch.testkit.simulation.client.RequestFactory;
 import dev.anabranch.testkit.simulation.client.TextPayloads;
 import dev.anabranch.testkit.simulation.environment.NetworkFault;
 import dev.anabranch.testkit.simulation.environment.Scheduler;
@@ -25,7 +24,6 @@ import dev.anabranch.testkit.simulation.scenario.Scenario;
 import dev.anabranch.testkit.simulation.scenario.SimulatedSite;
 import dev.anabranch.testkit.simulation.worker.Step;
 import io.temporal.api.history.v1.HistoryEvent;
-import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,13 +39,7 @@ class InputCasesTest extends ThreeSiteFixture {
   void signalBufferedBehindAWorkflowTaskIsDeliveredOnce() {
     startReplicated(AWAIT_RELEASE);
     east.holdReplication();
-    east.getClient()
-        .callOnce(
-            WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(),
-            PollWorkflowTaskQueueRequest.newBuilder()
-                .setNamespace(Scenario.NAMESPACE)
-                .setTaskQueue(RequestFactory.TASK_QUEUE)
-                .build());
+    pollWorkflowTask(east);
     String buffered = sendSignal(east, "release");
     assertThat(getSignals(east)).isEmpty();
     east.killNodes();

@@ -29,8 +29,6 @@ import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
-import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
-import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -311,16 +309,6 @@ class TaskCasesTest extends ThreeSiteFixture {
                         .setScheduleActivityTaskCommandAttributes(attributes))
                 .build());
     return pollActivityTask(site);
-  }
-
-  private static PollWorkflowTaskQueueResponse pollWorkflowTask(SimulatedSite site) {
-    return site.getClient()
-        .callOnce(
-            WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(),
-            PollWorkflowTaskQueueRequest.newBuilder()
-                .setNamespace(Scenario.NAMESPACE)
-                .setTaskQueue(RequestFactory.TASK_QUEUE)
-                .build());
   }
 
   private static PollActivityTaskQueueResponse pollActivityTask(SimulatedSite site) {

@@ -13,6 +13,7 @@ import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
+import dev.anabranch.testkit.simulation.client.RequestFactory;
 import dev.anabranch.testkit.simulation.client.TextPayloads;
 import dev.anabranch.testkit.simulation.environment.NetworkFault;
 import dev.anabranch.testkit.simulation.environment.Route;
@@ -23,6 +24,9 @@ import dev.anabranch.testkit.simulation.worker.Step;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -126,6 +130,16 @@ abstract class ThreeSiteFixture {
 
   static ReconciliationStatus getStatus(SimulatedSite site) {
     return site.getClient().describeNamespace().getReconciliation();
+  }
+
+  static PollWorkflowTaskQueueResponse pollWorkflowTask(SimulatedSite site) {
+    return site.getClient()
+        .callOnce(
+            WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(),
+            PollWorkflowTaskQueueRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskQueue(RequestFactory.TASK_QUEUE)
+                .build());
   }
 
   static ApiException catchApiException(Runnable call) {
