@@ -14,6 +14,7 @@ import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.run.AnnotationCommandHandler;
 import dev.anabranch.engine.run.StartRequests;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Fields;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Priorities;
@@ -29,6 +30,7 @@ import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.command.v1.StartChildWorkflowExecutionCommandAttributes;
+import io.temporal.api.enums.v1.ParentClosePolicy;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.history.v1.StartChildWorkflowExecutionInitiatedEventAttributes;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
@@ -44,6 +46,10 @@ public final class ChildCommandHandler {
     ExternalCommandHandler.checkTarget(decision, command.getNamespace(), command.getWorkflowId());
     Times.checkNotNegative("WorkflowRunTimeout", command.getWorkflowRunTimeout());
     Times.checkNotNegative("WorkflowTaskTimeout", command.getWorkflowTaskTimeout());
+    if (command.getParentClosePolicy() == ParentClosePolicy.UNRECOGNIZED) {
+      throw Errors.createInvalidArgument(
+          "ParentClosePolicy %d is unknown.", command.getParentClosePolicyValue());
+    }
     RunState run = decision.getRun();
     CommandException.checkPendingCount(
         decision,

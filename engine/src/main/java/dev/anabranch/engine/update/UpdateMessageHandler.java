@@ -9,6 +9,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.task.CommandException;
+import dev.anabranch.protocol.ClientMessages;
 import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -79,11 +80,12 @@ public final class UpdateMessageHandler {
               "update %s wasn't found".formatted(message.getProtocolInstanceId()));
         }
       } else if (body.is(Acceptance.class) && !Updates.isAccepted(update)) {
-        acceptUpdate(update, body.unpack(Acceptance.class));
+        acceptUpdate(update, ClientMessages.parseMessage(Acceptance.parser(), body.getValue()));
       } else if (body.is(Rejection.class) && !Updates.isAccepted(update)) {
-        rejectUpdate(update, body.unpack(Rejection.class).getFailure());
+        rejectUpdate(
+            update, ClientMessages.parseMessage(Rejection.parser(), body.getValue()).getFailure());
       } else if (body.is(Response.class) && Updates.isAccepted(update)) {
-        completeUpdate(update, body.unpack(Response.class));
+        completeUpdate(update, ClientMessages.parseMessage(Response.parser(), body.getValue()));
       } else {
         throw createException(
             "update %s is in no state to receive %s"

@@ -51,6 +51,16 @@ class BetweenWorkflowsTest {
   }
 
   @Test
+  void failsTheTaskForAnUnknownParentClosePolicy() {
+    Command.Builder command = START_CHILD.toBuilder();
+    command.getStartChildWorkflowExecutionCommandAttributesBuilder().setParentClosePolicyValue(99);
+
+    assertThat(parent.completeTask(command.build()).rejection())
+        .hasMessageContaining("ParentClosePolicy 99 is unknown");
+    assertThat(parent.getEventTypes(4)).containsExactly("WorkflowTaskFailed");
+  }
+
+  @Test
   void adoptsAChildWhoseInitiationRolledBack() {
     TestBranch winner = parent.fork();
     parent.completeTask(START_CHILD);

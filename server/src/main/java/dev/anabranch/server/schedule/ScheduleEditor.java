@@ -210,7 +210,7 @@ final class ScheduleEditor {
             .setRequestId(requestId)
             .setAfterMillis(Times.toMillis(backfill.getStartTime()) - 1)
             .setEndMillis(Times.toMillis(backfill.getEndTime()))
-            .setOverlapPolicy(backfill.getOverlapPolicy()));
+            .setOverlapPolicyValue(backfill.getOverlapPolicyValue()));
   }
 
   /** A backfill waits for a short buffer, so that it never causes an action to be dropped. */

@@ -1,9 +1,12 @@
 package dev.anabranch.server.frontend.grpc;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.ClientMessages;
 import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import java.io.IOException;
@@ -38,7 +41,7 @@ sealed interface RequestFrame {
   default <Q> Q parseRequest(Parser<Q> parser) {
     try {
       return switch (this) {
-        case Accepted accepted -> parser.parseFrom(accepted.bytes());
+        case Accepted accepted -> ClientMessages.parseMessage(parser, accepted.bytes());
         case Refused refused -> throw refused.error();
       };
     } catch (InvalidProtocolBufferException failure) {
@@ -50,7 +53,7 @@ sealed interface RequestFrame {
     int sizeBound = stream instanceof KnownLength ? stream.available() : Integer.MAX_VALUE;
     byte[] bytes = stream.readNBytes(Math.min(sizeBound, MAX_REQUEST_BYTES + 1));
     if (bytes.length <= MAX_REQUEST_BYTES) {
-      return new Accepted(bytes);
+      return new Accepted(UnsafeByteOperations.unsafeWrap(bytes));
     }
     long size = bytes.length + stream.transferTo(OutputStream.nullOutputStream());
     // SDKs match the prefix of this message, which is that of grpc-go, and then do not retry.
@@ -64,7 +67,7 @@ sealed interface RequestFrame {
   }
 
   /** A request within the size limit. */
-  record Accepted(byte[] bytes) implements RequestFrame {}
+  record Accepted(ByteString bytes) implements RequestFrame {}
 
   /** A request that is too large or cannot be decompressed. */
   record Refused(ApiException error) implements RequestFrame {}

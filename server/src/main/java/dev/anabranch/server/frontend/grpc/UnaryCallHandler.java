@@ -163,7 +163,8 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
     }
 
     private void sendError(ApiException error) {
-      StatusRuntimeException exception = StatusProto.toStatusRuntimeException(error.getStatus());
+      StatusRuntimeException exception =
+          StatusProto.toStatusRuntimeException(ErrorTrailers.limitStatus(error.getStatus()));
       call.close(exception.getStatus(), exception.getTrailers());
     }
   }

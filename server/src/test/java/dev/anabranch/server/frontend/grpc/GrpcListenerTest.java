@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.ClientMessages;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.ManualClock;
@@ -26,9 +27,12 @@ import io.grpc.protobuf.StatusProto;
 import io.grpc.stub.ClientCalls;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.temporal.api.errordetails.v1.NamespaceNotFoundFailure;
+import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.workflowservice.v1.DescribeNamespaceRequest;
 import io.temporal.api.workflowservice.v1.DescribeNamespaceResponse;
 import io.temporal.api.workflowservice.v1.ListWorkersRequest;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -120,6 +124,44 @@ class GrpcListenerTest {
     assertThat(status.getDescription()).startsWith("Malformed request");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"x", "%", "\0", "\u4e2d", "\ud83d\ude00"})
+  void fitsAnErrorThatQuotesLongInputIntoDefaultTrailers(String character) {
+    dispatcher.register(
+        WorkflowServiceGrpc.getDescribeNamespaceMethod(),
+        (request, context) -> {
+          var detail = NamespaceNotFoundFailure.newBuilder().setNamespace(request.getNamespace());
+          throw new ApiException(Code.NOT_FOUND, request.getNamespace(), detail.build());
+        });
+
+    for (int length : List.of(600, 1_000, 2_000, 2_100, 100_000)) {
+      DescribeNamespaceRequest request = createRequest(character.repeat(length));
+      var failure =
+          assertThrows(StatusRuntimeException.class, () -> stub.describeNamespace(request));
+
+      assertThat(failure.getStatus().getCode()).isEqualTo(Status.Code.NOT_FOUND);
+      assertThat(failure.getStatus().getDescription()).startsWith(character.repeat(100));
+      var detail = StatusProto.fromThrowable(failure).getDetails(0);
+      assertThat(detail.is(NamespaceNotFoundFailure.class)).isTrue();
+    }
+  }
+
+  @Test
+  void refusesAFailureThatIsTooDeepToStore() {
+    dispatcher.register(
+        WorkflowServiceGrpc.getRespondActivityTaskFailedMethod(),
+        (request, context) ->
+            completedFuture(RespondActivityTaskFailedResponse.getDefaultInstance()));
+    var deepest = createNestedFailure(ClientMessages.MAX_NESTING_DEPTH);
+    var tooDeep = createNestedFailure(ClientMessages.MAX_NESTING_DEPTH + 1);
+
+    assertThat(stub.respondActivityTaskFailed(deepest).getFailuresList()).isEmpty();
+    Status status = getFailure(() -> stub.respondActivityTaskFailed(tooDeep));
+
+    assertThat(status.getCode()).isEqualTo(Status.Code.INVALID_ARGUMENT);
+    assertThat(status.getDescription()).contains("levels of nesting");
+  }
+
   @Test
   void reportsCancellationToTheHandler() {
     CompletableFuture<CallContext> receivedContext = new CompletableFuture<>();
@@ -180,6 +222,14 @@ class GrpcListenerTest {
 
   private static DescribeNamespaceRequest createRequest(String namespace) {
     return DescribeNamespaceRequest.newBuilder().setNamespace(namespace).build();
+  }
+
+  private static RespondActivityTaskFailedRequest createNestedFailure(int depth) {
+    Failure failure = Failure.getDefaultInstance();
+    for (int level = 1; level < depth; level++) {
+      failure = Failure.newBuilder().setCause(failure).build();
+    }
+    return RespondActivityTaskFailedRequest.newBuilder().setFailure(failure).build();
   }
 
   private static Status getFailure(Runnable call) {
