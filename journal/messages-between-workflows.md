@@ -44,6 +44,9 @@ The simulator also found that resending a start could create a deleted child aga
 an input at the child, and after a reset it can only adopt. That was not enough: retention frees input IDs, and a start that
 was still being retried outlived them. The child's tombstone now names the start, and the child's result withdraws it.
 
+A confirmed start can also lose later, to another run of the same workflow ID under a higher version. Two sites storing a
+transition does not make it win. Re-injection of the start then sends the parent a Terminated result.
+
 ## A child of the losing branch
 
 Terminating it at the branch switch would break adoption, because the winner may be about to start the same child. The

@@ -21,6 +21,7 @@ import io.temporal.api.common.v1.WorkflowType;
 import io.temporal.api.history.v1.ChildWorkflowExecutionStartedEventAttributes;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.history.v1.StartChildWorkflowExecutionFailedEventAttributes;
+import io.temporal.api.history.v1.WorkflowExecutionStartedEventAttributes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,14 +42,46 @@ public final class ChildResults {
     if (startMessageId.isEmpty()) {
       return;
     }
+    enqueueResult(
+        decision,
+        MessageIds.forChildResult(run),
+        run.getStart(),
+        startMessageId,
+        ChildResultEvents.createResultEvent(decision.getWorkflowId(), run));
+  }
+
+  /** Tells the parent that a child whose start is on a losing branch has been terminated. */
+  public static void reportLostChild(
+      Decision decision, WorkflowExecutionStartedEventAttributes start) {
+    String startMessageId = start.getFirstExecutionRunId();
+    if (startMessageId.equals(decision.getRun().getOrigin().getParentMessageId())) {
+      return;
+    }
+    enqueueResult(
+        decision,
+        MessageIds.forLostChild(startMessageId),
+        start,
+        startMessageId,
+        ChildResultEvents.createTerminatedEvent(
+            start.getParentWorkflowNamespaceId(),
+            start.getParentWorkflowNamespace(),
+            Runs.toExecution(decision.getWorkflowId(), startMessageId),
+            start.getWorkflowType()));
+  }
+
+  private static void enqueueResult(
+      Decision decision,
+      String messageId,
+      WorkflowExecutionStartedEventAttributes start,
+      String startMessageId,
+      HistoryEvent result) {
     Outbox.enqueueMessage(
         decision,
         WorkflowMessage.newBuilder()
-            .setId(MessageIds.forChildResult(run))
-            .setTarget(run.getStart().getParentWorkflowExecution())
+            .setId(messageId)
+            .setTarget(start.getParentWorkflowExecution())
             .setChildMessageId(startMessageId)
-            .setChildResultEvent(
-                ChildResultEvents.createResultEvent(decision.getWorkflowId(), run)));
+            .setChildResultEvent(result));
   }
 
   /** Gives the parent the result if it waits for that child. Returns whether it does. */

@@ -57,4 +57,9 @@ public final class MessageIds {
   public static String forParentClose(String startMessageId) {
     return startMessageId + "/close";
   }
+
+  /** The ID of the message that reports that the start of a child was rolled back. */
+  public static String forLostChild(String startMessageId) {
+    return startMessageId + "/lost";
+  }
 }

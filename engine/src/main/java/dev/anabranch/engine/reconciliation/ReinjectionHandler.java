@@ -105,7 +105,7 @@ public final class ReinjectionHandler {
       return false;
     }
     if (event.hasWorkflowExecutionStartedEventAttributes()) {
-      // The start of a child lost to another run. The parent learns of it by resending the start.
+      ChildResults.reportLostChild(decision, event.getWorkflowExecutionStartedEventAttributes());
       return false;
     }
     if (!receipt.getChildMessageId().isEmpty()) {

@@ -6,6 +6,7 @@ import static dev.anabranch.engine.testing.Commands.continueAsNew;
 import static dev.anabranch.engine.testing.Commands.signalWorkflow;
 import static dev.anabranch.engine.testing.Commands.startChild;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON;
 import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_REQUEST_CANCEL;
 import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE;
@@ -224,5 +225,17 @@ class BetweenWorkflowsTest {
 
     assertThat(parent.getState().getOutboxList()).isEmpty();
     assertThat(child.getState().hasRun()).isFalse();
+  }
+
+  @Test
+  void tellsTheParentWhenTheStartOfItsChildLosesToAnotherRun() {
+    TestBranch rival = child.fork();
+    parent.completeTask(START_CHILD);
+    parent.deliverMessagesTo(child);
+    rival.start(_ -> {});
+
+    assertThat(rival.reinjectFrom(child)).containsExactly(INPUT_DISPOSITION_REFUSED);
+    rival.deliverMessagesTo(parent);
+    assertThat(parent.getEventTypes(8)).containsExactly("ChildWorkflowExecutionTerminated");
   }
 }

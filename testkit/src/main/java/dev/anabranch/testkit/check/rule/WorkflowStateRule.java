@@ -18,7 +18,9 @@ import java.util.Set;
 /**
  * Each final history is one that the checked workflow can produce. Event IDs have no gaps, and
  * neither workflow time nor failover version decreases. Each step's input matches the results and
- * signals before it, which a worker with another branch in its cache would get wrong. Each result comes from an execution with that input. Each step, timer and child ends at most once, and no timer fires early.
+ * signals before it, which a worker with another branch in its cache would get wrong. Each result
+ * comes from an execution with that input. Each step, timer and child ends at most once, and no
+ * timer fires early.
  */
 final class WorkflowStateRule implements Rule {
   @Override
@@ -71,7 +73,8 @@ final class WorkflowStateRule implements Rule {
           yield true;
         }
         case EVENT_TYPE_ACTIVITY_TASK_SCHEDULED -> {
-          String input = TextPayloads.decodeText(event.getActivityTaskScheduledEventAttributes().getInput());
+          String input =
+              TextPayloads.decodeText(event.getActivityTaskScheduledEventAttributes().getInput());
           inputsByPendingEventId.put(event.getEventId(), input);
           yield input.equals(StepText.formatInput(stepCount++, previousResult, signalCount));
         }

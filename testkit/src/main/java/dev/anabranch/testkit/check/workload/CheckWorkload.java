@@ -250,7 +250,8 @@ public final class CheckWorkload implements AutoCloseable {
     @Override
     public String executeStep(String input) {
       boolean isSlow = ThreadLocalRandom.current().nextDouble() < SLOW_STEP_SHARE;
-      int durationMillis = ThreadLocalRandom.current().nextInt(isSlow ? MAX_SLOW_STEP_MILLIS : MAX_STEP_MILLIS);
+      int durationMillis =
+          ThreadLocalRandom.current().nextInt(isSlow ? MAX_SLOW_STEP_MILLIS : MAX_STEP_MILLIS);
       LockSupport.parkNanos(Duration.ofMillis(durationMillis).toNanos());
       return StepText.formatResult(input, ThreadLocalRandom.current().nextLong());
     }

@@ -200,7 +200,8 @@ class PromiseTest {
     record
         .addFinalEvent(EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDULED)
         .getActivityTaskScheduledEventAttributesBuilder()
-        .setInput(TextPayloads.encodeValue(StepText.formatInput(2, RecordBuilder.SECOND_RESULT, 1)));
+        .setInput(
+            TextPayloads.encodeValue(StepText.formatInput(2, RecordBuilder.SECOND_RESULT, 1)));
     long scheduledEventId = record.finalEvents.size();
     record
         .addFinalEvent(EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED)

@@ -52,7 +52,8 @@ final class RecordBuilder {
   static final String RUN_ID = "run";
   static final long WATERMARK = 7;
   static final String FIRST_RESULT = StepText.formatResult(StepText.formatInput(0, "", 0), 1);
-  static final String SECOND_RESULT = StepText.formatResult(StepText.formatInput(1, FIRST_RESULT, 0), 2);
+  static final String SECOND_RESULT =
+      StepText.formatResult(StepText.formatInput(1, FIRST_RESULT, 0), 2);
 
   final StepDispatch firstStep = createDispatch("east", 1_000, "first", "");
   final StepDispatch lostStep = createDispatch("east", 3_000, "second", FIRST_RESULT);
