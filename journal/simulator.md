@@ -78,9 +78,15 @@ deployment shapes and fault mixes.
 | 399, 537 | a23f7b5 | A retried cancel or update was applied again by the next run. |
 | 94, 273, 5206 | e42498d (5206) | A peer message created an empty replica before the recovered one was added: two leaders in a term, and different rows. It needed the reordering described above, and is now impossible by construction. |
 | 217 | | A restarted voter waited for a lost site, although two witnesses had seen it stop. |
+| 523754 | d4fc276 | A rebuild folded buffered transitions of a branch that had lost meanwhile, and quarantined the workflow. |
+| 513962 | d4fc276 | Salvageable steps were dropped when their run was superseded, although a later switch made it current again. |
+| 514311 | d4fc276 | A re-seeded site showed a deleted child as rolled back. |
+| 627854 | e3d6fa2 | A child's start lost to another root of its ID, and was refused without a word to the parent, which waited for ever. |
+| 645139 | e3d6fa2 | A standby listed a deleted run that had started and ended in one transition. |
+| 616036 | e3d6fa2 | After a site's power cut that one node did not survive, no witness vouched for some of the others. |
 
-Most of them are in features that connect workflows. None is in the tree, rebuild or re-injection
-of one workflow ID, which a model had checked before any code existed.
+The frequent ones were in features that connect workflows. Those in the rebuild and salvage of one
+workflow ID appeared about once in 10,000 to 40,000 seeds.
 
 ## False alarms
 

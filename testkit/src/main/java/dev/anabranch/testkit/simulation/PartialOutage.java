@@ -64,6 +64,8 @@ final class PartialOutage {
         .getNetwork()
         .cutRoutes(Route.matchSite(site.getName()).and(Route.matchClass(TrafficClass.REPLICATION)));
     awaitRecovery();
+    // A restart that an earlier fault has scheduled must not end the outage.
+    site.isolate();
     site.cutPower();
     coverage.addCount("outage.site", 1);
   }
