@@ -37,7 +37,9 @@ import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the commands of one workflow task completion to their handlers, in order. */
 final class CommandDispatcher {
@@ -47,6 +49,7 @@ final class CommandDispatcher {
   private final UpdateMessageHandler updateMessages;
   private final List<Long> eagerActivityEventIds = new ArrayList<>();
 
+  private @Nullable Set<String> timerIds;
   private boolean hasClosedRun;
 
   CommandDispatcher(
@@ -99,8 +102,8 @@ final class CommandDispatcher {
       }
       case COMMAND_TYPE_REQUEST_CANCEL_ACTIVITY_TASK ->
           ActivityCommandHandler.requestCancel(context);
-      case COMMAND_TYPE_START_TIMER -> TimerHandler.startTimer(context);
-      case COMMAND_TYPE_CANCEL_TIMER -> TimerHandler.cancelTimer(context);
+      case COMMAND_TYPE_START_TIMER -> TimerHandler.startTimer(context, getTimerIds());
+      case COMMAND_TYPE_CANCEL_TIMER -> TimerHandler.cancelTimer(context, getTimerIds());
       case COMMAND_TYPE_RECORD_MARKER -> AnnotationCommandHandler.recordMarker(context);
       case COMMAND_TYPE_UPSERT_WORKFLOW_SEARCH_ATTRIBUTES ->
           AnnotationCommandHandler.upsertSearchAttributes(context);
@@ -126,6 +129,13 @@ final class CommandDispatcher {
           throw Errors.createInvalidArgument(
               "Unknown command type: %d.", command.getCommandTypeValue());
     }
+  }
+
+  private Set<String> getTimerIds() {
+    if (timerIds == null) {
+      timerIds = TimerHandler.collectTimerIds(decision.getRun());
+    }
+    return timerIds;
   }
 
   /** A run closes only if it has seen every input that was acknowledged to a client. */

@@ -36,7 +36,7 @@ public final class WorkflowTaskCompletionHandler {
   public static WorkflowTaskCompletion complete(
       Decision decision, TaskToken token, RespondWorkflowTaskCompletedRequest request) {
     PendingWorkflowTask task = WorkflowTaskHandler.requireStartedTask(decision, token);
-    decision.getLimits().checkIdLength("Identity", request.getIdentity());
+    checkRequest(request, decision.getLimits());
     int recordCount = decision.getRecordCount();
     try {
       return isDiscardable(decision.getRun(), request)
@@ -45,6 +45,18 @@ public final class WorkflowTaskCompletionHandler {
     } catch (CommandException e) {
       decision.truncateRecords(recordCount);
       return rejectCompletion(decision, task, request, e);
+    }
+  }
+
+  private static void checkRequest(
+      RespondWorkflowTaskCompletedRequest request, WorkflowLimits limits) {
+    limits.checkIdLength("Identity", request.getIdentity());
+    limits.checkIdLength(
+        "StickyTaskQueue", request.getStickyAttributes().getWorkerTaskQueue().getName());
+    if (request.getCommandsCount() > limits.maxHistoryEventCount()) {
+      throw Errors.createInvalidArgument(
+          "Command count exceeds the history limit: %d commands, limit %d.",
+          request.getCommandsCount(), limits.maxHistoryEventCount());
     }
   }
 

@@ -18,13 +18,28 @@ import io.temporal.api.history.v1.TimerCanceledEventAttributes;
 import io.temporal.api.history.v1.TimerFiredEventAttributes;
 import io.temporal.api.history.v1.TimerStartedEventAttributes;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Starts, cancels and fires timers. */
 public final class TimerHandler {
   private TimerHandler() {}
 
-  public static void startTimer(CommandContext context) {
+  /**
+   * Returns the IDs that are in use, as a set that {@link #startTimer} and {@link #cancelTimer}
+   * update. One set serves all commands of a task, which can start tens of thousands of timers.
+   */
+  public static Set<String> collectTimerIds(RunState run) {
+    Set<String> timerIds = new HashSet<>();
+    run.getTimersList().forEach(timer -> timerIds.add(timer.getTimerId()));
+    run.getBufferedEventsList().stream()
+        .filter(HistoryEvent::hasTimerFiredEventAttributes)
+        .forEach(event -> timerIds.add(event.getTimerFiredEventAttributes().getTimerId()));
+    return timerIds;
+  }
+
+  public static void startTimer(CommandContext context, Set<String> timerIds) {
     Decision decision = context.decision();
     var command = context.command().getStartTimerCommandAttributes();
     decision.getLimits().checkRequiredId("TimerId", command.getTimerId());
@@ -33,7 +48,7 @@ public final class TimerHandler {
           "A valid StartToFireTimeout is not set on StartTimerCommand. TimerId=%s",
           command.getTimerId());
     }
-    if (findStartedEventId(decision.getRun(), command.getTimerId()) != 0) {
+    if (!timerIds.add(command.getTimerId())) {
       throw new CommandException(
           WORKFLOW_TASK_FAILED_CAUSE_START_TIMER_DUPLICATE_ID,
           "TimerId %s is in use".formatted(command.getTimerId()));
@@ -48,7 +63,7 @@ public final class TimerHandler {
                     .setWorkflowTaskCompletedEventId(context.completedEventId())));
   }
 
-  public static void cancelTimer(CommandContext context) {
+  public static void cancelTimer(CommandContext context, Set<String> timerIds) {
     Decision decision = context.decision();
     String timerId = context.command().getCancelTimerCommandAttributes().getTimerId();
     decision.getLimits().checkRequiredId("TimerId", timerId);
@@ -56,6 +71,7 @@ public final class TimerHandler {
     if (startedEventId == 0) {
       throw Errors.createInvalidArgument("TimerId %s is not pending.", timerId);
     }
+    timerIds.remove(timerId);
     decision.appendEvent(
         context
             .createEvent(EVENT_TYPE_TIMER_CANCELED)

@@ -1,0 +1,99 @@
+package dev.anabranch.engine.task;
+
+import static dev.anabranch.engine.testing.Commands.cancelTimer;
+import static dev.anabranch.engine.testing.Commands.recordMarker;
+import static dev.anabranch.engine.testing.Commands.startTimer;
+import static dev.anabranch.engine.testing.TestBranch.assertFailsWith;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Any;
+import com.google.rpc.Code;
+import dev.anabranch.engine.state.WorkflowLimits;
+import dev.anabranch.engine.testing.TestBranch;
+import dev.anabranch.engine.testing.UpdateMessages;
+import dev.anabranch.protocol.ClientMessages;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.common.v1.Priority;
+import io.temporal.api.failure.v1.Failure;
+import io.temporal.api.protocol.v1.Message;
+import io.temporal.api.taskqueue.v1.StickyExecutionAttributes;
+import io.temporal.api.update.v1.Outcome;
+import io.temporal.api.update.v1.Response;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Requests within the 4 MiB limit whose effect would be too large, deep or slow to store. */
+class RequestLimitsTest {
+  private static final String LONG_NAME = "x".repeat(100_000);
+
+  private final TestBranch branch = TestBranch.createStarted();
+
+  @Test
+  void refusesAPriorityThatIsTooLargeToInherit() {
+    Priority priority = Priority.newBuilder().setFairnessKey(LONG_NAME).build();
+
+    assertFailsWith(
+        Code.INVALID_ARGUMENT,
+        () -> new TestBranch("parent").start(request -> request.setPriority(priority)));
+  }
+
+  @Test
+  void refusesAStickyQueueNameThatIsTooLongForTaskTokens() {
+    var attributes = StickyExecutionAttributes.newBuilder();
+    attributes.getWorkerTaskQueueBuilder().setName(LONG_NAME);
+
+    assertFailsWith(
+        Code.INVALID_ARGUMENT,
+        () -> branch.completeTask(request -> request.setStickyAttributes(attributes)));
+  }
+
+  @Test
+  void refusesMoreCommandsThanAHistoryCanHold() {
+    int commandCount = WorkflowLimits.DEFAULTS.maxHistoryEventCount() + 1;
+    List<Command> commands = Collections.nCopies(commandCount, recordMarker("note"));
+
+    assertFailsWith(
+        Code.INVALID_ARGUMENT,
+        () -> branch.completeTask(request -> request.addAllCommands(commands)));
+  }
+
+  @Test
+  void failsTheTaskForAnUpdateOutcomeThatIsTooDeepToStore() {
+    Failure failure = Failure.getDefaultInstance();
+    for (int level = 0; level < ClientMessages.MAX_NESTING_DEPTH; level++) {
+      failure = Failure.newBuilder().setCause(failure).build();
+    }
+    var response = Response.newBuilder().setOutcome(Outcome.newBuilder().setFailure(failure));
+    Message acceptance = UpdateMessages.acceptUpdate("reroute");
+    Message completion =
+        UpdateMessages.completeUpdate("reroute").toBuilder()
+            .setBody(Any.pack(response.build()))
+            .build();
+    branch.admitUpdate("reroute");
+
+    WorkflowTaskCompletion result =
+        branch.completeTask(request -> request.addMessages(acceptance).addMessages(completion));
+
+    assertThat(result.rejection()).hasMessageContaining("BadUpdateWorkflowExecutionMessage");
+    assertThat(branch.getEventTypes(1)).doesNotContain("WorkflowExecutionUpdateCompleted");
+  }
+
+  @Test
+  void tracksTimerIdsAcrossTheCommandsOfALargeTask() {
+    List<Command> starts =
+        IntStream.range(0, 20_000).mapToObj(index -> startTimer("t" + index, 1_000)).toList();
+    branch.completeTask(
+        request ->
+            request
+                .addAllCommands(starts)
+                .addCommands(cancelTimer("t0"))
+                .addCommands(startTimer("t0", 1_000)));
+    assertThat(branch.getRun().getTimersCount()).isEqualTo(starts.size());
+    branch.signal("next task");
+
+    assertThat(branch.completeTask(startTimer("t7", 1)).rejection())
+        .hasMessageContaining("TimerId t7 is in use");
+  }
+}
