@@ -1,0 +1,60 @@
+# The black-box checker
+
+## Problem
+
+The simulator sees every transition, but it shares its authors' understanding of the server, and it
+runs no real SDK, socket or thread. A user needs to check the promises without trusting either. The
+checker may therefore use only Temporal's API and the reports that AdminService publishes.
+
+## Options
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How to judge | A general linearizability checker; a rule per promise | Rules. A reported rollback is not linearizable, and is exactly what must be allowed. |
+| Where to record | In workflow and activity code; in a gRPC interceptor | The interceptor. It is below the SDK's retries, and sees dispatches and acknowledgements that user code never does. |
+| Which site gets writes | The active one; all | All, always. A site that wrongly accepts writes is caught within milliseconds. |
+| How to recognize a losing branch from outside | Decode task tokens; use the reports | The reports. A dispatch is a transition (R4), so a dispatched step that is missing from the final history must be followed by a switch at that site that loses that version. |
+
+## What it found in the server
+
+| Seen | Cause |
+| --- | --- |
+| Event 164 changed at all three sites, with no rollback | History reads showed every client the Scheduled event of an update's workflow task that was not stored. A timer then took its place. They now appear only for a running sticky task, and are marked. |
+| Failover versions 11, 10, 11 in one history | A buffered event kept its old version when it was flushed. |
+| An acknowledged update was in no history, but reported as re-injected | A reset arrived 104 ms after the re-injection, before a workflow task, and did not carry it over. 1 of 16 seeds. |
+| `getResult` failed during a rolling restart | Shutdown ended history long polls with `CANCELLED`, which the SDK does not retry. |
+
+## Where the checker was wrong
+
+- It took a step that a reset schedules again for a task of a losing branch, because there is no new
+  Scheduled event. The rule now expects the reset's time.
+- It retried an update without a run ID, and reported the second execution after continue-as-new.
+  Update IDs are unique only within a run, so retries now name the run.
+- It reported a signal as lost that was in a run which nobody had seen: re-injection reopened the run
+  and a re-injected termination closed it in the same millisecond. It now also lists all runs.
+- Its write probe retried at random nodes. With one node of three paused and 500 ms per attempt, the
+  worst of 160 probes measured the probe's luck: 3 s and more. It now tries the nodes in turn.
+
+## Can it fail?
+
+Each row is the scenario `failover`, seed 3, once, on a server with one line changed.
+
+| Change | Result |
+| --- | --- |
+| R1: the lease never expires | `ActiveSiteRule`, 1,156 violations; `LosingBranchRule`, 112 |
+| R4: tokens are not compared with the start transition | **Not caught**, also after slow steps and a check of each result against its input were added. It needs a stale token whose event ID and attempt are running on the winner at that moment. |
+| R5: a transition is stored without its parent | Timeout: standby sites keep pending inputs for ever |
+| R6: no relay | **Not caught.** Every site returns, so the origin delivers everything in the end. |
+| R7: no pending inputs | `InputDeliveryRule`, 387 |
+| R8: no record of a switch | `StableOrderRule`, 254; `LosingBranchRule`, 286 |
+
+The two misses need a precise schedule or a site that never returns. `TaskCasesTest` and
+`ReplicationScenarioTest` script those.
+
+## Start-up on two cores
+
+The demo took 134 s on two busy hardware threads. A class-data archive cut the CPU time of starting
+nine nodes from 36 s to 25 s, and an ahead-of-time cache to 22 s. That is 5% of the demo's 250 s of
+CPU, and needs a training run in the build, so neither is used. Together, the C1 compiler alone for
+the demo's own process (13 s less CPU), a 3 ms minimum loop cycle and 210 shipments instead of 240
+took a run from 104 s to 88 s. Single runs on a shared machine.
