@@ -46,6 +46,9 @@ Three problems appeared while designing this:
 The simulator's first dispatch invariant required the start to commit during the poll, and failed on a recovered task. R4 does not require
 that, but the failure showed that a recovered task left under an old lease check. It is checked again now.
 
+Announcements first went only to live nodes. The simulator found workers on a draining node that never got a task (seeds 526 and 905): the
+rendezvous node had changed, and the new one did not know of them. Announcements now go to every member of the site.
+
 ## Measured
 
 Three nodes with 4 processors each on a shared, busy machine. 40,002 workers, each with its own connection and three open polls.

@@ -39,3 +39,9 @@ tasks with a full history are affected, so the cost is one extra round trip per 
 
 `WorkerCacheIT` passes with the TypeScript SDK 1.11.8, 1.22.0 and 1.28.0. With the eviction removed it fails with `AA` on 1.28.0. The
 simulator's Core worker models the same behaviour. Python, .NET and Ruby were not run.
+
+## A wrong guess
+
+We assumed that a run which began under the current version cannot be in any cache of an earlier one. The simulator found the exception
+(seed 1170). A child's run ID is derived from its parent, so a child that was lost in a failover is created again under the same ID, and a
+worker that had moved sites continued from the lost run. A child is now as old as the ancestor from which its ID derives.
