@@ -157,7 +157,7 @@ public final class Matcher {
     QueueDescription.Builder description = QueueDescription.newBuilder();
     PollQueue queue = queues.get(QueueKey.fromProto(queueId));
     if (queue != null) {
-      description.addAllPollers(queue.listPollers());
+      queue.describeQueue(description);
     }
     return rendezvous.describeBacklog(queueId, description);
   }

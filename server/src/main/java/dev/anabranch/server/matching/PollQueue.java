@@ -4,16 +4,17 @@ import com.google.protobuf.DoubleValue;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.matching.AssignTasksResponse;
 import dev.anabranch.protocol.matching.FetchTasksRequest;
+import dev.anabranch.protocol.matching.QueueDescription;
 import dev.anabranch.protocol.matching.QueueId;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskBatch;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.matching.TaskOffer;
-import io.temporal.api.taskqueue.v1.PollerInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
@@ -46,6 +47,7 @@ final class PollQueue {
 
   private final PollSet polls = new PollSet();
   private final RecentPollers recentPollers = new RecentPollers();
+  private final FetchedHints fetchedHints = new FetchedHints();
   private final List<UndeliveredTask> undeliveredTasks = new ArrayList<>();
 
   /** The rendezvous nodes that do not list this node as idle. */
@@ -98,13 +100,17 @@ final class PollQueue {
     if (undeliveredTask != null) {
       poll.getResult().complete(undeliveredTask);
     }
-    fetchTasks();
+    serveIdlePolls();
     return poll;
   }
 
   /** Claims a poll for a new task, unless older tasks wait or the queue has a rate limit. */
   synchronized @Nullable PollClaim reservePoll() {
-    boolean isAvailable = polls.getIdleCount() > 0 && !hasBacklog && maxTasksPerSecond.isEmpty();
+    boolean isAvailable =
+        polls.getIdleCount() > 0
+            && !hasBacklog
+            && fetchedHints.getCount() == 0
+            && maxTasksPerSecond.isEmpty();
     return isAvailable ? claimPoll(polls.getFirstIdlePoll()) : null;
   }
 
@@ -112,14 +118,14 @@ final class PollQueue {
     List<PollClaim> claims;
     int idleCount;
     synchronized (this) {
-      claims = claimPolls(batch);
+      claims = claimPolls(batch.getHintsCount());
       idleCount = polls.getIdleCount();
       if (idleCount == 0) {
         sources.add(source);
         hasBacklog |= batch.getHasBacklog() || claims.size() < batch.getHintsCount();
       }
     }
-    startTasks(claims, batch);
+    startTasks(claims, batch.getHintsList());
     return AssignTasksResponse.newBuilder()
         .setAcceptedCount(claims.size())
         .setIdlePollCount(idleCount)
@@ -140,9 +146,12 @@ final class PollQueue {
     return hasRecentPoller;
   }
 
-  synchronized List<PollerInfo> listPollers() {
+  synchronized void describeQueue(QueueDescription.Builder description) {
     long nowMillis = context.runtime().getClock().getWallClockMillis();
-    return recentPollers.listPollersSince(nowMillis - RETENTION.toMillis());
+    description
+        .addAllPollers(recentPollers.listPollersSince(nowMillis - RETENTION.toMillis()))
+        .setWaitingTaskCount(fetchedHints.getCount())
+        .setOldestReadyTimeMillis(nowMillis);
   }
 
   void cancelPoll(Poll poll) {
@@ -169,7 +178,7 @@ final class PollQueue {
     synchronized (this) {
       polls.releaseClaim(claim);
     }
-    fetchTasks();
+    serveIdlePolls();
   }
 
   void deliverTask(PollClaim claim, StartedTask task) {
@@ -248,30 +257,46 @@ final class PollQueue {
     return claim;
   }
 
-  private List<PollClaim> claimPolls(TaskBatch batch) {
+  private List<PollClaim> claimPolls(int maxCount) {
     List<PollClaim> claims = new ArrayList<>();
-    while (claims.size() < batch.getHintsCount() && polls.getIdleCount() > 0) {
+    while (claims.size() < maxCount && polls.getIdleCount() > 0) {
       claims.add(claimPoll(polls.getFirstIdlePoll()));
     }
     return claims;
   }
 
-  private void startTasks(List<PollClaim> claims, TaskBatch batch) {
+  private void startTasks(List<PollClaim> claims, List<TaskHint> hints) {
     for (int index = 0; index < claims.size(); index++) {
-      leaderClient.startTask(claims.get(index), batch.getHints(index));
+      leaderClient.startTask(claims.get(index), hints.get(index));
     }
+  }
+
+  /** Gives fetched hints to idle polls, and fetches more if they are needed. */
+  private void serveIdlePolls() {
+    List<PollClaim> claims;
+    List<TaskHint> hints;
+    synchronized (this) {
+      claims = claimPolls(fetchedHints.getCount());
+      hints = fetchedHints.takeHints(claims.size());
+    }
+    startTasks(claims, hints);
+    fetchTasks();
   }
 
   private void fetchTasks() {
     NodeId source;
     FetchTasksRequest.Builder request;
     synchronized (this) {
-      if (isFetching || sources.isEmpty() || polls.getIdleCount() == 0) {
+      // Under a backlog, the worker of a claimed poll polls again about when a fetch would return.
+      boolean fetchesAhead = hasBacklog && maxTasksPerSecond.isEmpty();
+      int pollCount = polls.getIdleCount() + (fetchesAhead ? polls.getClaimedCount() : 0);
+      if (isFetching || sources.isEmpty() || pollCount <= fetchedHints.getCount()) {
         return;
       }
       isFetching = true;
       source = sources.removeFirst();
-      request = FetchTasksRequest.newBuilder().setIdlePollCount(polls.getIdleCount());
+      request =
+          FetchTasksRequest.newBuilder().setIdlePollCount(pollCount - fetchedHints.getCount());
       maxTasksPerSecond.ifPresent(rate -> request.setMaxTasksPerSecond(DoubleValue.of(rate)));
     }
     FetchTasksRequest sentRequest = request.setQueue(queueId).build();
@@ -294,24 +319,30 @@ final class PollQueue {
   }
 
   private void finishFetch(NodeId source, int requestedCount, TaskBatch batch) {
-    List<PollClaim> claims;
     synchronized (this) {
       isFetching = false;
-      claims = claimPolls(batch);
-      if (batch.getHintsCount() == requestedCount || claims.size() < batch.getHintsCount()) {
+      if (batch.getHintsCount() == requestedCount) {
         sources.add(source);
       }
-      boolean hasMoreTasks = batch.getHasBacklog() || claims.size() < batch.getHintsCount();
-      hasBacklog = hasMoreTasks && !sources.isEmpty();
+      hasBacklog = batch.getHasBacklog() && !sources.isEmpty();
+      if (batch.getHintsCount() > 0) {
+        fetchedHints.addHints(source, batch.getHintsList(), context.getNowNanos());
+        context.getLoop(key).schedule(FetchedHints.TIMEOUT, this::returnUnusedHints);
+      }
     }
-    startTasks(claims, batch);
-    if (claims.size() < batch.getHintsCount()) {
-      List<TaskHint> unusedHints =
-          batch.getHintsList().subList(claims.size(), batch.getHintsCount());
-      TaskOffer offer = TaskOffer.newBuilder().setQueue(queueId).addAllHints(unusedHints).build();
-      context.transport().send(source, MatchingMethods.OFFER_TASKS, offer);
+    serveIdlePolls();
+  }
+
+  private void returnUnusedHints() {
+    Map<NodeId, List<TaskHint>> hintsBySource;
+    synchronized (this) {
+      hintsBySource = fetchedHints.takeExpiredHints(context.getNowNanos());
     }
-    fetchTasks();
+    hintsBySource.forEach(
+        (source, hints) -> {
+          TaskOffer offer = TaskOffer.newBuilder().setQueue(queueId).addAllHints(hints).build();
+          context.transport().send(source, MatchingMethods.OFFER_TASKS, offer);
+        });
   }
 
   private void scheduleTimer(long dueNanos) {
@@ -339,7 +370,7 @@ final class PollQueue {
       scheduleNextTimer(nowNanos);
     }
     expiredPolls.forEach(poll -> poll.getResult().complete(StartedTasks.NONE));
-    fetchTasks();
+    serveIdlePolls();
   }
 
   private void scheduleNextTimer(long nowNanos) {

@@ -23,6 +23,10 @@ final class PollSet {
     return idlePolls.size();
   }
 
+  int getClaimedCount() {
+    return claims.size();
+  }
+
   boolean isEmpty() {
     return idlePolls.isEmpty() && claims.isEmpty();
   }

@@ -75,7 +75,7 @@ final class RendezvousQueue {
   }
 
   void describeBacklog(QueueDescription.Builder description) {
-    description.setWaitingTaskCount(offerNanosByHint.size());
+    description.setWaitingTaskCount(description.getWaitingTaskCount() + offerNanosByHint.size());
     offerNanosByHint.keySet().stream()
         .mapToLong(TaskHint::getReadyTimeMillis)
         .min()
