@@ -4,12 +4,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import dev.anabranch.server.workflow.WorkflowMethods;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.HistoryEventFilterType;
 import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
@@ -23,6 +25,11 @@ import java.util.function.Function;
 
 /** The client calls that name one workflow by its ID. */
 final class ExecutionCalls {
+  /** A lagging replica would return the result of the previous run of a forwarded start. */
+  private static final WorkflowMethod<
+          GetWorkflowExecutionHistoryRequest, GetWorkflowExecutionHistoryResponse>
+      GET_RESULT = WorkflowMethods.GET_HISTORY.withKind(CallKind.FORWARDED_READ);
+
   private final WorkflowRouter router;
 
   ExecutionCalls(WorkflowRouter router) {
@@ -50,16 +57,16 @@ final class ExecutionCalls {
         createHandler(
             WorkflowMethods.DELETE,
             request -> resolveKey(request.getNamespace(), request.getWorkflowExecution())));
-    dispatcher.register(
+    dispatcher.registerSerialized(
         WorkflowServiceGrpc.getDescribeWorkflowExecutionMethod(),
-        createHandler(
+        createReadHandler(
             WorkflowMethods.DESCRIBE,
             request -> resolveKey(request.getNamespace(), request.getExecution())));
     dispatcher.registerSerialized(
         WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), this::getHistory);
-    dispatcher.register(
+    dispatcher.registerSerialized(
         WorkflowServiceGrpc.getGetWorkflowExecutionHistoryReverseMethod(),
-        createHandler(
+        createReadHandler(
             WorkflowMethods.GET_HISTORY_REVERSE,
             request -> resolveKey(request.getNamespace(), request.getExecution())));
     dispatcher.register(
@@ -78,6 +85,12 @@ final class ExecutionCalls {
       WorkflowMethod<Q, R> method, Function<Q, WorkflowKey> keyResolver) {
     return (request, context) ->
         router.callWorkflow(method, keyResolver.apply(request), request, context);
+  }
+
+  private <Q extends Message> ApiHandler<Q, ByteString> createReadHandler(
+      WorkflowMethod<Q, ?> method, Function<Q, WorkflowKey> keyResolver) {
+    return (request, context) ->
+        router.readWorkflow(method, keyResolver.apply(request), request, context);
   }
 
   private WorkflowKey resolveKey(String namespace, WorkflowExecution execution) {
@@ -124,12 +137,15 @@ final class ExecutionCalls {
     boolean awaitsResult =
         request.getHistoryEventFilterType()
             == HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
-    if (awaitsResult && !context.getHeaders().followsNextRunId()) {
-      return router
-          .callWorkflow(WorkflowMethods.GET_HISTORY, key, request, context)
-          .thenApply(response -> SuccessorEvents.presentAsContinuedAsNew(response).toByteString());
+    if (!awaitsResult) {
+      return router.readWorkflow(WorkflowMethods.GET_HISTORY, key, request, context);
     }
-    return router.callWithoutParsing(WorkflowMethods.GET_HISTORY, key, request, context, List.of());
+    if (context.getHeaders().followsNextRunId()) {
+      return router.callWithoutParsing(GET_RESULT, key, request, context, List.of());
+    }
+    return router
+        .callWorkflow(GET_RESULT, key, request, context)
+        .thenApply(response -> SuccessorEvents.presentAsContinuedAsNew(response).toByteString());
   }
 
   private static List<QueueKey> getFirstQueue(WorkflowKey key, TaskQueue taskQueue) {

@@ -74,7 +74,7 @@ final class SiteSelector {
     // The partition has already waited for an unconfirmed lease.
     boolean isLeaseLost =
         currentAuthority instanceof Authority.Unconfirmed && !namespace.hasPendingFailover();
-    return error.getCode() == Code.UNAVAILABLE && (kind == CallKind.READ || !isLeaseLost);
+    return error.getCode() == Code.UNAVAILABLE && (kind.isRead() || !isLeaseLost);
   }
 
   NamespaceRecord getNamespace(String namespaceId) {
@@ -90,7 +90,7 @@ final class SiteSelector {
     return headers.allowsRedirection()
         && switch (kind) {
           case READ -> false;
-          case CLIENT_WRITE -> namespace.getSettings().getForwardWrites();
+          case FORWARDED_READ, CLIENT_WRITE -> namespace.getSettings().getForwardWrites();
           case RELAYED -> true;
         };
   }

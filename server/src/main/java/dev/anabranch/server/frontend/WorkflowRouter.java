@@ -121,6 +121,26 @@ public final class WorkflowRouter {
         .thenApply(method::parseResponse);
   }
 
+  /**
+   * Reads the local replica. If the site forwards writes, the client's own start or the branch of
+   * its page token may not have arrived yet, so the active site gets a read that fails for that.
+   */
+  <Q extends Message> CompletableFuture<ByteString> readWorkflow(
+      WorkflowMethod<Q, ?> method, WorkflowKey key, Q request, CallContext context) {
+    return callWithoutParsing(method, key, request, context, List.of())
+        .exceptionallyCompose(
+            failure -> {
+              Code code = ApiException.fromFailure(failure).getCode();
+              CallKind kind = CallKind.FORWARDED_READ;
+              if ((code != Code.NOT_FOUND && code != Code.INVALID_ARGUMENT)
+                  || siteSelector.isLocal(
+                      siteSelector.selectSite(key.namespaceId(), kind, context.getHeaders()))) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              return callWithoutParsing(method.withKind(kind), key, request, context, List.of());
+            });
+  }
+
   /** Like {@link #callWorkflow}, and returns the serialized response. */
   <Q extends Message> CompletableFuture<ByteString> callWithoutParsing(
       WorkflowMethod<Q, ?> method,
@@ -216,7 +236,7 @@ public final class WorkflowRouter {
     private void handleLocalReply(List<PollClaim> claims, WorkflowReply reply, long attemptNanos) {
       long latencyNanos = runtime.getClock().getMonotonicNanos() - attemptNanos;
       if (latencyNanos > MAX_LEASE_CHECK_AGE.toNanos()
-          && method.kind() != CallKind.READ
+          && !method.kind().isRead()
           && !siteSelector.holdsLease(key.namespaceId())) {
         handleFailure(
             claims, new ApiException(Code.UNAVAILABLE, "The site's lease ended during the call."));

@@ -49,6 +49,10 @@ public record WorkflowMethod<Q extends Message, R extends Message>(
     return new WorkflowMethod<>(peerMethod, kind, newMaxWait, requestParser, responseParser);
   }
 
+  public WorkflowMethod<Q, R> withKind(CallKind newKind) {
+    return new WorkflowMethod<>(peerMethod, newKind, maxWait, requestParser, responseParser);
+  }
+
   public boolean isLongPoll() {
     return !maxWait.isZero();
   }

@@ -1,21 +1,30 @@
 package dev.anabranch.testkit.frontend;
 
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.testkit.simulation.client.ApiChannel;
+import dev.anabranch.testkit.simulation.client.RequestFactory;
 import dev.anabranch.testkit.simulation.scenario.Scenario;
 import dev.anabranch.testkit.simulation.scenario.ScenarioOptions;
+import dev.anabranch.testkit.simulation.scenario.SimulatedNode;
 import dev.anabranch.testkit.simulation.scenario.SimulatedSite;
 import dev.anabranch.testkit.simulation.scenario.SiteClient;
+import io.grpc.MethodDescriptor;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.enums.v1.HistoryEventFilterType;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -57,6 +66,40 @@ class StandbySiteTest {
 
     assertThat(scenario.getSite("east").getClient().getHistory("forwarded", runId)).isNotEmpty();
     assertThat(refusal.hasDetail(NamespaceNotActiveFailure.class)).isTrue();
+  }
+
+  @Test
+  void clientThatForwardsAStartSeesItsRunBeforeItReplicates() {
+    Scenario scenario = startScenario(FORWARDING);
+    SimulatedSite east = scenario.getSite("east");
+    SiteClient west = scenario.getSite("west").getClient();
+    west.startWorkflow("shipment");
+    west.terminateWorkflow("shipment");
+    scenario.awaitReplication();
+    east.holdReplication();
+    east.startWorker();
+
+    String runId = west.startWorkflow("shipment");
+    RequestFactory requests = scenario.getRequests();
+    WorkflowExecution run = RequestFactory.createExecution("shipment", runId);
+    var resultRequest =
+        requests.createHistoryRequest(RequestFactory.createExecution("shipment", "")).toBuilder()
+            .setHistoryEventFilterType(HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT)
+            .setWaitNewEvent(true);
+    var historyMethod = WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod();
+
+    HistoryEvent result =
+        readAtWest(scenario, historyMethod, resultRequest.build()).getHistory().getEvents(0);
+    var history = readAtWest(scenario, historyMethod, requests.createHistoryRequest(run));
+    var description =
+        readAtWest(
+            scenario,
+            WorkflowServiceGrpc.getDescribeWorkflowExecutionMethod(),
+            requests.createDescribe(run));
+
+    assertThat(result.getEventType()).isEqualTo(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED);
+    assertThat(history.getHistory().getEventsList()).endsWith(result);
+    assertThat(description.getWorkflowExecutionInfo().getExecution()).isEqualTo(run);
   }
 
   @Test
@@ -160,6 +203,18 @@ class StandbySiteTest {
     scenario.runFor(Duration.ofSeconds(2));
 
     assertThat(query).isCompleted();
+  }
+
+  /** Calls the node directly, because a simulated client forbids the redirection of reads. */
+  private static <Q extends Message, R extends Message> R readAtWest(
+      Scenario scenario, MethodDescriptor<Q, R> method, Q request) {
+    SimulatedNode node = scenario.getSite("west").getNodes().getFirst();
+    var context =
+        new CallContext(
+            node.getMachine().getClock(), ApiChannel.CALL_TIMEOUT, CallHeaders.JAVA_SDK);
+    return scenario
+        .getScheduler()
+        .awaitResult(requireNonNull(node.findNode()).getApi().call(method, request, context));
   }
 
   /** A new namespace reaches the standby sites a moment after its creation has returned. */

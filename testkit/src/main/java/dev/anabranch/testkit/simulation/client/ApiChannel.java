@@ -11,6 +11,8 @@ import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.testkit.simulation.environment.Scheduler;
 import io.grpc.MethodDescriptor;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -172,7 +174,15 @@ public final class ApiChannel {
     }
 
     private void serveCall(ApiEndpoint target) {
-      context = new CallContext(target.getProcess().getClock(), timeout, headers);
+      // The invariants compare a read with the site that it was sent to, so it must stay there.
+      boolean isRead =
+          request instanceof GetWorkflowExecutionHistoryRequest
+              || request instanceof DescribeWorkflowExecutionRequest;
+      context =
+          new CallContext(
+              target.getProcess().getClock(),
+              timeout,
+              isRead ? headers.withoutRedirection() : headers);
       target
           .getApi()
           .call(method, request, context)
