@@ -21,6 +21,8 @@ final class PacingBudget {
   private static final double MARGIN_FACTOR = 1.3;
   private static final double DECREASE_FACTOR = 0.7;
   private static final double INCREASE_FACTOR = 1.2;
+  private static final double IDLE_DECAY_FACTOR = 0.9;
+  private static final int MAX_STALL_WINDOWS = 10;
   private static final double BASELINE_WEIGHT = 0.05;
   private static final double BASELINE_WEIGHT_AT_MIN_RATE = 0.005;
   private static final int MIN_RATE_PER_LOOP = 400;
@@ -36,6 +38,7 @@ final class PacingBudget {
   private double baselineNanos;
   private long nextPermitNanos;
   private long windowCost;
+  private int windowsWithoutCommit = MAX_STALL_WINDOWS;
   private boolean delayedInWindow;
 
   PacingBudget(NodeClock clock, int loopCount) {
@@ -78,18 +81,23 @@ final class PacingBudget {
     windowEndNanos = nowNanos + WINDOW_NANOS;
     long count = latencyCount.sumThenReset();
     double meanNanos = (double) latencySumNanos.sumThenReset() / Math.max(1, count);
+    windowsWithoutCommit = count > 0 ? 0 : Math.min(windowsWithoutCommit + 1, MAX_STALL_WINDOWS);
+    // Live updates that stop committing are not evidence of spare capacity.
+    boolean mayBeStalled = count == 0 && windowsWithoutCommit < MAX_STALL_WINDOWS;
     double minRate = (double) MIN_RATE_PER_LOOP * loopCount;
     // Work below the minimum rate cannot be slowed, and is part of the baseline.
     double idleCost = minRate * (WINDOW_NANOS / 1e9);
     if (windowCost < idleCost && nextPermitNanos - nowNanos <= 0) {
       updateBaseline(count, meanNanos, BASELINE_WEIGHT);
-      rate = Math.min(rate, (double) INITIAL_RATE_PER_LOOP * loopCount);
+      rate =
+          Math.min(
+              rate, Math.max(rate * IDLE_DECAY_FACTOR, (double) INITIAL_RATE_PER_LOOP * loopCount));
     } else if (baselineNanos > 0 && meanNanos > baselineNanos * MARGIN_FACTOR + MARGIN_NANOS) {
       rate = Math.max(rate * DECREASE_FACTOR, minRate);
       if (rate == minRate) {
         updateBaseline(count, meanNanos, BASELINE_WEIGHT_AT_MIN_RATE);
       }
-    } else if (delayedInWindow) {
+    } else if (delayedInWindow && !mayBeStalled) {
       rate = Math.min(rate * INCREASE_FACTOR, (double) MAX_RATE_PER_LOOP * loopCount);
     }
     if (baselineNanos == 0) {

@@ -28,6 +28,8 @@ final class TimerService {
   private static final long MAX_SLEEP_MILLIS = 5_000;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final int VISIT_COST = 4;
+  // Live timers queue behind the backlog, so a partition visits at least 1,280 rows per second.
+  private static final Duration MAX_PACING_DELAY = Duration.ofMillis(50);
 
   private final WorkflowStore store;
   private final LeaderSession session;
@@ -35,6 +37,7 @@ final class TimerService {
   private final WriteGate gate;
   private final TimerIndex index;
   private final Map<String, Wakeup> wakeups = new HashMap<>();
+  private final Map<String, Long> writableSinceMillis = new HashMap<>();
 
   private record Wakeup(long timeMillis, ScheduledTask task) {}
 
@@ -51,6 +54,7 @@ final class TimerService {
     gate.addWritableListener(
         namespaceId -> {
           TimerQueue queue = index.getQueue(namespaceId);
+          writableSinceMillis.put(namespaceId, context.getWallClockMillis());
           queue.unparkRows();
           scheduleWakeup(queue);
         });
@@ -104,8 +108,8 @@ final class TimerService {
   private void visitRow(TimerQueue queue, TimerRow row, long nowMillis) {
     WorkflowKey key = new WorkflowKey(queue.getNamespaceId(), row.workflowId());
     CompletableFuture<Void> permit =
-        nowMillis - row.timeMillis() > OVERDUE_MILLIS
-            ? store.getPacer().acquire(VISIT_COST)
+        isBacklog(queue, row, nowMillis)
+            ? store.getPacer().acquire(VISIT_COST, MAX_PACING_DELAY)
             : CompletableFuture.completedFuture(null);
     Continuations.handleOrHalt(
         context.getRuntime(),
@@ -123,6 +127,16 @@ final class TimerService {
                   queue.releaseRow(row);
                   queue.addWaitingRow(row);
                 }));
+  }
+
+  /** A row that fell due while the site could write is live work, however late its visit is. */
+  private boolean isBacklog(TimerQueue queue, TimerRow row, long nowMillis) {
+    String namespaceId = queue.getNamespaceId();
+    long liveSinceMillis =
+        gate.isWritable(namespaceId)
+            ? writableSinceMillis.getOrDefault(namespaceId, nowMillis)
+            : nowMillis;
+    return row.timeMillis() < liveSinceMillis - OVERDUE_MILLIS;
   }
 
   private CompletableFuture<Void> visitEntry(TimerQueue queue, TimerRow row, WorkflowEntry entry) {
