@@ -45,6 +45,9 @@ import picocli.CommandLine.Option;
       "      --site east=e1:7233,e2:7233 --site central=c1:7233 --site west=w1:7233"
     })
 public final class CheckCommand implements Callable<Integer> {
+  private static final int DEFAULT_NODES_PER_SITE = 3;
+  private static final int PARTITIONS_PER_NODE = 2;
+
   enum ScenarioName {
     FAILOVER,
     STRANDED_STORM,
@@ -86,6 +89,12 @@ public final class CheckCommand implements Callable<Integer> {
 
   @Option(names = "--base-port", paramLabel = "PORT", description = "Default: free ports.")
   private int basePort;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "failover, stranded-storm: nodes per site. Default: ${DEFAULT-VALUE}.")
+  private int nodesPerSite = DEFAULT_NODES_PER_SITE;
 
   @Mixin private NodeOptions nodeOptions;
 
@@ -133,6 +142,11 @@ public final class CheckCommand implements Callable<Integer> {
     checkArgument(
         sites.isEmpty() != (scenario == ScenarioName.EXTERNAL),
         "--site is required for the scenario external, and not allowed for the others");
+    checkArgument(
+        nodesPerSite == DEFAULT_NODES_PER_SITE
+            || scenario == ScenarioName.FAILOVER
+            || scenario == ScenarioName.STRANDED_STORM,
+        "--nodes applies only to the scenarios failover and stranded-storm");
     WorkDirectory workDirectory = WorkDirectory.create(directory, "check");
     CheckReport report =
         runScenario(
@@ -165,7 +179,11 @@ public final class CheckCommand implements Callable<Integer> {
   }
 
   private CheckReport checkLocally(Checker checker, Scenario localScenario) throws IOException {
-    ClusterOptions.Builder options = ClusterOptions.newBuilder().setBasePort(basePort);
+    ClusterOptions.Builder options =
+        ClusterOptions.newBuilder()
+            .setBasePort(basePort)
+            .setSize(ClusterOptions.SITE_NAMES.size(), nodesPerSite)
+            .setPartitionCount(PARTITIONS_PER_NODE * nodesPerSite);
     nodeOptions.applyTo(options);
     return checker.checkLocalCluster(localScenario, options);
   }

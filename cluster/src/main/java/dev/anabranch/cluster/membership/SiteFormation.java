@@ -28,8 +28,11 @@ import org.slf4j.LoggerFactory;
 final class SiteFormation {
   private static final Logger LOG = LoggerFactory.getLogger(SiteFormation.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
-  private static final int POLLS_PER_WARNING = 100;
+
+  /** Nodes that agree are asked again rarely, in case one has since joined the existing site. */
+  private static final int POLLS_PER_FULL_ROUND = 100;
+
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
   private final EventLoop loop;
   private final Transport transport;
@@ -56,13 +59,15 @@ final class SiteFormation {
     if (finished) {
       return;
     }
-    if (++pollCount % POLLS_PER_WARNING == 0) {
+    boolean fullRound = ++pollCount % POLLS_PER_FULL_ROUND == 0;
+    if (fullRound) {
       LOG.warn(
           "Waiting to found or join the site: no agreement from {}; of these, {} are configured with other nodes, zones or replicas",
           missingNodes,
           disagreeingNodes);
     }
-    configuredNodes.stream().filter(calledNodes::add).forEach(this::askNode);
+    (fullRound ? configuredNodes : missingNodes)
+        .stream().filter(calledNodes::add).forEach(this::askNode);
     loop.schedule(POLL_INTERVAL, this::pollNodes);
   }
 

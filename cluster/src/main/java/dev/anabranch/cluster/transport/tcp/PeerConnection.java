@@ -201,7 +201,12 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private void scheduleTick() {
     if (!tickScheduled && !closed && (awaitingRead || keepaliveOwed)) {
       tickScheduled = true;
-      loop.schedule(this::runTick, TICK_MILLIS, TimeUnit.MILLISECONDS);
+      // All connections tick at the same instants, so that they share one wake-up.
+      long tickNanos = TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS);
+      loop.schedule(
+          this::runTick,
+          tickNanos - Math.floorMod(System.nanoTime(), tickNanos),
+          TimeUnit.NANOSECONDS);
     }
   }
 
