@@ -83,7 +83,7 @@ deployment shapes and fault mixes.
 | 514311 | d4fc276 | A re-seeded site showed a deleted child as rolled back. |
 | 627854 | e3d6fa2 | A child's start lost to another root of its ID, and was refused without a word to the parent, which waited for ever. |
 | 645139 | e3d6fa2 | A standby listed a deleted run that had started and ended in one transition. |
-| 616036 | e3d6fa2 | After a site's power cut that one node did not survive, no witness vouched for some of the others. |
+| 7 seeds | e3d6fa2 | With one voter down, a member that began a state transfer lost its vote, and a node with a stalled disk let its witnesses' notes lapse. |
 
 The frequent ones were in features that connect workflows. Those in the rebuild and salvage of one
 workflow ID appeared about once in 10,000 to 40,000 seeds.
@@ -96,6 +96,7 @@ workflow ID appeared about once in 10,000 to 40,000 seeds.
 | A signal arrived twice | A client retried after the first run had been deleted | Allowed only for a client's retry after a deletion |
 | The old site acknowledged a late commit (315164) | It had relayed the call, and the new site had its own copy | Applies only if no other site has the write |
 | A query was stale (507034) | The simulated worker cached a replay that the Java SDK discards | The worker follows the SDK |
+| No witness vouched after a power cut (616036) | A stalled sync was still in progress, so the witness's durable note was seconds old | The outage begins only when no disk call is stalled |
 | Replicas differed | One was in a state transfer | Such a replica has no log position |
 
 ## Cost

@@ -36,6 +36,7 @@ public final class VirtualProcess implements NodeRuntime {
   private final TaskQueue networkThread;
   private boolean isAlive = true;
   private boolean isPaused;
+  private long blockedUntilNanos;
 
   VirtualProcess(VirtualMachine machine, Scheduler scheduler) {
     this.machine = machine;
@@ -75,6 +76,11 @@ public final class VirtualProcess implements NodeRuntime {
   /** Runs {@code listener} outside the process, just after the process has ended. */
   public void addTerminationListener(Runnable listener) {
     terminationListeners.add(listener);
+  }
+
+  /** Returns how long the slowest disk call that is in progress has yet to take. */
+  public Duration getRemainingBlockedTime() {
+    return Duration.ofNanos(Math.max(0, blockedUntilNanos - scheduler.getNowNanos()));
   }
 
   public boolean isAlive() {
@@ -121,6 +127,10 @@ public final class VirtualProcess implements NodeRuntime {
     if (isAlive) {
       machine.handleHalt(reason, cause);
     }
+  }
+
+  void noteBlockedTime(long durationNanos) {
+    blockedUntilNanos = Math.max(blockedUntilNanos, scheduler.getNowNanos() + durationNanos);
   }
 
   boolean canRunTasks() {

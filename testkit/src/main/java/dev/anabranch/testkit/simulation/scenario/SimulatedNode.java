@@ -1,5 +1,7 @@
 package dev.anabranch.testkit.simulation.scenario;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.anabranch.cluster.consensus.ConsensusOptions;
 import dev.anabranch.cluster.consensus.InitialState;
 import dev.anabranch.cluster.consensus.ReplicaStatus;
@@ -15,12 +17,15 @@ import dev.anabranch.testkit.simulation.environment.VirtualProcess;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs the production {@link Node}. Inject faults through {@link #getMachine}. */
 public final class SimulatedNode {
+  private static final Duration MAX_HEALTHY_BLOCKED_TIME = Duration.ofMillis(50);
+
   private final VirtualMachine machine;
   private final NodeConfig config;
   private final ConsensusOptions consensus;
@@ -56,11 +61,16 @@ public final class SimulatedNode {
     return machine.isRunning() && node != null && node.isReady();
   }
 
-  /** Returns whether the node is gone for good, or runs and has no replica that is recovering. */
+  /**
+   * Returns whether the node is gone for good, or runs without a recovering replica or a stalled
+   * disk call.
+   */
   public boolean hasRecovered() {
     Node runningNode = findNode();
     return isDecommissioned
         || (runningNode != null
+            && requireNonNull(process).getRemainingBlockedTime().compareTo(MAX_HEALTHY_BLOCKED_TIME)
+                < 0
             && runningNode.getReplicaHost().getStatuses().stream()
                 .noneMatch(ReplicaStatus::recovering));
   }
