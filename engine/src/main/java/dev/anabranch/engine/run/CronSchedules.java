@@ -8,6 +8,7 @@ import com.cronutils.parser.CronParser;
 import dev.anabranch.engine.state.DurationTexts;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Times;
+import dev.anabranch.engine.state.WorkflowLimits;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -30,6 +31,7 @@ public final class CronSchedules {
 
   /** Throws {@code INVALID_ARGUMENT} if {@code schedule} is malformed or never matches. */
   public static void checkSchedule(String schedule) {
+    WorkflowLimits.DEFAULTS.checkIdLength("CronSchedule", schedule);
     try {
       getBackoffMillis(schedule, 0, 0);
     } catch (IllegalArgumentException | DateTimeException e) {

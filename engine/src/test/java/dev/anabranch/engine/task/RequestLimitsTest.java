@@ -40,6 +40,15 @@ class RequestLimitsTest {
   }
 
   @Test
+  void refusesACronScheduleThatIsTooLongToEvaluate() {
+    String schedule = "1,".repeat(1_000) + "2 * * * *";
+
+    assertFailsWith(
+        Code.INVALID_ARGUMENT,
+        () -> new TestBranch("cron").start(request -> request.setCronSchedule(schedule)));
+  }
+
+  @Test
   void refusesAStickyQueueNameThatIsTooLongForTaskTokens() {
     var attributes = StickyExecutionAttributes.newBuilder();
     attributes.getWorkerTaskQueueBuilder().setName(LONG_NAME);

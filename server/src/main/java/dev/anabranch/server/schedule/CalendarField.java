@@ -23,6 +23,9 @@ enum CalendarField {
   /** In text, 7 also means Sunday. */
   private static final int SUNDAY_ALIAS = 7;
 
+  /** Above the number of values of any field. Matching a time scans the ranges on a loop. */
+  private static final int MAX_RANGE_COUNT = 128;
+
   private final int minimum;
   private final int maximum;
   private final String defaultText;
@@ -72,6 +75,11 @@ enum CalendarField {
   }
 
   void checkRanges(List<Range> ranges) {
+    if (ranges.size() > MAX_RANGE_COUNT) {
+      throw Errors.createInvalidArgument(
+          "Invalid schedule spec: %s has %d ranges; the limit is %d.",
+          name().toLowerCase(Locale.ROOT), ranges.size(), MAX_RANGE_COUNT);
+    }
     for (Range range : ranges) {
       if (range.getStart() < minimum
           || range.getStart() > maximum

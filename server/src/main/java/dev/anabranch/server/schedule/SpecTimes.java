@@ -127,11 +127,11 @@ final class SpecTimes {
     LocalDate date = time.toLocalDate();
     if ((calendar.getYearCount() > 0 && !containsValue(calendar.getYearList(), date.getYear()))
         || !containsValue(calendar.getMonthList(), date.getMonthValue())) {
-      return date.withDayOfMonth(1).plusMonths(1).atStartOfDay(zone);
+      return getStartOfDay(date.withDayOfMonth(1).plusMonths(1), time);
     }
     if (!containsValue(calendar.getDayOfMonthList(), date.getDayOfMonth())
         || !containsValue(calendar.getDayOfWeekList(), date.getDayOfWeek().getValue() % 7)) {
-      return date.plusDays(1).atStartOfDay(zone);
+      return getStartOfDay(date.plusDays(1), time);
     }
     if (!containsValue(calendar.getHourList(), time.getHour())) {
       return getNextHour(time);
@@ -140,6 +140,14 @@ final class SpecTimes {
       return getNextMinute(time);
     }
     return containsValue(calendar.getSecondList(), time.getSecond()) ? time : time.plusSeconds(1);
+  }
+
+  /**
+   * A day starts twice if the clock is set back across midnight. The result is after {@code time}.
+   */
+  private ZonedDateTime getStartOfDay(LocalDate date, ZonedDateTime time) {
+    ZonedDateTime start = date.atStartOfDay(zone);
+    return start.isAfter(time) ? start : start.withLaterOffsetAtOverlap();
   }
 
   /** Returns {@code millis} unless it is excluded, or else a time up to which all are excluded. */

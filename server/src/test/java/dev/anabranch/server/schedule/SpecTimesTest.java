@@ -10,6 +10,7 @@ import io.temporal.api.schedule.v1.ScheduleSpec;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,6 +32,25 @@ final class SpecTimesTest {
       })
   void cronStringMatchesTheLocalClock(String cron, Instant after, Instant first, Instant second) {
     assertThat(listTimes(createSpec(cron), after, 2)).containsExactly(first, second);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void searchAdvancesWhenTheClockIsSetBackAcrossMidnight() {
+    // On 2010-11-07, the clock of this zone went from 00:01 to 23:01 of the previous day.
+    ScheduleSpec.Builder spec = createSpec("TZ=America/St_Johns 30 0 * * Sun");
+
+    assertThat(listTimes(spec, Instant.parse("2010-11-06T00:00:00Z"), 1))
+        .containsExactly(Instant.parse("2010-11-07T04:00:00Z"));
+  }
+
+  @Test
+  void fieldWithTooManyRangesIsRefused() {
+    ScheduleSpec spec = createSpec("1,".repeat(1_000) + "2 * * * *").build();
+
+    assertThatThrownBy(() -> SpecNormalizer.normalizeSpec(spec))
+        .isInstanceOf(ApiException.class)
+        .hasMessageContaining("minute has 1001 ranges");
   }
 
   @Test
