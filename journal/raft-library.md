@@ -47,7 +47,7 @@ The own core stayed.
 - A replica that must not vote after a restart cannot be expressed through its interfaces, except by
   removing and adding the member, which needs the very quorum that a power cut takes away.
 
-The core is about 1,400 lines. Members keep their `NodeId` for life, so placement knows nothing of
+The core is about 1,500 lines. Members keep their `NodeId` for life, so placement knows nothing of
 incarnations. Batches do not name their predecessor, as was planned for MicroRaft: within a term the
 leader's log only grows and never refuses an entry, so a session's entries commit as a prefix.
 
@@ -75,3 +75,11 @@ The simulation of whole deployments found two bugs that these tests could not:
   empty twin. That gave two leaders in a term. They are now created before any handler is registered.
 - The second is in [old-disks.md](old-disks.md). `RandomFaultTest` repairs every fault before it
   demands progress, so it cannot see a group that waits needlessly.
+
+## Idle cost
+
+The target of 1% of a core is missed. With 128 partitions on each of three local nodes and four data loops,
+an idle node used 3.3% between 80 and 110 s after its start, on a loaded machine: 1.0% in network threads,
+1.0% in the JIT compiler, 0.7% in data loops, 0.4% in the control loop and 0.1% in the log writer. Most of it
+is wake-ups, since each loop ticks four times a second and sends its own heartbeat frame to each peer.
+One heartbeat per node for all idle groups is the next thing to try.
