@@ -9,6 +9,7 @@ import dev.anabranch.engine.run.CloseEvents;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.outbox.DeliverMessageRequest;
 import dev.anabranch.protocol.outbox.DeliverMessageResponse;
@@ -81,6 +82,7 @@ final class MessageDelivery {
         isEarlierChild
             ? ChildStartHandler.adoptChild(key.workflowId(), closedRun.orElseThrow())
             : MessageReceiver.receiveMessage(decision, message, isDuplicate);
+    StateSizeLimit.checkGrowth(decision);
     var response = DeliverMessageResponse.newBuilder().setReply(reply);
     if (reply.getOutcome() == Outcome.OUTCOME_ACCEPTED) {
       decision.claimVersion();

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Message;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
 import dev.anabranch.protocol.matching.StartedTask;
@@ -60,6 +61,7 @@ public final class LeaderCall {
             inputIds,
             update -> {
               R result = handler.apply(update);
+              StateSizeLimit.checkGrowth(update.getDecision());
               if (canStartTasks && call.getPollersCount() > 0) {
                 startedTasks.addAll(getTaskStarter().startTasks(update, call.getPollersList()));
               }

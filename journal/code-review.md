@@ -1,0 +1,64 @@
+# Code review of what the simulator cannot see
+
+This review is model-written. The simulator runs one thread, virtual devices and well-formed
+clients. The review therefore read the real adapters, and sent extreme input to `anabranch dev`.
+
+## Method
+
+A throwaway fuzzer built requests for the workflow service from its protobuf descriptors: valid
+ones, with a few fields replaced by extreme numbers, durations, strings, enum values and tokens. It
+polled and completed tasks, so commands were covered. A second program sent requests that are small
+but whose effect is large. Times are single runs on a loaded machine without the optimizing
+compiler, so only their order of magnitude counts.
+
+## Fixed
+
+| Input | Effect | Fix | Test |
+| --- | --- | --- | --- |
+| 45 activities with heartbeats of 1.9 MB | The state reached 85 MB. Its row exceeded a Raft entry, so each attempt to write it closed the session of the whole partition, and the workflow could not be terminated. | `StateSizeLimit` refuses client calls and messages that enlarge a state above 20 MiB. | `StateSizeTest` |
+| A failure with 90 to 99 causes | The request parsed within protobuf's 100 levels, and the stored transition did not. The workflow was unreadable. A standby site uses the same parser, so its log would have stopped there. | `ClientMessages` parses requests and update messages with 80 levels. | `GrpcListenerTest`, `RequestLimitsTest` |
+| A calendar in a zone whose clock was set back across midnight (`America/St_Johns`, 2010) | The start of the next day lay in the past, so the search never ended. It runs on a partition's loop. | The later of the two starts is used. | `SpecTimesTest` |
+| A long name that an error quotes | The trailers exceeded 8 KiB, and a client with default limits lost its connection: 11,479 failed calls in 20 s of fuzzing. | `ErrorTrailers` truncates. | `GrpcListenerTest` |
+| A fairness key or sticky queue name of 1.5 MB | Each of 100 children or task tokens got a copy: a batch of 302 MB, or a response of 150 MB. | Both have limits. | `RequestLimitsTest` |
+| 20,000 `StartTimer` commands in one task | Each scanned all timers. The loop was blocked for 5.8 s, and for over 10 s by 50,000. | One set of IDs per task: 0.16 s and 0.5 s. The command count has a limit. | `RequestLimitsTest` |
+| An unknown parent close policy | `INTERNAL`, which SDKs retry. | The task fails. A backfill copied its overlap policy in the same way, and now copies the number. | `BetweenWorkflowsTest` |
+| Very long cron schedules and calendar fields | Found by reading: their cost on a loop had no bound. | Limits. | `RequestLimitsTest`, `SpecTimesTest` |
+
+Most have one cause: a limit on each request does not limit what the request becomes, in depth,
+copies, time or accumulated state.
+
+Refusing was chosen over terminating for the state limit. The state shrinks by itself when
+activities end or a task flushes the buffer, and SDKs retry `RESOURCE_EXHAUSTED`.
+
+## Not fixed
+
+These come from reading, and were not reproduced.
+
+- **The state limit has exemptions.** Growth of up to 4 KiB per call, re-injected inputs and resets
+  are not checked, and the rows of several large workflows can share one entry. An oversized entry
+  still closes the partition's session. The complete fix splits large rows over several entries.
+- **Incomplete requests are not counted.** grpc-java buffers up to 32 MiB per call, for 10,000 calls
+  per connection, before authentication and admission see anything.
+- **Exclusions of a schedule can be slow.** One time can take 10,000 steps over 100 exclusions, and
+  one call computes up to 1,000 times on a loop.
+- **Cancelling or firing a timer scans the pending ones.** Tens of thousands at once are quadratic.
+- **A failure that nests over 80 messages is refused, not shortened.** Its task times out and runs again.
+- **`RocksStore` takes any "No such file or directory" for corruption.** `createCheckpoint` into a
+  missing parent directory would mark a sound store. Only a test calls that method.
+
+## Wrong guesses
+
+Extreme durations and timestamps were expected to reach `KeyBuilder.addLong` as negative numbers
+and halt the node. They do not: durations are clamped, and so are the times in keys. After the
+fixes, 30 s of fuzzing gave no `INTERNAL`, `UNKNOWN` or `UNAVAILABLE` and no logged exception.
+
+## Coverage
+
+Read, with no further finding: storage, runtime, transport, the write-ahead log, leader sessions,
+frontend, matching, workflow calls, updates, batches, outbox, visibility, node, HTTP, security,
+backup, replication, leases and failover. Thread safety was judged by reading, without a race
+detector, and library behaviour mostly without the libraries' sources.
+
+Not read: Raft, witnesses, state transfer, membership, reconciliation, retention, most of
+`partition` and of the engine, namespaces, administration, the console, configuration and the CLI.
+The fuzzer ran on one node, and left out the namespace, operator and admin calls.
