@@ -60,3 +60,10 @@ Three nodes with 4 processors each on a shared, busy machine. 40,002 workers, ea
 | Time from one activity to the next at 1,000 steps/s, second round | p50 11 ms, p99 45 ms |
 | The same in the first round, before JIT compilation | p50 60 ms, p99 1.4 s; 14% of the starts were refused as overload |
 | Workers that received the first 17,960 activities | 17,912 |
+
+## Fetching ahead
+
+Under a backlog a queue's throughput is its poller count divided by the time of one poll, which was a fetch plus a commit. The `fanout`
+workload was bound by that, with most cores idle. A node now also fetches for its claimed polls, whose workers are about to poll again, and
+returns unused hints after 50 ms. In the simulator, 48 pollers drain 3,200 tasks in 138 to 146 ms of virtual time instead of 159 to 169 ms
+(three seeds). It has not been timed on real processes. The commit remains, so a deep backlog still needs more pollers.
