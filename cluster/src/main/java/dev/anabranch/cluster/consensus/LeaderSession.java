@@ -45,9 +45,6 @@ public interface LeaderSession extends KeyValueWriter {
    */
   CompletableFuture<Void> confirmLeadership();
 
-  /** Returns the size of the writes that are staged or in flight, for admission control. */
-  long getUncommittedBytes();
-
   /** Runs {@code query} off the loop, on a snapshot that has all writes committed by now. */
   <T> CompletableFuture<T> read(Function<KeyValueReader, T> query);
 }

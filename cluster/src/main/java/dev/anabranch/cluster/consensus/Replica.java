@@ -182,7 +182,7 @@ final class Replica {
   }
 
   /** Appends the first entry, which is the same on every founder, or imports the initial state. */
-  void foundGroup(List<NodeId> voters) {
+  void bootstrapGroup(List<NodeId> voters) {
     if (isDropped()) {
       return;
     }

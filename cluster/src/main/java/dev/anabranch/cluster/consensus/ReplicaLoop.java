@@ -79,7 +79,7 @@ final class ReplicaLoop {
   }
 
   void createGroup(GroupId group, List<NodeId> voters) {
-    getOrAddReplica(group.getNumber()).foundGroup(voters);
+    getOrAddReplica(group.getNumber()).bootstrapGroup(voters);
   }
 
   void dropReplica(GroupId group) {

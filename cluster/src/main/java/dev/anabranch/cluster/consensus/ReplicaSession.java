@@ -36,8 +36,6 @@ final class ReplicaSession implements LeaderSession {
 
   private record Waiter(CompletableFuture<Void> future, long index, long round) {}
 
-  private record Proposal(long index, long encodedBytes) {}
-
   private final Replica replica;
   private final long epoch;
   private final SessionLoop loop;
@@ -45,8 +43,7 @@ final class ReplicaSession implements LeaderSession {
   private final Deque<Runnable> proposalTasks = new ArrayDeque<>();
   private final Deque<StagedWaiter> stagedWaiters = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
-  private final Deque<Proposal> proposals = new ArrayDeque<>();
-  private long proposedBytes;
+  private final Deque<Long> proposedIndexes = new ArrayDeque<>();
   private volatile boolean isOpen = true;
 
   ReplicaSession(Replica replica, long epoch) {
@@ -114,11 +111,6 @@ final class ReplicaSession implements LeaderSession {
   }
 
   @Override
-  public long getUncommittedBytes() {
-    return stagedWrites.getEncodedBytes() + proposedBytes;
-  }
-
-  @Override
   public <T> CompletableFuture<T> read(Function<KeyValueReader, T> query) {
     return replica
         .runQuery(rows -> rows.readSnapshot(query))
@@ -138,7 +130,7 @@ final class ReplicaSession implements LeaderSession {
 
   /** Returns whether nothing is staged, in flight or awaited. */
   boolean isIdle() {
-    return !hasStagedWork() && proposals.isEmpty() && waiters.isEmpty();
+    return !hasStagedWork() && proposedIndexes.isEmpty() && waiters.isEmpty();
   }
 
   boolean hasStagedWork() {
@@ -156,7 +148,7 @@ final class ReplicaSession implements LeaderSession {
     if (hasWrites && !proposeEntry(replicatedLog)) {
       return false;
     }
-    long index = proposals.isEmpty() ? 0 : proposals.getLast().index();
+    long index = proposedIndexes.isEmpty() ? 0 : proposedIndexes.getLast();
     long round = 0;
     while (!stagedWaiters.isEmpty()) {
       StagedWaiter staged = stagedWaiters.remove();
@@ -165,15 +157,15 @@ final class ReplicaSession implements LeaderSession {
       }
       waiters.add(new Waiter(staged.future(), index, round));
     }
-    if (!waiters.isEmpty() && proposals.isEmpty()) {
+    if (!waiters.isEmpty() && proposedIndexes.isEmpty()) {
       replica.requestCycle();
     }
     return true;
   }
 
   void completeWaiters(long appliedIndex, long confirmedRound) {
-    while (!proposals.isEmpty() && proposals.peek().index() <= appliedIndex) {
-      proposedBytes -= proposals.remove().encodedBytes();
+    while (!proposedIndexes.isEmpty() && proposedIndexes.peek() <= appliedIndex) {
+      proposedIndexes.remove();
     }
     while (!waiters.isEmpty()
         && waiters.peek().index() <= appliedIndex
@@ -205,9 +197,7 @@ final class ReplicaSession implements LeaderSession {
           MAX_ENTRY_BYTES);
       return false;
     }
-    proposals.add(
-        new Proposal(replicatedLog.proposeWrites(stagedWrites.drainEncoded()), encodedBytes));
-    proposedBytes += encodedBytes;
+    proposedIndexes.add(replicatedLog.proposeWrites(stagedWrites.drainEncoded()));
     return true;
   }
 

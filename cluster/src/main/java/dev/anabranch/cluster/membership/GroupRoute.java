@@ -80,7 +80,7 @@ final class GroupRoute {
     call.sendAttempt(transport, target, group, runtime.getClock())
         .whenComplete(
             (response, failure) -> {
-              forgetSentCall(call);
+              removeSentCall(call);
               if (failure == null) {
                 call.getResult().complete(response);
               } else {
@@ -138,7 +138,7 @@ final class GroupRoute {
     return null;
   }
 
-  private synchronized void forgetSentCall(RoutedCall<?, ?> call) {
+  private synchronized void removeSentCall(RoutedCall<?, ?> call) {
     targetsBySentCall.remove(call);
   }
 

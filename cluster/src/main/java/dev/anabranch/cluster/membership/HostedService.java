@@ -8,6 +8,7 @@ import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.consensus.ReplicaHost;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.PeerTransport;
@@ -91,7 +92,7 @@ final class HostedService<L extends GroupLeader> implements LeaderEndpoint<L> {
   private void dispatchRequest(GroupId group, Invocation<L, ?, ?> invocation) {
     HostedLeader hosted = leadersByGroup.get(group);
     if (hosted == null) {
-      invocation.refuse();
+      invocation.refuseCall();
     } else {
       hosted.dispatchRequest(invocation);
     }
@@ -109,7 +110,7 @@ final class HostedService<L extends GroupLeader> implements LeaderEndpoint<L> {
 
     void dispatchRequest(Invocation<L, ?, ?> invocation) {
       if (closed || !session.isOpen()) {
-        invocation.refuse();
+        invocation.refuseCall();
       } else if (leader != null) {
         invocation.runHandler(leader);
       } else if (waitingRequests.size() < MAX_WAITING_REQUESTS) {
@@ -161,26 +162,18 @@ final class HostedService<L extends GroupLeader> implements LeaderEndpoint<L> {
     /** The transport logs an unexpected exception. One bad request must not halt every leader. */
     void runHandler(L leader) {
       try {
-        handler.apply(leader, request).whenComplete(this::complete);
+        Futures.forwardResult(handler.apply(leader, request), result);
       } catch (RuntimeException e) {
         result.completeExceptionally(e);
       }
     }
 
-    void refuse() {
+    void refuseCall() {
       result.completeExceptionally(
           new ApiException(
               Code.UNAVAILABLE,
               "the node does not lead the group",
               NotLeader.getDefaultInstance()));
-    }
-
-    private void complete(R response, @Nullable Throwable failure) {
-      if (failure == null) {
-        result.complete(response);
-      } else {
-        result.completeExceptionally(failure);
-      }
     }
   }
 }

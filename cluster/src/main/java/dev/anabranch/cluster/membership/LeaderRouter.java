@@ -63,7 +63,7 @@ final class LeaderRouter implements GroupRouter, ReplicaListener {
     transport.subscribe(MembershipMethods.ANNOUNCE_LEADER, this::handleAnnouncement);
     transport.register(
         MembershipMethods.FIND_LEADER,
-        (_, request) -> CompletableFuture.completedFuture(answerProbe(request)));
+        (_, request) -> CompletableFuture.completedFuture(handleProbe(request)));
     transport.addDisconnectListener((peer, _) -> suspectNode(peer));
   }
 
@@ -143,7 +143,7 @@ final class LeaderRouter implements GroupRouter, ReplicaListener {
     getRoute(leader.site(), group).confirmLeader(leader, announcement.getEpoch());
   }
 
-  private FindLeaderResponse answerProbe(FindLeaderRequest request) {
+  private FindLeaderResponse handleProbe(FindLeaderRequest request) {
     GroupId group = WireNames.decodeGroup(request.getGroup(), view.getPartitionCount());
     FindLeaderResponse.Builder response = FindLeaderResponse.newBuilder();
     Long epoch = epochsByLedGroup.get(group);

@@ -129,15 +129,15 @@ final class MemberAgent {
     SiteState state = view.getState();
     boolean alone = state.getMembersCount() == 1;
     if (state.getFounding() || alone) {
-      view.getSiteGroups().forEach(group -> foundGroup(group, getPlacedNodes(group)));
+      view.getSiteGroups().forEach(group -> bootstrapGroup(group, getPlacedNodes(group)));
     }
     if (!state.getGlobalFounded() || (alone && state.getGlobalFoundersCount() == 1)) {
-      foundGroup(GroupId.GLOBAL_METADATA, WireNames.decodeNodes(state.getGlobalFoundersList()));
+      bootstrapGroup(GroupId.GLOBAL_METADATA, WireNames.decodeNodes(state.getGlobalFoundersList()));
     }
     runHeartbeats();
   }
 
-  private void foundGroup(GroupId group, List<NodeId> founders) {
+  private void bootstrapGroup(GroupId group, List<NodeId> founders) {
     if (founders.contains(localNode)) {
       logFailure("found", group, replicaHost.createGroup(group, founders));
     }

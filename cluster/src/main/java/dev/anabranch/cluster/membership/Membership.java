@@ -73,7 +73,7 @@ public final class Membership {
   }
 
   /** Leaves the site's live nodes, then transfers the groups that this node leads. */
-  public CompletableFuture<Void> handOverLeadership() {
+  public CompletableFuture<Void> transferAllLeadership() {
     return agent
         .announceStop()
         .thenCompose(

@@ -35,14 +35,14 @@ final class RemoteSitePoller {
     for (String site : view.getSites()) {
       List<NodeId> nodes = view.getKnownAndConfiguredNodes(site);
       if (!site.equals(view.getLocalNode().site())) {
-        askNode(nodes.get(pollCount % nodes.size()));
+        pollNode(nodes.get(pollCount % nodes.size()));
       }
     }
     pollCount++;
     loop.schedule(POLL_INTERVAL, this::pollSites);
   }
 
-  private void askNode(NodeId node) {
+  private void pollNode(NodeId node) {
     transport
         .call(
             node,

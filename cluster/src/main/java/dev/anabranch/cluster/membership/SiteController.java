@@ -1,10 +1,10 @@
 package dev.anabranch.cluster.membership;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.protocol.ApiException;
@@ -150,11 +150,7 @@ final class SiteController implements GroupLeader {
   public void close() {}
 
   private static SiteState parseState(byte @Nullable [] row, SiteState foundingState) {
-    try {
-      return row == null ? foundingState : SiteState.parseFrom(row);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("the site state row is corrupt", e);
-    }
+    return row == null ? foundingState : StoredRows.parseRow(SiteState.parser(), row);
   }
 
   private void checkReplaceable(String name, SiteState state) {
@@ -182,7 +178,7 @@ final class SiteController implements GroupLeader {
   private void runTicks() {
     tracker.refreshReports();
     if (!stagedState.getFounding()) {
-      stagedState.getMembersList().forEach(this::reviewMember);
+      stagedState.getMembersList().forEach(this::updateMemberState);
     } else if (view.getSiteGroups().stream().allMatch(group -> tracker.findReport(group) != null)) {
       LOG.info("Site {} is founded", site);
       stageState(stagedState.toBuilder().setFounding(false).build());
@@ -196,7 +192,7 @@ final class SiteController implements GroupLeader {
     session.getLoop().schedule(TICK_INTERVAL, this::runTicks);
   }
 
-  private void reviewMember(Member member) {
+  private void updateMemberState(Member member) {
     String name = member.getName();
     if (member.getState() == MemberState.MEMBER_STATE_ACTIVE
         && tracker.getSilence(name).compareTo(options.deadNodeTimeout()) > 0) {

@@ -67,11 +67,11 @@ final class SiteFormation {
           disagreeingNodes);
     }
     (fullRound ? configuredNodes : missingNodes)
-        .stream().filter(calledNodes::add).forEach(this::askNode);
+        .stream().filter(calledNodes::add).forEach(this::pollNode);
     loop.schedule(POLL_INTERVAL, this::pollNodes);
   }
 
-  private void askNode(NodeId node) {
+  private void pollNode(NodeId node) {
     DescribeSiteRequest request = DescribeSiteRequest.newBuilder().setIncludeState(true).build();
     transport
         .call(node, MembershipMethods.DESCRIBE_SITE, request, CALL_TIMEOUT)

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Combinators for futures that expect only {@link ApiException} as a failure. */
 public final class Futures {
@@ -39,6 +40,18 @@ public final class Futures {
   public static <T> CompletableFuture<T> callOnLoop(
       EventLoop loop, Supplier<CompletableFuture<T>> operation) {
     return CompletableFuture.supplyAsync(operation, loop).thenCompose(result -> result);
+  }
+
+  /** Completes {@code target} as {@code source} completes. */
+  public static <T> void forwardResult(CompletableFuture<T> source, CompletableFuture<T> target) {
+    source.whenComplete(
+        (result, failure) -> {
+          if (failure == null) {
+            target.complete(result);
+          } else {
+            target.completeExceptionally(failure);
+          }
+        });
   }
 
   /** Returns a future that completes on {@code loop} after {@code delay}. */
@@ -89,10 +102,14 @@ public final class Futures {
 
   /** Unwraps the failure of a future, and throws unless it is an {@link ApiException}. */
   public static ApiException requireApiException(Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    if (cause instanceof ApiException apiException) {
+    if (unwrapFailure(failure) instanceof ApiException apiException) {
       return apiException;
     }
     throw new IllegalStateException("Unexpected failure of a future", failure);
+  }
+
+  /** Returns what a future failed with, which its dependent stages receive wrapped. */
+  public static @Nullable Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException ? failure.getCause() : failure;
   }
 }

@@ -3,7 +3,6 @@ package dev.anabranch.cluster.storage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +49,7 @@ public final class ValueFile {
   public void writeValue(byte[] value) throws IOException {
     ByteBuffer content = ByteBuffer.allocate(value.length + OVERHEAD_BYTES);
     content.putInt(formatVersion).put(value);
-    content.putInt(computeChecksum(content.array(), content.position())).flip();
+    content.putInt(Checksums.computeCrc32c(content.array(), 0, content.position())).flip();
     String temporaryPath = path + ".tmp";
     try (DiskFile file = disk.openFile(temporaryPath)) {
       file.truncate(0);
@@ -65,7 +64,7 @@ public final class ValueFile {
     ByteBuffer content = ByteBuffer.wrap(bytes);
     int checksumOffset = content.capacity() - Integer.BYTES;
     if (content.capacity() < OVERHEAD_BYTES
-        || content.getInt(checksumOffset) != computeChecksum(bytes, checksumOffset)) {
+        || content.getInt(checksumOffset) != Checksums.computeCrc32c(bytes, 0, checksumOffset)) {
       throw new StorageCorruptionException("checksum mismatch in file " + path);
     }
     int storedVersion = content.getInt(0);
@@ -79,11 +78,5 @@ public final class ValueFile {
 
   private String getDirectory() {
     return path.substring(0, Math.max(0, path.lastIndexOf('/')));
-  }
-
-  private static int computeChecksum(byte[] bytes, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, 0, length);
-    return (int) checksum.getValue();
   }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.rpc.Code;
 import com.google.rpc.Status;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.Envelope.Kind;
 import dev.anabranch.protocol.ApiException;
@@ -13,7 +14,6 @@ import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -172,8 +172,7 @@ public final class PeerTransport implements Transport {
   }
 
   private static ApiException convertHandlerFailure(Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    if (!(cause instanceof ApiException)) {
+    if (!(Futures.unwrapFailure(failure) instanceof ApiException)) {
       LOG.error("Peer request handler failed", failure);
     }
     return UndeliveredRequests.removeMark(ApiException.fromFailure(failure));

@@ -58,7 +58,7 @@ final class PendingCalls {
     if (call == null || !call.target().equals(target)) {
       return null;
     }
-    forgetCall(call);
+    unregisterCall(call);
     return call;
   }
 
@@ -68,7 +68,7 @@ final class PendingCalls {
             .filter(call -> call.method().trafficClass() == trafficClass)
             .filter(call -> call.target().equals(target))
             .toList();
-    calls.forEach(this::forgetCall);
+    calls.forEach(this::unregisterCall);
     return calls;
   }
 
@@ -76,7 +76,7 @@ final class PendingCalls {
     return callsById.size();
   }
 
-  private void forgetCall(PendingCall<?> call) {
+  private void unregisterCall(PendingCall<?> call) {
     callsById.remove(call.id());
     callsByDeadline.remove(call);
   }
@@ -101,7 +101,7 @@ final class PendingCalls {
     List<PendingCall<?>> expiredCalls = new ArrayList<>();
     while (!callsByDeadline.isEmpty() && callsByDeadline.first().deadlineNanos() <= nowNanos) {
       expiredCalls.add(callsByDeadline.first());
-      forgetCall(expiredCalls.getLast());
+      unregisterCall(expiredCalls.getLast());
     }
     timerDeadlineNanos = NO_TIMER;
     if (!callsByDeadline.isEmpty()) {

@@ -1,7 +1,7 @@
 package dev.anabranch.cluster.wal;
 
+import dev.anabranch.cluster.storage.Checksums;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,12 +37,6 @@ record RecordHeader(int payloadLength, int batchOffset, int payloadChecksum) {
     return storedChecksum == header.computeHeaderChecksum(position) ? header : null;
   }
 
-  static int computeChecksum(byte[] bytes, int start, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, start, length);
-    return (int) checksum.getValue();
-  }
-
   void encode(ByteBuffer buffer, long position) {
     buffer.putInt(payloadLength).putInt(batchOffset).putInt(payloadChecksum);
     buffer.putInt(computeHeaderChecksum(position));
@@ -50,13 +44,13 @@ record RecordHeader(int payloadLength, int batchOffset, int payloadChecksum) {
 
   boolean matchesPayload(ByteBuffer buffer, int index) {
     return buffer.limit() - index >= payloadLength
-        && computeChecksum(buffer.array(), buffer.arrayOffset() + index, payloadLength)
+        && Checksums.computeCrc32c(buffer.array(), buffer.arrayOffset() + index, payloadLength)
             == payloadChecksum;
   }
 
   private int computeHeaderChecksum(long position) {
     ByteBuffer fields = ByteBuffer.allocate(Long.BYTES + 3 * Integer.BYTES);
     fields.putLong(position).putInt(payloadLength).putInt(batchOffset).putInt(payloadChecksum);
-    return computeChecksum(fields.array(), 0, fields.position());
+    return Checksums.computeCrc32c(fields.array(), 0, fields.position());
   }
 }

@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.wal;
 
+import dev.anabranch.cluster.storage.Checksums;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.DiskFile;
 import java.io.IOException;
@@ -8,7 +9,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 
 /**
  * The name and header of a segment file. The header is big-endian:
@@ -46,7 +46,7 @@ final class SegmentFormat {
   static ByteBuffer encodeHeader(int segment, int previousEndOffset) {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     header.putInt(MAGIC).putInt(VERSION).putInt(segment).putInt(previousEndOffset);
-    return header.putInt(computeChecksum(header.array())).flip();
+    return header.putInt(Checksums.computeCrc32c(header.array(), 0, CHECKSUM_OFFSET)).flip();
   }
 
   /**
@@ -59,7 +59,7 @@ final class SegmentFormat {
     ByteBuffer header = ByteBuffer.wrap(content);
     if (file.read(0, ByteBuffer.wrap(content)) < HEADER_BYTES
         || header.getInt() != MAGIC
-        || header.getInt(CHECKSUM_OFFSET) != computeChecksum(content)) {
+        || header.getInt(CHECKSUM_OFFSET) != Checksums.computeCrc32c(content, 0, CHECKSUM_OFFSET)) {
       return OptionalInt.empty();
     }
     int version = header.getInt();
@@ -69,11 +69,5 @@ final class SegmentFormat {
               .formatted(getPath(segment), version, VERSION));
     }
     return header.getInt() == segment ? OptionalInt.of(header.getInt()) : OptionalInt.empty();
-  }
-
-  private static int computeChecksum(byte[] header) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(header, 0, CHECKSUM_OFFSET);
-    return (int) checksum.getValue();
   }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
+import dev.anabranch.cluster.storage.Checksums;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.DiskFile;
 import java.io.Closeable;
@@ -116,7 +117,7 @@ final class SegmentWriter implements Closeable {
     int start = target.arrayOffset() + target.position() + RecordHeader.BYTES;
     int length = payload.getSerializedSize();
     payload.writeTo(CodedOutputStream.newInstance(target.array(), start, length));
-    int checksum = RecordHeader.computeChecksum(target.array(), start, length);
+    int checksum = Checksums.computeCrc32c(target.array(), start, length);
     new RecordHeader(length, syncedOffset, checksum).encode(target, position);
     target.position(target.position() + length);
   }

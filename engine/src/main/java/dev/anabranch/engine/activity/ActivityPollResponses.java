@@ -51,7 +51,7 @@ public final class ActivityPollResponses {
             .setHeartbeatTimeout(attributes.getHeartbeatTimeout())
             .setRetryPolicy(attributes.getRetryPolicy())
             .setPriority(
-                Priorities.inherit(run.getStart().getPriority(), attributes.getPriority()));
+                Priorities.inheritPriority(run.getStart().getPriority(), attributes.getPriority()));
     if (attributes.hasInput()) {
       response.setInput(attributes.getInput());
     }

@@ -43,7 +43,7 @@ public final class ActivityTaskHandler {
    *
    * @param requestId identifies the poll, and is kept in the state until the attempt ends
    */
-  public static Optional<PollActivityTaskQueueResponse> start(
+  public static Optional<PollActivityTaskQueueResponse> startAttempt(
       Decision decision, long scheduledEventId, String identity, String requestId) {
     PendingActivity activity = Activities.findActivity(decision.getRun(), scheduledEventId);
     if (activity == null
@@ -79,7 +79,7 @@ public final class ActivityTaskHandler {
   }
 
   /** A token that names the activity by ID completes it even if no attempt is running. */
-  public static RespondActivityTaskCompletedResponse complete(
+  public static RespondActivityTaskCompletedResponse handleCompletion(
       Decision decision, TaskToken token, RespondActivityTaskCompletedRequest request) {
     PendingActivity activity = requireActivity(decision, token);
     decision.getLimits().checkIdLength("Identity", request.getIdentity());
@@ -94,7 +94,7 @@ public final class ActivityTaskHandler {
     return RespondActivityTaskCompletedResponse.getDefaultInstance();
   }
 
-  public static RespondActivityTaskFailedResponse fail(
+  public static RespondActivityTaskFailedResponse handleFailure(
       Decision decision, TaskToken token, RespondActivityTaskFailedRequest request) {
     PendingActivity activity = requireRunningActivity(decision, token);
     WorkflowLimits limits = decision.getLimits();

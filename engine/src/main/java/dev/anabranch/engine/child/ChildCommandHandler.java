@@ -180,7 +180,8 @@ public final class ChildCommandHandler {
             .setMemo(child.getMemo())
             .setSearchAttributes(child.getSearchAttributes())
             .setUserMetadata(initiated.getUserMetadata())
-            .setPriority(Priorities.inherit(parent.getStart().getPriority(), child.getPriority()));
+            .setPriority(
+                Priorities.inheritPriority(parent.getStart().getPriority(), child.getPriority()));
     if (child.hasRetryPolicy()) {
       request.setRetryPolicy(child.getRetryPolicy());
     }

@@ -38,7 +38,10 @@ public final class ReinjectionHandler {
 
   private ReinjectionHandler() {}
 
-  /** Returns whether {@link #reinject} may reopen the run, for which it needs the run's history. */
+  /**
+   * Returns whether {@link #reinjectInput} may reopen the run, for which it needs the run's
+   * history.
+   */
   public static boolean requiresHistory(WorkflowState state, WorkflowInput input) {
     RunState run = state.getRun();
     return input.getEvent().hasWorkflowExecutionSignaledEventAttributes()
@@ -51,7 +54,7 @@ public final class ReinjectionHandler {
    *
    * @param history all events of the current run if {@link #requiresHistory}, otherwise ignored
    */
-  public static InputDisposition reinject(
+  public static InputDisposition reinjectInput(
       Decision decision, WorkflowInput input, List<HistoryEvent> history) {
     // An input on a losing branch shows that the failover was not graceful.
     WorkflowTaskFailures.replaceTaskOfEarlierVersion(decision);

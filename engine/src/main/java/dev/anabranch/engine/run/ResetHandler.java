@@ -188,7 +188,7 @@ public final class ResetHandler {
               + " WorkflowTaskStarted + 1]: %d",
           inheritedEvents.size() + 1);
     }
-    WorkflowTaskHandler.start(decision, Runs.SERVER_IDENTITY, "", /* fromStickyQueue= */ false);
+    WorkflowTaskHandler.startTask(decision, Runs.SERVER_IDENTITY, "", /* fromStickyQueue= */ false);
     var attributes =
         WorkflowTaskFailures.createServerAttributes(WORKFLOW_TASK_FAILED_CAUSE_RESET_WORKFLOW)
             .setFailure(

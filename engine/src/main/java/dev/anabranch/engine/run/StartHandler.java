@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class StartHandler {
   private StartHandler() {}
 
-  public static StartResult start(Decision decision, StartWorkflowExecutionRequest clientRequest) {
+  public static StartResult startWorkflow(
+      Decision decision, StartWorkflowExecutionRequest clientRequest) {
     StartWorkflowExecutionRequest request = StartRequests.validateRequest(decision, clientRequest);
     RunState run = decision.getRun();
     if (isStartedBy(run, request.getRequestId())) {

@@ -44,7 +44,7 @@ public final class DispatchableTasks {
                 activity.getAttempt(),
                 activity.getAttributes().getTaskQueue().getName(),
                 "",
-                Priorities.inherit(
+                Priorities.inheritPriority(
                     run.getStart().getPriority(), activity.getAttributes().getPriority()),
                 activity.getAttemptTimeMillis()));
       }

@@ -9,7 +9,7 @@ public final class Priorities {
 
   private Priorities() {}
 
-  public static Priority inherit(Priority inherited, Priority own) {
+  public static Priority inheritPriority(Priority inherited, Priority own) {
     return inherited.getSerializedSize() == 0 ? own : inherited.toBuilder().mergeFrom(own).build();
   }
 

@@ -37,7 +37,7 @@ public final class TaskTokens {
   }
 
   /** Throws {@code INVALID_ARGUMENT} unless {@code bytes} is a token that a server issued. */
-  public static TaskToken parse(ByteString bytes) {
+  public static TaskToken parseToken(ByteString bytes) {
     if (bytes.isEmpty()) {
       throw Errors.createInvalidArgument("Task token not set on request.");
     }

@@ -33,7 +33,7 @@ public final class WorkflowTaskCompletionHandler {
 
   private WorkflowTaskCompletionHandler() {}
 
-  public static WorkflowTaskCompletion complete(
+  public static WorkflowTaskCompletion handleCompletion(
       Decision decision, TaskToken token, RespondWorkflowTaskCompletedRequest request) {
     PendingWorkflowTask task = WorkflowTaskHandler.requireStartedTask(decision, token);
     checkRequest(request, decision.getLimits());

@@ -35,7 +35,7 @@ public final class WorkflowTaskHandler {
    * @param requestId identifies the poll, and is kept in the state until the task ends
    * @param fromStickyQueue false for a poller of the normal queue, which ends stickiness
    */
-  public static Optional<StartedWorkflowTask> start(
+  public static Optional<StartedWorkflowTask> startTask(
       Decision decision, String identity, String requestId, boolean fromStickyQueue) {
     RunState run = decision.getRun();
     if (!run.hasWorkflowTask() || Runs.hasStartedTask(run)) {
@@ -58,7 +58,7 @@ public final class WorkflowTaskHandler {
         StartedWorkflowTask.fromState(decision.getContext().namespaceId(), decision.getState()));
   }
 
-  public static void fail(
+  public static void handleFailure(
       Decision decision, TaskToken token, RespondWorkflowTaskFailedRequest request) {
     requireStartedTask(decision, token);
     decision.getLimits().checkIdLength("Identity", request.getIdentity());

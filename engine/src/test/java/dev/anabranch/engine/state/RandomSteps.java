@@ -155,8 +155,9 @@ final class RandomSteps {
   private void performActivityCall() {
     long scheduledEventId = pickScheduledEventId();
     branch
-        .decide(decision -> ActivityTaskHandler.start(decision, scheduledEventId, "worker", ""))
-        .ifPresent(response -> activityTokens.add(TaskTokens.parse(response.getTaskToken())));
+        .decide(
+            decision -> ActivityTaskHandler.startAttempt(decision, scheduledEventId, "worker", ""))
+        .ifPresent(response -> activityTokens.add(TaskTokens.parseToken(response.getTaskToken())));
     if (activityTokens.isEmpty()) {
       return;
     }

@@ -152,7 +152,7 @@ public final class TestBranch {
             .setWorkflowType(WorkflowType.newBuilder().setName("Shipment"))
             .setTaskQueue(Runs.toNormalQueue("shipments"));
     customizer.accept(request);
-    return decide(decision -> StartHandler.start(decision, request.build()));
+    return decide(decision -> StartHandler.startWorkflow(decision, request.build()));
   }
 
   /** The name is also the request ID. */
@@ -208,12 +208,13 @@ public final class TestBranch {
   }
 
   public StartedWorkflowTask startTask() {
-    return decide(decision -> WorkflowTaskHandler.start(decision, "worker", "", true))
+    return decide(decision -> WorkflowTaskHandler.startTask(decision, "worker", "", true))
         .orElseThrow();
   }
 
   public TaskToken getTaskToken() {
-    return TaskTokens.parse(StartedWorkflowTask.fromState("id", state).response().getTaskToken());
+    return TaskTokens.parseToken(
+        StartedWorkflowTask.fromState("id", state).response().getTaskToken());
   }
 
   /** Completes the workflow task, and starts it first if necessary. */
@@ -227,20 +228,23 @@ public final class TestBranch {
     var request = RespondWorkflowTaskCompletedRequest.newBuilder();
     customizer.accept(request);
     return decide(
-        decision -> WorkflowTaskCompletionHandler.complete(decision, token, request.build()));
+        decision ->
+            WorkflowTaskCompletionHandler.handleCompletion(decision, token, request.build()));
   }
 
   public void failTask() {
     TaskToken token = ensureStartedTask();
     execute(
         decision ->
-            WorkflowTaskHandler.fail(
+            WorkflowTaskHandler.handleFailure(
                 decision, token, RespondWorkflowTaskFailedRequest.getDefaultInstance()));
   }
 
   public TaskToken startActivity(long scheduledEventId) {
-    return TaskTokens.parse(
-        decide(decision -> ActivityTaskHandler.start(decision, scheduledEventId, "worker", ""))
+    return TaskTokens.parseToken(
+        decide(
+                decision ->
+                    ActivityTaskHandler.startAttempt(decision, scheduledEventId, "worker", ""))
             .orElseThrow()
             .getTaskToken());
   }
@@ -248,13 +252,13 @@ public final class TestBranch {
   public void completeActivity(TaskToken token, String result) {
     var request =
         RespondActivityTaskCompletedRequest.newBuilder().setResult(Commands.toPayloads(result));
-    execute(decision -> ActivityTaskHandler.complete(decision, token, request.build()));
+    execute(decision -> ActivityTaskHandler.handleCompletion(decision, token, request.build()));
   }
 
   public void failActivity(TaskToken token, String type) {
     var request =
         RespondActivityTaskFailedRequest.newBuilder().setFailure(Commands.createFailure(type));
-    execute(decision -> ActivityTaskHandler.fail(decision, token, request.build()));
+    execute(decision -> ActivityTaskHandler.handleFailure(decision, token, request.build()));
   }
 
   public RecordActivityTaskHeartbeatResponse recordHeartbeat(TaskToken token, String details) {
@@ -276,7 +280,7 @@ public final class TestBranch {
     for (WorkflowInput input : loser.getInputs()) {
       if (!getInputIds().contains(input.getReceipt().getInputId())) {
         dispositions.add(
-            decide(decision -> ReinjectionHandler.reinject(decision, input, getHistory())));
+            decide(decision -> ReinjectionHandler.reinjectInput(decision, input, getHistory())));
       }
     }
     return dispositions;

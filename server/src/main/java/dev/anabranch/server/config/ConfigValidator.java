@@ -45,7 +45,8 @@ final class ConfigValidator {
       String sitePath = "sites[" + siteNames.size() + "]";
       checkName(sitePath + ".name", site.name());
       checkUnique(sitePath + ".name", site.name(), siteNames);
-      check(!site.nodes().isEmpty(), sitePath + ".nodes", "a site needs at least one node");
+      checkCondition(
+          !site.nodes().isEmpty(), sitePath + ".nodes", "a site needs at least one node");
       Set<String> nodeNames = new HashSet<>();
       for (SiteNode node : site.nodes()) {
         String nodePath = sitePath + ".nodes[" + nodeNames.size() + "]";
@@ -63,12 +64,12 @@ final class ConfigValidator {
     List<String> nodeNames = site.nodes().stream().map(SiteNode::name).toList();
     checkListed("node", config.node(), "nodes of site " + site.name(), nodeNames);
     checkRange("partitions", "the value", config.partitions(), 1, MAX_PARTITIONS);
-    check(
+    checkCondition(
         List.of(1, 3, 5).contains(config.replicas()),
         "replicas",
         "expected 1, 3 or 5, found " + config.replicas());
     // A node that lists only itself takes the loss of its disk for the first start of its site.
-    check(
+    checkCondition(
         config.replicas() == 1 || nodeNames.size() > 1,
         "node",
         "site %s lists no other node, but replicas is %d; list its other nodes, or set replicas: 1"
@@ -104,7 +105,7 @@ final class ConfigValidator {
         resources.replicationConnections(),
         1,
         64);
-    check(
+    checkCondition(
         resources.minLoopCycle().compareTo(Duration.ofMillis(50)) <= 0,
         "resources.min-loop-cycle",
         "expected at most 50ms, found " + Durations.formatDuration(resources.minLoopCycle()));
@@ -118,7 +119,7 @@ final class ConfigValidator {
     checkSize("resources.transfer-rate", resources.transferRate(), "1MiB", "1TiB");
 
     Duration deadNodeTimeout = config.membership().deadNodeTimeout();
-    check(
+    checkCondition(
         deadNodeTimeout.compareTo(Duration.ofSeconds(5)) >= 0,
         "membership.dead-node-timeout",
         "expected at least 5s, found " + Durations.formatDuration(deadNodeTimeout));
@@ -130,13 +131,13 @@ final class ConfigValidator {
       String path = "security.api-keys[" + names.size() + "]";
       checkUnique(path + ".name", key.name(), names);
       // The value is not repeated, because it can be the key itself.
-      check(
+      checkCondition(
           SHA_256.matcher(key.sha256()).matches(),
           path + ".sha256",
           "expected the key's SHA-256 digest as 64 hexadecimal digits");
       for (int index = 0; index < key.permissions().size(); index++) {
         String permission = key.permissions().get(index);
-        check(
+        checkCondition(
             SecurityConfig.isValidPermission(permission),
             path + ".permissions[" + index + "]",
             "invalid value '%s': expected %s"
@@ -152,7 +153,7 @@ final class ConfigValidator {
   }
 
   private void checkSize(String keyPath, ByteSize size, String minimum, String maximum) {
-    check(
+    checkCondition(
         size.bytes() >= ByteSize.parseSize(minimum).bytes()
             && size.bytes() <= ByteSize.parseSize(maximum).bytes(),
         keyPath,
@@ -160,31 +161,31 @@ final class ConfigValidator {
   }
 
   private void checkName(String keyPath, String name) {
-    check(
+    checkCondition(
         NAME.matcher(name).matches(),
         keyPath,
         "invalid value '" + name + "': expected up to 63 letters, digits, '-' and '_'");
   }
 
   private <T> void checkUnique(String keyPath, T value, Set<T> earlierValues) {
-    check(earlierValues.add(value), keyPath, "duplicate value '" + value + "'");
+    checkCondition(earlierValues.add(value), keyPath, "duplicate value '" + value + "'");
   }
 
   private void checkListed(String keyPath, String name, String listName, List<String> names) {
-    check(
+    checkCondition(
         names.contains(name),
         keyPath,
         "'%s' is not among the %s: %s".formatted(name, listName, names));
   }
 
   private void checkRange(String keyPath, String subject, int value, int minimum, int maximum) {
-    check(
+    checkCondition(
         value >= minimum && value <= maximum,
         keyPath,
         "%s must be from %d to %d, found %d".formatted(subject, minimum, maximum, value));
   }
 
-  private void check(boolean condition, String keyPath, String problem) {
+  private void checkCondition(boolean condition, String keyPath, String problem) {
     if (!condition) {
       throw binder.createError(keyPath, problem);
     }

@@ -6,6 +6,7 @@ import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.lease.GrantRequest;
@@ -62,7 +63,7 @@ final class LeaseHolder {
     byte[] row = reader.get(MetadataTable.SITE_IDENTITY.startKey().build());
     return row == null
         ? SiteIdentity.getDefaultInstance()
-        : MetadataTable.SITE_IDENTITY.parseRow(SiteIdentity.parser(), row);
+        : StoredRows.parseRow(SiteIdentity.parser(), row);
   }
 
   /** Starts a renewal now, and one per interval. A single site only registers its incarnation. */

@@ -88,7 +88,7 @@ final class ActivityCalls {
 
   private CompletableFuture<RecordActivityTaskHeartbeatResponse> recordHeartbeat(
       RecordActivityTaskHeartbeatRequest request, CallContext context) {
-    TaskToken token = TaskTokens.parse(request.getTaskToken());
+    TaskToken token = TaskTokens.parseToken(request.getTaskToken());
     WorkflowKey key =
         router.resolveToken(request.getNamespace(), token.getNamespaceId(), token.getWorkflowId());
     return router.callWorkflow(WorkflowMethods.RECORD_HEARTBEAT, key, request, context);
@@ -100,7 +100,7 @@ final class ActivityCalls {
       String namespace,
       ByteString tokenBytes,
       CallContext context) {
-    TaskToken token = TaskTokens.parse(tokenBytes);
+    TaskToken token = TaskTokens.parseToken(tokenBytes);
     WorkflowKey key = router.resolveToken(namespace, token.getNamespaceId(), token.getWorkflowId());
     QueueKey nextQueue = QueueKey.forWorkflowTasks(key.namespaceId(), token.getWorkflowTaskQueue());
     return router.callWorkflow(method, key, request, context, List.of(nextQueue));

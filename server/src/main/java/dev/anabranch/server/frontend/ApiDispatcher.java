@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
 import io.grpc.MethodDescriptor;
 import io.micrometer.core.instrument.Counter;
@@ -12,7 +13,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -141,8 +141,7 @@ public final class ApiDispatcher {
   }
 
   private static ApiException translateFailure(MethodDescriptor<?, ?> method, Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    if (!(cause instanceof ApiException)) {
+    if (!(Futures.unwrapFailure(failure) instanceof ApiException)) {
       LOGGER.error("Unexpected failure in {}", method.getFullMethodName(), failure);
     }
     return ApiException.fromFailure(failure);

@@ -80,7 +80,7 @@ final class WorkflowTaskCalls {
   }
 
   private WorkflowKey resolveKey(String namespace, ByteString tokenBytes) {
-    TaskToken token = TaskTokens.parse(tokenBytes);
+    TaskToken token = TaskTokens.parseToken(tokenBytes);
     return router.resolveToken(namespace, token.getNamespaceId(), token.getWorkflowId());
   }
 

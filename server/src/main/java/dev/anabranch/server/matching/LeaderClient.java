@@ -96,7 +96,8 @@ final class LeaderClient {
         ReleaseTaskRequest.newBuilder()
             .setTaskToken(token)
             .setIsActivity(task.getKind() == TaskKind.TASK_KIND_ACTIVITY);
-    WorkflowKey workflow = new WorkflowKey(namespaceId, TaskTokens.parse(token).getWorkflowId());
+    WorkflowKey workflow =
+        new WorkflowKey(namespaceId, TaskTokens.parseToken(token).getWorkflowId());
     new RepeatedCall<>(
             workflow,
             MatchingMethods.RELEASE_TASK,

@@ -21,7 +21,9 @@ record MatchingContext(
   boolean holdsLease(String namespaceId, StartedTask task) {
     return authority.getAuthority(namespaceId) instanceof Authority.Active active
         && (task.getKind() == TaskKind.TASK_KIND_QUERY
-            || TaskTokens.parse(task.getTaskToken()).getStartTransitionId().getFailoverVersion()
+            || TaskTokens.parseToken(task.getTaskToken())
+                    .getStartTransitionId()
+                    .getFailoverVersion()
                 == active.version());
   }
 

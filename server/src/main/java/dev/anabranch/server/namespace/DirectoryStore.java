@@ -2,6 +2,7 @@ package dev.anabranch.server.namespace;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import java.util.concurrent.CompletableFuture;
@@ -64,13 +65,12 @@ public final class DirectoryStore {
     if (header == null) {
       return DirectorySnapshot.EMPTY;
     }
-    DirectoryDelta.Builder delta =
-        MetadataTable.DIRECTORY_HEADER.parseRow(DirectoryDelta.parser(), header).toBuilder();
+    DirectoryDelta.Builder delta = StoredRows.parseRow(DirectoryDelta.parser(), header).toBuilder();
     reader.scan(
         MetadataTable.NAMESPACE.startKey().build(),
         MetadataTable.NAMESPACE.startKey().buildPrefixEnd(),
         (_, value) -> {
-          delta.addNamespaces(MetadataTable.NAMESPACE.parseRow(NamespaceRecord.parser(), value));
+          delta.addNamespaces(StoredRows.parseRow(NamespaceRecord.parser(), value));
           return true;
         });
     return DirectorySnapshot.EMPTY.applyDelta(delta.build());

@@ -1,7 +1,5 @@
 package dev.anabranch.server.namespace;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
 import dev.anabranch.cluster.storage.KeyBuilder;
 
 /** The namespace and lease tables of the metadata groups. Prefixes are part of the disk format. */
@@ -22,14 +20,5 @@ public enum MetadataTable {
   /** Returns a builder that holds this table's prefix. */
   public KeyBuilder startKey() {
     return new KeyBuilder().addByte(prefix);
-  }
-
-  /** Parses a row of this table. */
-  public <T> T parseRow(Parser<T> parser, byte[] value) {
-    try {
-      return parser.parseFrom(value);
-    } catch (InvalidProtocolBufferException exception) {
-      throw new IllegalStateException("A row of the table " + this + " is corrupt", exception);
-    }
   }
 }

@@ -139,10 +139,6 @@ public final class Node implements AutoCloseable {
     return api;
   }
 
-  public WorkflowApi getWorkflowApi() {
-    return workflowApi;
-  }
-
   ConsoleGateway getConsoleGateway() {
     return consoleGateway;
   }
@@ -164,9 +160,9 @@ public final class Node implements AutoCloseable {
    * Moves this node's polls and leaders to other nodes. It goes on forwarding requests until it
    * stops.
    */
-  public CompletableFuture<Void> handOverWork() {
+  public CompletableFuture<Void> drainNode() {
     workflowApi.drainPolls();
-    return membership.handOverLeadership();
+    return membership.transferAllLeadership();
   }
 
   /** Closes the node's files. Stop the runtime first. */

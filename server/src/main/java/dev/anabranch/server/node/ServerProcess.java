@@ -135,7 +135,7 @@ public final class ServerProcess implements Closeable {
   public void close() throws IOException {
     LOG.info("Node {} is stopping", config.getNodeId());
     grpcListener.stopAccepting();
-    node.handOverWork()
+    node.drainNode()
         .orTimeout(config.membership().shutdownTimeout().toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(
             failure -> {

@@ -40,7 +40,7 @@ public final class BackgroundPacer {
   }
 
   private CompletableFuture<Void> acquire(int cost, long maxDelayNanos) {
-    long delayNanos = Math.min(charge(cost), maxDelayNanos);
+    long delayNanos = Math.min(chargeCost(cost), maxDelayNanos);
     if (delayNanos == 0) {
       return CompletableFuture.completedFuture(null);
     }
@@ -57,8 +57,8 @@ public final class BackgroundPacer {
   }
 
   /** Counts work that cannot wait. Returns the nanoseconds that paced work would have waited. */
-  public long charge(int cost) {
-    return context.getOptions().pacing() ? context.getPacingBudget().reserve(cost) : 0;
+  public long chargeCost(int cost) {
+    return context.getOptions().pacing() ? context.getPacingBudget().reserveCost(cost) : 0;
   }
 
   void close() {

@@ -8,18 +8,6 @@ import java.util.function.Consumer;
 public final class Continuations {
   private Continuations() {}
 
-  /** Completes {@code target} as {@code source} completes. */
-  public static <T> void forwardResult(CompletableFuture<T> source, CompletableFuture<T> target) {
-    source.whenComplete(
-        (result, failure) -> {
-          if (failure == null) {
-            target.complete(result);
-          } else {
-            target.completeExceptionally(failure);
-          }
-        });
-  }
-
   /**
    * Calls one of the two handlers when {@code future} completes. An exception from a handler halts
    * the node, as one from a loop task does, because it can leave a change half staged.

@@ -1,12 +1,12 @@
 package dev.anabranch.server.partition;
 
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import io.temporal.api.enums.v1.ResourceExhaustedCause;
 import io.temporal.api.enums.v1.ResourceExhaustedScope;
-import io.temporal.api.errordetails.v1.NotFoundFailure;
 import io.temporal.api.errordetails.v1.ResourceExhaustedFailure;
-import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,7 +18,7 @@ public final class Failures {
 
   /** Converts the failure of an operation on {@code subject}, and logs it if it is unexpected. */
   public static ApiException reportFailure(Object subject, Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    Throwable cause = Futures.unwrapFailure(failure);
     if (!(cause instanceof ApiException)) {
       LOG.error("Unexpected failure of an operation on {}", subject, cause);
     }
@@ -26,12 +26,11 @@ public final class Failures {
   }
 
   public static ApiException createNotFoundError(WorkflowKey key, String runId) {
-    String message =
-        runId.isEmpty()
-            ? "workflow not found for ID: " + key.workflowId()
-            : "workflow execution not found for workflow ID \"%s\" and run ID \"%s\""
-                .formatted(key.workflowId(), runId);
-    return new ApiException(Code.NOT_FOUND, message, NotFoundFailure.getDefaultInstance());
+    return runId.isEmpty()
+        ? Errors.createWorkflowNotFound(key.workflowId())
+        : Errors.createNotFound(
+            "workflow execution not found for workflow ID \"%s\" and run ID \"%s\""
+                .formatted(key.workflowId(), runId));
   }
 
   static ApiException createSessionClosedError() {

@@ -164,7 +164,7 @@ public final class HistoryReader {
       return completedFuture(new RunHistory(run, LostRuns.getEvents(run), tipId));
     }
     long lastEventId = run.getNextEventId() - 1;
-    store.getPacer().charge((int) (lastEventId / EVENTS_PER_COST_UNIT));
+    store.getPacer().chargeCost((int) (lastEventId / EVENTS_PER_COST_UNIT));
     HistoryScan scan =
         new HistoryScan(
             run, run.getFirstTransitionId(), 1, lastEventId, Integer.MAX_VALUE, Long.MAX_VALUE);

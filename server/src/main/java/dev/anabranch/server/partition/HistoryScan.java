@@ -2,6 +2,7 @@ package dev.anabranch.server.partition;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.RunState;
@@ -56,7 +57,7 @@ final class HistoryScan {
 
   List<HistoryEvent> parseEvents() {
     return events.stream()
-        .map(event -> WorkflowRows.parseRow(HistoryEvent.parser(), event.toByteArray()))
+        .map(event -> StoredRows.parseRow(HistoryEvent.parser(), event.toByteArray()))
         .toList();
   }
 

@@ -1,6 +1,7 @@
 package dev.anabranch.server.partition;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import io.temporal.api.enums.v1.ResourceExhaustedCause;
@@ -61,8 +62,7 @@ public final class OperationQueues {
     }
 
     void run(WorkflowEntry entry, Map<String, List<InputOccurrence>> storedOccurrences) {
-      Continuations.forwardResult(
-          action.apply(entry, new InputLookup(entry, storedOccurrences)), result);
+      Futures.forwardResult(action.apply(entry, new InputLookup(entry, storedOccurrences)), result);
     }
   }
 

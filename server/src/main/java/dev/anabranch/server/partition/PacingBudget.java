@@ -60,7 +60,7 @@ final class PacingBudget {
   }
 
   /** Charges {@code cost} units. Returns the nanoseconds to wait before doing the work. */
-  synchronized long reserve(int cost) {
+  synchronized long reserveCost(int cost) {
     long nowNanos = clock.getMonotonicNanos();
     closeWindowIfDue(nowNanos);
     long debtNanos = Math.clamp(nextPermitNanos - nowNanos, -BURST_NANOS, MAX_DEBT_NANOS);

@@ -2,6 +2,7 @@ package dev.anabranch.server.partition;
 
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.DecisionContext;
@@ -171,7 +172,7 @@ public final class UpdatePipeline {
               gate.requireLease(namespaceId, getFailoverVersion(update));
               return snapshot;
             });
-    Continuations.forwardResult(confirmed, update.getCommit());
+    Futures.forwardResult(confirmed, update.getCommit());
     return update.getCommit().thenApply(_ -> result);
   }
 

@@ -2,6 +2,7 @@ package dev.anabranch.server.partition;
 
 import com.google.common.collect.Lists;
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,7 +35,7 @@ public final class WorkflowCache {
       Function<WorkflowEntry, CompletableFuture<R>> action, CompletableFuture<R> result) {
 
     void run(WorkflowEntry entry) {
-      Continuations.forwardResult(runAction(entry, action), result);
+      Futures.forwardResult(runAction(entry, action), result);
     }
   }
 

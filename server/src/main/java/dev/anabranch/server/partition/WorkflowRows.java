@@ -2,11 +2,11 @@ package dev.anabranch.server.partition;
 
 import static com.google.common.base.Verify.verify;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
@@ -86,19 +86,13 @@ public final class WorkflowRows {
     return PartitionTable.LATE_SIGNAL.startKey(key).addString(inputId).build();
   }
 
-  public static <M> M parseRow(Parser<M> parser, byte[] value) {
-    try {
-      return parser.parseFrom(value);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("a stored row of " + value.length + " bytes is invalid", e);
-    }
-  }
-
   /** Reads every row whose key starts with {@code prefix}. */
   public static <M> List<M> readRows(KeyValueReader reader, KeyBuilder prefix, Parser<M> parser) {
     List<M> rows = new ArrayList<>();
     reader.scan(
-        prefix.build(), prefix.buildPrefixEnd(), (_, value) -> rows.add(parseRow(parser, value)));
+        prefix.build(),
+        prefix.buildPrefixEnd(),
+        (_, value) -> rows.add(StoredRows.parseRow(parser, value)));
     return rows;
   }
 
@@ -111,7 +105,7 @@ public final class WorkflowRows {
     if (value == null) {
       return null;
     }
-    WorkflowHead head = parseRow(WorkflowHead.parser(), value);
+    WorkflowHead head = StoredRows.parseRow(WorkflowHead.parser(), value);
     verify(
         head.getFormatVersion() == FORMAT_VERSION,
         "workflow %s has the unsupported format version %s",
@@ -135,7 +129,8 @@ public final class WorkflowRows {
                   last.getFailoverVersion(), last.getLastSequence(), Long.MAX_VALUE)),
           true,
           row -> {
-            long lastSequence = parseRow(Transition.parser(), row).getId().getOriginSequence();
+            long lastSequence =
+                StoredRows.parseRow(Transition.parser(), row).getId().getOriginSequence();
             segments.set(
                 segments.size() - 1, last.toBuilder().setLastSequence(lastSequence).build());
             return false;
@@ -146,12 +141,13 @@ public final class WorkflowRows {
 
   public @Nullable Transition findTransition(TransitionId id) {
     byte[] value = reader.get(getTransitionKey(key, id));
-    return value == null ? null : parseRow(Transition.parser(), value);
+    return value == null ? null : StoredRows.parseRow(Transition.parser(), value);
   }
 
   /** Visits the stored transitions of {@code ranges}, until {@code visitor} returns false. */
   public void scanTransitions(List<TransitionRange> ranges, Predicate<Transition> visitor) {
-    scanTransitionRows(ranges, false, row -> visitor.test(parseRow(Transition.parser(), row)));
+    scanTransitionRows(
+        ranges, false, row -> visitor.test(StoredRows.parseRow(Transition.parser(), row)));
   }
 
   /**
@@ -181,7 +177,7 @@ public final class WorkflowRows {
       reader.scanReverse(
           getCheckpointKey(key, range.getFirstId()),
           KeyBuilder.getSuccessor(getCheckpointKey(key, range.getLastId())),
-          (_, value) -> !found.add(parseRow(WorkflowState.parser(), value)));
+          (_, value) -> !found.add(StoredRows.parseRow(WorkflowState.parser(), value)));
       if (!found.isEmpty()) {
         return found.getFirst();
       }
@@ -203,7 +199,7 @@ public final class WorkflowRows {
     for (HistorySegment segment : tree.getSegments()) {
       byte[] value = reader.get(startInputKey(key, inputId, segment.getFailoverVersion()).build());
       if (value != null) {
-        occurrences.add(parseRow(InputOccurrence.parser(), value));
+        occurrences.add(StoredRows.parseRow(InputOccurrence.parser(), value));
       }
     }
     return occurrences;
@@ -218,7 +214,7 @@ public final class WorkflowRows {
         startKey,
         prefix.buildPrefixEnd(),
         (rowKey, value) -> {
-          InputOccurrence occurrence = parseRow(InputOccurrence.parser(), value);
+          InputOccurrence occurrence = StoredRows.parseRow(InputOccurrence.parser(), value);
           if (TransitionIds.ORDER.compare(occurrence.getTransitionId(), id) < 0) {
             byte[] suffix = Arrays.copyOfRange(rowKey, startKey.length, rowKey.length);
             inputs.add(
@@ -234,7 +230,7 @@ public final class WorkflowRows {
 
   public @Nullable WorkflowInput findLateSignal(String inputId) {
     byte[] value = reader.get(getLateSignalKey(key, inputId));
-    return value == null ? null : parseRow(WorkflowInput.parser(), value);
+    return value == null ? null : StoredRows.parseRow(WorkflowInput.parser(), value);
   }
 
   public List<RunRecord> readRunRecords(String runId) {

@@ -2,11 +2,11 @@ package dev.anabranch.server.reconciliation;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.reconciliation.ReconciliationMark;
 import dev.anabranch.server.partition.Failures;
 import dev.anabranch.server.partition.PartitionMetrics;
 import dev.anabranch.server.partition.PartitionTable;
-import dev.anabranch.server.partition.WorkflowRows;
 import dev.anabranch.server.partition.WorkflowStore;
 import java.time.Duration;
 import java.util.function.Predicate;
@@ -66,7 +66,7 @@ final class BacklogGauges {
         countRows(
             reader,
             PartitionTable.RECONCILIATION,
-            value -> WorkflowRows.parseRow(ReconciliationMark.parser(), value).getRebuilding()),
+            value -> StoredRows.parseRow(ReconciliationMark.parser(), value).getRebuilding()),
         countRows(reader, PartitionTable.PENDING_INPUT, _ -> true));
   }
 

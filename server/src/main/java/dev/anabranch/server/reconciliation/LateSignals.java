@@ -3,6 +3,7 @@ package dev.anabranch.server.reconciliation;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.ApiException;
@@ -42,7 +43,7 @@ final class LateSignals {
                 request.getPageToken(),
                 PAGE_SIZE,
                 (key, value) -> {
-                  WorkflowInput input = WorkflowRows.parseRow(WorkflowInput.parser(), value);
+                  WorkflowInput input = StoredRows.parseRow(WorkflowInput.parser(), value);
                   if (isLate(new WorkflowRows(reader, key), input)) {
                     response.addSignals(
                         LateSignal.newBuilder().setWorkflowId(key.workflowId()).setInput(input));

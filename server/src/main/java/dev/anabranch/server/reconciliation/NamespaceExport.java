@@ -2,6 +2,7 @@ package dev.anabranch.server.reconciliation;
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -62,7 +63,7 @@ final class NamespaceExport {
       workflowId = key.workflowId();
       head = Objects.requireNonNull(rows.findHead(), "a stored transition has no head row");
     }
-    Transition transition = WorkflowRows.parseRow(Transition.parser(), value);
+    Transition transition = StoredRows.parseRow(Transition.parser(), value);
     int order = TransitionIds.ORDER.compare(transition.getId(), head.getPurgeBoundaryId());
     if (order > 0) {
       transitions.add(transition);

@@ -3,6 +3,7 @@ package dev.anabranch.server.reconciliation;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.PartitionTable;
@@ -45,7 +46,7 @@ final class PendingInputs {
         previous == null ? prefix.build() : KeyBuilder.getSuccessor(getRowKey(key, previous)),
         prefix.buildPrefixEnd(),
         (_, value) -> {
-          inputs.add(WorkflowRows.parseRow(WorkflowInput.parser(), value));
+          inputs.add(StoredRows.parseRow(WorkflowInput.parser(), value));
           byteCount[0] += value.length;
           return inputs.size() < MAX_PAGE_SIZE && byteCount[0] < MAX_PAGE_BYTES;
         });

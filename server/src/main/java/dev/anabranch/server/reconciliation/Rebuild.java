@@ -62,7 +62,7 @@ final class Rebuild {
   }
 
   /** Stops waiting for the pacer, because a request waits for this workflow. */
-  void expedite() {
+  void expediteRebuild() {
     isUrgent = true;
     if (pause != null) {
       pause.complete(null);
@@ -141,7 +141,7 @@ final class Rebuild {
     if (isCurrent && !fold.getFailure().isEmpty()) {
       result.complete(fold.getFailure());
     } else if (hasReadRuns && fold.hasReached(winner)) {
-      store.getPacer().charge(cost);
+      store.getPacer().chargeCost(cost);
       List<RunRecord> runs = new ArrayList<>(slice.storedRuns());
       runs.addAll(fold.getRunRecords());
       entry.getHead().setBytesSinceCheckpoint(bytesSinceCheckpoint);
@@ -170,7 +170,7 @@ final class Rebuild {
 
   private void continueAfterPause(int cost) {
     if (isUrgent) {
-      store.getPacer().charge(cost);
+      store.getPacer().chargeCost(cost);
       runSlice();
       return;
     }

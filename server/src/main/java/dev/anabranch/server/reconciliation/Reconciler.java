@@ -76,7 +76,7 @@ final class Reconciler {
   }
 
   /** Notes a transition that has extended the winning branch of a rebuilding workflow. */
-  void noteUnfoldedTransition(WorkflowEntry entry, Transition transition) {
+  void trackUnfoldedTransition(WorkflowEntry entry, Transition transition) {
     RunningRebuild running = rebuilds.get(entry.getKey());
     if (running != null) {
       running.rebuild().addArrival(transition);
@@ -92,7 +92,7 @@ final class Reconciler {
     if (!entry.getHead().getReconciling()) {
       markWorkflow(entry);
     }
-    startRebuild(entry).rebuild().expedite();
+    startRebuild(entry).rebuild().expediteRebuild();
   }
 
   private CompletableFuture<Void> reconcileWorkflow(WorkflowKey key) {

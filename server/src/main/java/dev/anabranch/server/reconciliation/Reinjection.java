@@ -128,7 +128,7 @@ final class Reinjection {
         }
         events = history.events();
       }
-      InputDisposition disposition = ReinjectionHandler.reinject(decision, input, events);
+      InputDisposition disposition = ReinjectionHandler.reinjectInput(decision, input, events);
       update.getCommit().thenRun(() -> countDisposition(disposition));
     }
     return false;

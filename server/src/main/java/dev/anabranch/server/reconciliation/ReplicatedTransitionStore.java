@@ -1,6 +1,7 @@
 package dev.anabranch.server.reconciliation;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.HistoryTree.Placement;
@@ -62,12 +63,12 @@ final class ReplicatedTransitionStore implements TransitionSink {
   }
 
   @Override
-  public void prefetch(String namespaceId, List<Transition> transitions) {
+  public void prefetchWorkflows(String namespaceId, List<Transition> transitions) {
     lookahead.addTransitions(namespaceId, transitions);
   }
 
   @Override
-  public StoreResult store(String namespaceId, Transition transition) {
+  public StoreResult storeReplicatedTransition(String namespaceId, Transition transition) {
     if (unpacedCost >= CATCH_UP_BATCH_COST) {
       CompletableFuture<Void> permit = store.getPacer().acquire(unpacedCost);
       unpacedCost = 0;
@@ -97,7 +98,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
   }
 
   @Override
-  public CompletableFuture<ExportPage> export(String namespaceId, ByteString cursor) {
+  public CompletableFuture<ExportPage> exportPage(String namespaceId, ByteString cursor) {
     return NamespaceExport.readPage(store, namespaceId, cursor);
   }
 
@@ -121,7 +122,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
   private StoreResult extendWinner(WorkflowEntry entry, Transition transition) {
     if (entry.isRebuilding()) {
       writer.storeTransition(entry, transition);
-      reconciler.noteUnfoldedTransition(entry, transition);
+      reconciler.trackUnfoldedTransition(entry, transition);
       return STORED;
     }
     List<String> oldRunIds = new ArrayList<>(Transitions.getDeletedRunIds(transition));
@@ -174,7 +175,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
 
   private void switchBranch(WorkflowEntry entry, TransitionId oldTipId, LostWork work) {
     if (work.getSummary().getTransitionCount() > 0) {
-      carryOver(entry, work);
+      storeLostWork(entry, work);
       rollbackLog.recordSwitch(entry, oldTipId, work);
       metrics.branchSwitches().increment();
     }
@@ -188,7 +189,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
       return STORED;
     }
     PurgedHistory purged =
-        WorkflowRows.parseRow(PurgedHistory.parser(), transition.getPurgedHistory().toByteArray());
+        StoredRows.parseRow(PurgedHistory.parser(), transition.getPurgedHistory().toByteArray());
     HistoryTree tree = entry.getTree().merge(new HistoryTree(purged.getSegmentsList()));
     CompletableFuture<LostWork> read = readLostWork(entry, transition, tree.getWinningBranch());
     if (read.state() != CompletableFuture.State.SUCCESS) {
@@ -213,7 +214,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
     LostWork work = new LostWork();
     work.addTransition(transition);
     writer.storeTransition(entry, transition);
-    carryOver(entry, work);
+    storeLostWork(entry, work);
     rollbackLog.recordStrandedTransition(entry, transition);
     if (!work.getInputs().isEmpty() || !work.getSteps().isEmpty()) {
       reconciler.markWorkflow(entry);
@@ -239,7 +240,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
     return STORED;
   }
 
-  private void carryOver(WorkflowEntry entry, LostWork work) {
+  private void storeLostWork(WorkflowEntry entry, LostWork work) {
     writer.writeRunRecords(entry, work.getRuns());
     work.getSteps().forEach(step -> writer.addSalvageableStep(entry, step));
     work.getInputs()

@@ -1,6 +1,7 @@
 package dev.anabranch.server.reconciliation;
 
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Transitions;
@@ -50,7 +51,7 @@ final class RollbackReport {
     reader.scan(
         RollbackLog.getRecordKey(request.getNamespaceId(), afterSequence + 1),
         PartitionTable.ROLLBACK.startKey().addString(request.getNamespaceId()).buildPrefixEnd(),
-        (_, value) -> addRecord(WorkflowRows.parseRow(RollbackRecord.parser(), value)));
+        (_, value) -> addRecord(StoredRows.parseRow(RollbackRecord.parser(), value)));
     return response.build();
   }
 

@@ -1,6 +1,7 @@
 package dev.anabranch.server.reconciliation;
 
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.reconciliation.QuarantinedWorkflow;
 import dev.anabranch.protocol.reconciliation.ReconciliationMark;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
@@ -20,13 +21,13 @@ final class StatusReport {
     new NamespaceScan(reader, PartitionTable.RECONCILIATION, namespaceId)
         .scanAll(
             (key, value) ->
-                addMark(status, key, WorkflowRows.parseRow(ReconciliationMark.parser(), value)));
+                addMark(status, key, StoredRows.parseRow(ReconciliationMark.parser(), value)));
     new NamespaceScan(reader, PartitionTable.PENDING_INPUT, namespaceId)
         .scanAll((_, _) -> status.setPendingInputCount(status.getPendingInputCount() + 1));
     new NamespaceScan(reader, PartitionTable.LATE_SIGNAL, namespaceId)
         .scanAll(
             (key, value) -> {
-              WorkflowInput input = WorkflowRows.parseRow(WorkflowInput.parser(), value);
+              WorkflowInput input = StoredRows.parseRow(WorkflowInput.parser(), value);
               if (LateSignals.isLate(new WorkflowRows(reader, key), input)) {
                 status.setLateSignalCount(status.getLateSignalCount() + 1);
               }

@@ -2,6 +2,7 @@ package dev.anabranch.server.reconciliation;
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.activity.ActivityTimeouts;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.reconciliation.RetryStepsRequest;
@@ -59,7 +60,7 @@ final class StepRetries {
             request.getPageToken(),
             PAGE_SIZE,
             (key, value) -> {
-              if (!WorkflowRows.parseRow(WorkflowHead.parser(), value)
+              if (!StoredRows.parseRow(WorkflowHead.parser(), value)
                   .getQuarantineReason()
                   .isEmpty()) {
                 return;

@@ -37,7 +37,7 @@ final class Activator {
     this.logs = logs;
     this.peers = peers;
     this.waiters = new ConditionWaiters(session);
-    logs.addCommitListener(log -> waiters.recheck());
+    logs.addCommitListener(log -> waiters.recheckConditions());
   }
 
   /** Runs {@code onReady}, in a later loop task, when {@code version} should be activated. */
@@ -50,9 +50,9 @@ final class Activator {
           source.requestMissingEntries(),
           response -> {
             reports.put(source, Watermarks.getNamespace(response, namespaceId));
-            waiters.recheck();
+            waiters.recheckConditions();
           },
-          error -> waiters.recheck());
+          error -> waiters.recheckConditions());
     }
     CompletableFuture<Void> caughtUp =
         waiters.await(
@@ -73,7 +73,7 @@ final class Activator {
   }
 
   /** Stages the first entry of {@code version}. */
-  void activate(String namespaceId, long version) {
+  void activateVersion(String namespaceId, long version) {
     long nowMillis = session.getWallClockMillis();
     Activation.Builder activation = Activation.newBuilder().setActivationTimeMillis(nowMillis);
     logs.listLogs(namespaceId).forEach(earlier -> activation.addWatermarks(earlier.getStaged()));

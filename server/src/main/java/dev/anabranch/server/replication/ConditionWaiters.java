@@ -21,7 +21,10 @@ final class ConditionWaiters {
     this.session = session;
   }
 
-  /** Completes when {@link #recheck} finds {@code condition} true, or now if it already is. */
+  /**
+   * Completes when {@link #recheckConditions} finds {@code condition} true, or now if it already
+   * is.
+   */
   CompletableFuture<Void> await(
       BooleanSupplier condition, Duration timeout, Supplier<ApiException> timeoutError) {
     if (!session.leader().isOpen()) {
@@ -39,7 +42,7 @@ final class ConditionWaiters {
   }
 
   /** Completes the waiters whose condition holds, in the order in which they arrived. */
-  void recheck() {
+  void recheckConditions() {
     for (Waiter waiter : List.copyOf(waiters)) {
       if (waiter.condition.getAsBoolean()) {
         waiter.remove().complete(null);

@@ -29,7 +29,7 @@ final class FenceTable {
         prefix.buildPrefixEnd(),
         (key, value) -> {
           String namespaceId = LogKeys.parseStateKey(key).readString();
-          fences.put(namespaceId, MessageCodec.parse(Fence.parser(), value));
+          fences.put(namespaceId, MessageCodec.parseMessage(Fence.parser(), value));
           return true;
         });
     return fences;

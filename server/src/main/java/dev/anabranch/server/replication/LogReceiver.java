@@ -39,21 +39,21 @@ final class LogReceiver {
 
   CompletableFuture<ShipResponse> receive(LogSegment segment) {
     if (segment.getEnd().getSequence() <= log.getStaged().getSequence()) {
-      return respond(ShipResponse.newBuilder().setDuplicate(true));
+      return respondAfterCommit(ShipResponse.newBuilder().setDuplicate(true));
     }
     if (waitingSegments.size() >= MAX_WAITING_SEGMENTS) {
-      return respond(ShipResponse.newBuilder());
+      return respondAfterCommit(ShipResponse.newBuilder());
     }
     ReceivedSegment received = new ReceivedSegment(segment);
     waitingSegments.add(received);
     waitingSegments.sort(Comparator.comparingLong(ReceivedSegment::getFirstSequence));
     // In a task of its own, an exception from the sink halts the node instead of failing the call.
     session.leader().getLoop().execute(this::storeSegments);
-    ScheduledTask timeout = session.schedule(REORDER_TIMEOUT, () -> finish(received, false));
+    ScheduledTask timeout = session.schedule(REORDER_TIMEOUT, () -> finishSegment(received, false));
     return received.outcome.thenCompose(
         response -> {
           timeout.cancel();
-          return respond(response);
+          return respondAfterCommit(response);
         });
   }
 
@@ -71,7 +71,7 @@ final class LogReceiver {
         return;
       }
       if (nextIndex >= received.segment.getEntriesCount()) {
-        finish(received, false);
+        finishSegment(received, false);
       } else if (!received.isParsed) {
         prepareSegment(received);
         // Live requests run between any two segments of a backlog.
@@ -93,7 +93,7 @@ final class LogReceiver {
       return;
     }
     received.isParsed = true;
-    sink.prefetch(log.getNamespaceId(), received.transitions);
+    sink.prefetchWorkflows(log.getNamespaceId(), received.transitions);
   }
 
   private void storeEntry(ReceivedSegment received, int index) {
@@ -103,9 +103,9 @@ final class LogReceiver {
       return;
     }
     Transition transition = received.getTransition(index);
-    switch (sink.store(log.getNamespaceId(), transition)) {
+    switch (sink.storeReplicatedTransition(log.getNamespaceId(), transition)) {
       case TransitionSink.StoreResult.Stored _ -> log.appendTransition(entry, transition);
-      case TransitionSink.StoreResult.ParentMissing _ -> finish(received, true);
+      case TransitionSink.StoreResult.ParentMissing _ -> finishSegment(received, true);
       case TransitionSink.StoreResult.Deferred(CompletableFuture<?> ready) -> {
         isDeferred = true;
         session.continueWith(
@@ -116,18 +116,18 @@ final class LogReceiver {
             },
             error -> {
               isDeferred = false;
-              List.copyOf(waitingSegments).forEach(waiting -> finish(waiting, false));
+              List.copyOf(waitingSegments).forEach(waiting -> finishSegment(waiting, false));
             });
       }
     }
   }
 
-  private void finish(ReceivedSegment received, boolean isParentMissing) {
+  private void finishSegment(ReceivedSegment received, boolean isParentMissing) {
     waitingSegments.remove(received);
     received.outcome.complete(ShipResponse.newBuilder().setParentMissing(isParentMissing));
   }
 
-  private CompletableFuture<ShipResponse> respond(ShipResponse.Builder response) {
+  private CompletableFuture<ShipResponse> respondAfterCommit(ShipResponse.Builder response) {
     response.setWatermark(log.getStaged());
     return session.leader().awaitCommit().thenApply(committed -> response.build());
   }
@@ -138,7 +138,8 @@ final class LogReceiver {
     long sequence = OriginLog.getFirstSequence(segment);
     for (LogEntry entry : segment.getEntriesList()) {
       if (sequence > 1 || !entry.hasActivation()) {
-        Transition transition = MessageCodec.parse(Transition.parser(), entry.getTransition());
+        Transition transition =
+            MessageCodec.parseMessage(Transition.parser(), entry.getTransition());
         TransitionId id = transition.getId();
         if (sequence <= 1
             || id.getFailoverVersion() != log.getVersion()

@@ -75,7 +75,7 @@ final class LogShipper {
     if (!isCaughtUp()) {
       commitTimes.recordCommit(log.getCommitted().getSequence(), session.getMonotonicNanos());
     }
-    ship();
+    shipEntries();
   }
 
   /**
@@ -87,13 +87,13 @@ final class LogShipper {
       acknowledged = position;
       pipeline = new Pipeline();
     }
-    acknowledge(position);
+    acknowledgePosition(position);
     isRelaying = !isCaughtUp() && (isRelaying || position.getSequence() < sequenceAtLastExchange);
     sequenceAtLastExchange = log.getCommitted().getSequence();
-    ship();
+    shipEntries();
   }
 
-  void acknowledge(Watermark position) {
+  void acknowledgePosition(Watermark position) {
     if (position.getSequence() <= acknowledged.getSequence()) {
       return;
     }
@@ -106,12 +106,12 @@ final class LogShipper {
   }
 
   /** Sends what the peer lacks without waiting for the origin to do so. */
-  void relay() {
+  void relayEntries() {
     isRelaying = !isCaughtUp();
-    ship();
+    shipEntries();
   }
 
-  void ship() {
+  void shipEntries() {
     pipeline.sendNextSegment();
   }
 
@@ -167,7 +167,7 @@ final class LogShipper {
       ShipRequest request =
           ShipRequest.newBuilder()
               .setNamespaceId(log.getNamespaceId())
-              .setCompressedSegment(log.compress(segment))
+              .setCompressedSegment(log.compressSegment(segment))
               .build();
       session.continueWith(
           session.callPeer(peer.getSite(), ReplicationMethods.SHIP, request, CALL_TIMEOUT),
@@ -182,7 +182,7 @@ final class LogShipper {
       if (pipeline != this) {
         return;
       }
-      acknowledge(response.getWatermark());
+      acknowledgePosition(response.getWatermark());
       peer.notifyProgress(log);
       isRelaying &= !response.getDuplicate();
       if (response.getParentMissing()) {

@@ -41,7 +41,7 @@ final class LogTrimmer {
   private void trimLog(OriginLog log) {
     Watermark commonPosition = peers.getCommonPosition(log);
     if (commonPosition.getSequence() > log.getDescriptor().getTrimmedThrough().getSequence()) {
-      log.trim(commonPosition);
+      log.trimEntries(commonPosition);
     }
     Watermark trimmed = log.getDescriptor().getTrimmedThrough();
     Watermark positionAtLastTrim = positionsAtLastTrim.put(log, log.getCommitted());
@@ -52,7 +52,7 @@ final class LogTrimmer {
         && positionAtLastTrim.getSequence() > trimmed.getSequence()
         && !isSeeding(log)) {
       // The last interval's entries stay, for the sites that are keeping up.
-      log.trim(positionAtLastTrim);
+      log.trimEntries(positionAtLastTrim);
       log.setOverflowedSites(listSitesBehind(log));
     } else if (!overflowedSites.isEmpty()) {
       log.setOverflowedSites(

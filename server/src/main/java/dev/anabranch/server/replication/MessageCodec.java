@@ -17,28 +17,28 @@ final class MessageCodec {
 
   private MessageCodec() {}
 
-  static ByteString compress(MessageLite message) {
+  static ByteString compressMessage(MessageLite message) {
     return UnsafeByteOperations.unsafeWrap(Zstd.compress(message.toByteArray(), COMPRESSION_LEVEL));
   }
 
-  static <M> M decompress(Parser<M> parser, ByteString compressed) {
+  static <M> M decompressMessage(Parser<M> parser, ByteString compressed) {
     byte[] frame = compressed.toByteArray();
     try {
       long size = Zstd.getFrameContentSize(frame);
       if (size < 0 || size > MAX_DECOMPRESSED_BYTES) {
         throw createMalformedError("its decompressed size is " + size + " bytes");
       }
-      return parse(parser, Zstd.decompress(frame, (int) size));
+      return parseMessage(parser, Zstd.decompress(frame, (int) size));
     } catch (ZstdException | IndexOutOfBoundsException exception) {
       throw createMalformedError(exception.toString());
     }
   }
 
-  static <M> M parse(Parser<M> parser, byte[] bytes) {
-    return parse(parser, UnsafeByteOperations.unsafeWrap(bytes));
+  static <M> M parseMessage(Parser<M> parser, byte[] bytes) {
+    return parseMessage(parser, UnsafeByteOperations.unsafeWrap(bytes));
   }
 
-  static <M> M parse(Parser<M> parser, ByteString bytes) {
+  static <M> M parseMessage(Parser<M> parser, ByteString bytes) {
     try {
       return parser.parseFrom(bytes);
     } catch (InvalidProtocolBufferException exception) {

@@ -111,7 +111,7 @@ final class OriginLog {
     unsealedEntries.clear();
     staged = copiedLog.getTrimmedThrough();
     descriptor = descriptor.toBuilder().setActivation(copiedLog.getActivation()).build();
-    trim(staged);
+    trimEntries(staged);
     Watermark end = staged;
     session.runAfterCommit(() -> advanceCommitted(end));
   }
@@ -124,7 +124,7 @@ final class OriginLog {
   }
 
   /** Deletes the segments that end at or before {@code position}. */
-  void trim(Watermark position) {
+  void trimEntries(Watermark position) {
     session.leader().deleteRange(buildKey(0), buildKey(position.getSequence() + 1));
     storeDescriptor(descriptor.toBuilder().setTrimmedThrough(position).build());
     releaseTail(position.getSequence());
@@ -155,20 +155,22 @@ final class OriginLog {
                   endKey,
                   (key, value) ->
                       segments.addStoredSegment(
-                          reader, namespaceId, MessageCodec.parse(LogSegment.parser(), value)));
+                          reader,
+                          namespaceId,
+                          MessageCodec.parseMessage(LogSegment.parser(), value)));
               return segments;
             })
         .thenApply(this::finishRead);
   }
 
   /** Compresses {@code segment}. Both peers usually need the same one, so the last is cached. */
-  ByteString compress(LogSegment segment) {
+  ByteString compressSegment(LogSegment segment) {
     long firstSequence = getFirstSequence(segment);
     long lastSequence = segment.getEnd().getSequence();
     if (lastCompressed.firstSequence() != firstSequence
         || lastCompressed.lastSequence() != lastSequence) {
       lastCompressed =
-          new CompressedSegment(firstSequence, lastSequence, MessageCodec.compress(segment));
+          new CompressedSegment(firstSequence, lastSequence, MessageCodec.compressMessage(segment));
     }
     return lastCompressed.bytes();
   }
@@ -201,7 +203,7 @@ final class OriginLog {
     Watermark unreadable = segments.getUnreadableThrough();
     if (unreadable != null
         && unreadable.getSequence() > descriptor.getTrimmedThrough().getSequence()) {
-      trim(unreadable);
+      trimEntries(unreadable);
     }
     return segments.buildSegment();
   }

@@ -36,7 +36,7 @@ final class OriginLogs {
         prefix.buildPrefixEnd(),
         (key, value) -> {
           String namespaceId = LogKeys.parseStateKey(key).readString();
-          LogDescriptor descriptor = MessageCodec.parse(LogDescriptor.parser(), value);
+          LogDescriptor descriptor = MessageCodec.parseMessage(LogDescriptor.parser(), value);
           Watermark end = readEnd(reader, namespaceId, descriptor.getTrimmedThrough());
           storedLogs.add(new StoredLog(namespaceId, descriptor, end));
           return true;
@@ -147,7 +147,7 @@ final class OriginLogs {
         LogKeys.buildSegmentKey(namespaceId, version, start.getSequence() + 1),
         LogKeys.buildSegmentKey(namespaceId, version, Long.MAX_VALUE),
         (key, value) -> {
-          end.clear().mergeFrom(MessageCodec.parse(LogSegment.parser(), value).getEnd());
+          end.clear().mergeFrom(MessageCodec.parseMessage(LogSegment.parser(), value).getEnd());
           return false;
         });
     return end.build();

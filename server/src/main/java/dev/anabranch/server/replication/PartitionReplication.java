@@ -15,7 +15,6 @@ import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.ShipRequest;
 import dev.anabranch.protocol.replication.ShipResponse;
 import dev.anabranch.protocol.replication.SiteWatermarks;
-import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.server.namespace.Subscription;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -98,11 +97,6 @@ public final class PartitionReplication {
     }
   }
 
-  /** Returns the committed position of each of the namespace's logs. */
-  public List<Watermark> listWatermarks(String namespaceId) {
-    return logs.listCommittedWatermarks(namespaceId);
-  }
-
   /** Returns the lag window that {@code failoverVersion} reported, if this site has it. */
   public @Nullable Activation findActivation(String namespaceId, long failoverVersion) {
     OriginLog log = logs.findLog(namespaceId, failoverVersion);
@@ -133,7 +127,7 @@ public final class PartitionReplication {
 
   private CompletableFuture<ShipResponse> receive(ShipRequest request) {
     LogSegment segment =
-        MessageCodec.decompress(LogSegment.parser(), request.getCompressedSegment());
+        MessageCodec.decompressMessage(LogSegment.parser(), request.getCompressedSegment());
     OriginLog log =
         logs.getOrCreateLog(request.getNamespaceId(), segment.getEnd().getFailoverVersion());
     return logReceivers

@@ -137,7 +137,7 @@ final class PartitionWriteGate implements WriteGate {
         && activatingNamespaceIds.add(namespaceId)) {
       activator.catchUp(namespaceId, version, () -> finishActivation(namespaceId, version));
     }
-    waiters.recheck();
+    waiters.recheckConditions();
     if (isWritable(namespaceId)) {
       for (Consumer<String> listener : writableListeners) {
         session.leader().getLoop().execute(() -> listener.accept(namespaceId));
@@ -153,7 +153,7 @@ final class PartitionWriteGate implements WriteGate {
     activatingNamespaceIds.remove(namespaceId);
     if (getAuthority(namespaceId).equals(new Authority.Active(version))
         && needsActivation(namespaceId, version)) {
-      activator.activate(namespaceId, version);
+      activator.activateVersion(namespaceId, version);
     }
     handleNamespaceChange(namespaceId);
   }

@@ -115,7 +115,7 @@ final class PeerSite {
   }
 
   void relayNamespace(String namespaceId) {
-    logs.listLogs(namespaceId).forEach(log -> getShipper(log).relay());
+    logs.listLogs(namespaceId).forEach(log -> getShipper(log).relayEntries());
   }
 
   void recordLag(long lagNanos) {
@@ -144,7 +144,7 @@ final class PeerSite {
         OriginLog log = logs.findLog(namespace.getNamespaceId(), watermark.getFailoverVersion());
         if (log != null) {
           log.recordHeartbeat(watermark);
-          getShipper(log).acknowledge(watermark);
+          getShipper(log).acknowledgePosition(watermark);
           notifyProgress(log);
         }
       }
@@ -185,7 +185,8 @@ final class PeerSite {
         watermarks -> {
           seedingNamespaceIds.remove(namespaceId);
           for (OriginLog log : logs.listLogs(namespaceId)) {
-            getShipper(log).acknowledge(Watermarks.getOrStart(watermarks, log.getVersion()));
+            getShipper(log)
+                .acknowledgePosition(Watermarks.getOrStart(watermarks, log.getVersion()));
             notifyProgress(log);
           }
           relayNamespace(namespaceId);
@@ -229,12 +230,12 @@ final class PeerSite {
   private void beginExchange() {
     long heartbeatMillis = session.getWallClockMillis();
     if (logs.listNamespaceIds().stream().noneMatch(this::isActive)) {
-      exchange(logs.describeWatermarks(site).build());
+      exchangeWatermarks(logs.describeWatermarks(site).build());
       return;
     }
     session.continueWith(
         session.leader().confirmLeadership(),
-        confirmed -> exchange(describeHeartbeat(heartbeatMillis)),
+        confirmed -> exchangeWatermarks(describeHeartbeat(heartbeatMillis)),
         error -> scheduleExchange(RETRY_DELAY));
   }
 
@@ -257,7 +258,7 @@ final class PeerSite {
         && session.context().authority().getAuthority(namespaceId) instanceof Authority.Active;
   }
 
-  private void exchange(SiteWatermarks request) {
+  private void exchangeWatermarks(SiteWatermarks request) {
     Map<OriginLog, Long> sequencesBeforeCall = new HashMap<>();
     shippers.forEach(
         (log, shipper) -> sequencesBeforeCall.put(log, shipper.getAcknowledged().getSequence()));

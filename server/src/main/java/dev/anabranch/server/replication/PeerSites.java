@@ -129,7 +129,7 @@ final class PeerSites {
 
   private void handleProgress(OriginLog log) {
     log.releaseTail(getCommonPosition(log).getSequence());
-    waiters.recheck();
+    waiters.recheckConditions();
   }
 
   private ApiException createTimeoutError(String cause) {

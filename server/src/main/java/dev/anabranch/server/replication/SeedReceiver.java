@@ -28,16 +28,16 @@ final class SeedReceiver {
 
   CompletableFuture<SeedResponse> receive(SeedRequest request) {
     String namespaceId = request.getNamespaceId();
-    SeedPage page = MessageCodec.decompress(SeedPage.parser(), request.getCompressedPage());
+    SeedPage page = MessageCodec.decompressMessage(SeedPage.parser(), request.getCompressedPage());
     if (page.hasSessionId() && page.getSessionId() != sessionId) {
       throw ReplicationSession.createClosedError();
     }
     CompletableFuture<Void> stored = new CompletableFuture<>();
     pagesInProgress.removeIf(CompletableFuture::isDone);
     pagesInProgress.add(stored);
-    sink.prefetch(namespaceId, page.getTransitionsList());
+    sink.prefetchWorkflows(namespaceId, page.getTransitionsList());
     session.leader().getLoop().execute(() -> storeFrom(0, namespaceId, page, stored));
-    return stored.thenCompose(value -> respond(namespaceId));
+    return stored.thenCompose(value -> confirmAndRespond(namespaceId));
   }
 
   void close() {
@@ -50,7 +50,7 @@ final class SeedReceiver {
       int startIndex, String namespaceId, SeedPage page, CompletableFuture<Void> stored) {
     for (int index = startIndex; index < page.getTransitionsCount(); index++) {
       Transition transition = page.getTransitions(index);
-      switch (sink.store(namespaceId, transition)) {
+      switch (sink.storeReplicatedTransition(namespaceId, transition)) {
         case TransitionSink.StoreResult.Stored _ -> {}
         case TransitionSink.StoreResult.ParentMissing _ -> {
           stored.completeExceptionally(
@@ -76,7 +76,7 @@ final class SeedReceiver {
     stored.complete(null);
   }
 
-  private CompletableFuture<SeedResponse> respond(String namespaceId) {
+  private CompletableFuture<SeedResponse> confirmAndRespond(String namespaceId) {
     SeedResponse.Builder response = SeedResponse.newBuilder().setSessionId(sessionId);
     logs.listLogs(namespaceId).forEach(log -> response.addWatermarks(log.getStaged()));
     return session.leader().confirmLeadership().thenApply(confirmed -> response.build());

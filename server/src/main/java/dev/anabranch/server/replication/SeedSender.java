@@ -72,7 +72,7 @@ final class SeedSender {
 
   private void copyFrom(ByteString cursor, Copy copy) {
     session.continueWith(
-        sink.export(namespaceId, cursor),
+        sink.exportPage(namespaceId, cursor),
         exported -> {
           SeedPage.Builder page =
               SeedPage.newBuilder().setSessionId(copy.receiver().getSessionId());
@@ -92,7 +92,7 @@ final class SeedSender {
     SeedRequest request =
         SeedRequest.newBuilder()
             .setNamespaceId(namespaceId)
-            .setCompressedPage(MessageCodec.compress(page))
+            .setCompressedPage(MessageCodec.compressMessage(page))
             .build();
     session.continueWith(
         session.callPeer(site, ReplicationMethods.SEED, request, CALL_TIMEOUT),

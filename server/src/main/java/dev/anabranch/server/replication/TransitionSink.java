@@ -7,23 +7,26 @@ import java.util.concurrent.CompletableFuture;
 
 /** The partition's history trees, as replication uses them. Called on the partition's loop. */
 public interface TransitionSink {
-  /** Starts the reads that {@link #store} will need for {@code transitions}, which follow next. */
-  void prefetch(String namespaceId, List<Transition> transitions);
+  /**
+   * Starts the reads that {@link #storeReplicatedTransition} will need for {@code transitions},
+   * which follow next.
+   */
+  void prefetchWorkflows(String namespaceId, List<Transition> transitions);
 
   /**
    * Stages {@code transition} in the session before it returns {@link StoreResult.Stored}, so that
    * it commits atomically with its log entry. Any other result stages nothing of it. A transition
    * that the tree already has counts as stored.
    */
-  StoreResult store(String namespaceId, Transition transition);
+  StoreResult storeReplicatedTransition(String namespaceId, Transition transition);
 
   /**
    * Reads the next page, of about a megabyte, of all committed transitions of a namespace, losing
    * branches included. Parents precede children. {@code cursor} is empty for the first page.
    */
-  CompletableFuture<ExportPage> export(String namespaceId, ByteString cursor);
+  CompletableFuture<ExportPage> exportPage(String namespaceId, ByteString cursor);
 
-  /** The outcome of {@link #store}. */
+  /** The outcome of {@link #storeReplicatedTransition}. */
   sealed interface StoreResult {
     record Stored() implements StoreResult {}
 

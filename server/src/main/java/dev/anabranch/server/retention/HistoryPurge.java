@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
@@ -210,7 +211,7 @@ final class HistoryPurge {
         WorkflowRows.getTransitionKey(key, boundaryId),
         (rowKey, value) -> {
           rowKeys.add(rowKey);
-          addInputKeys(WorkflowRows.parseRow(Transition.parser(), value), winner, rowKeys);
+          addInputKeys(StoredRows.parseRow(Transition.parser(), value), winner, rowKeys);
           return rowKeys.size() < SLICE_SIZE;
         });
     return rowKeys;

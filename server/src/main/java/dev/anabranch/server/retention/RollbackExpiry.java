@@ -4,12 +4,12 @@ import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.Failures;
 import dev.anabranch.server.partition.PartitionTable;
-import dev.anabranch.server.partition.WorkflowRows;
 import dev.anabranch.server.partition.WorkflowStore;
 import java.time.Duration;
 import java.util.HashMap;
@@ -57,7 +57,7 @@ final class RollbackExpiry {
         prefix.build(),
         prefix.buildPrefixEnd(),
         (key, value) -> {
-          RollbackRecord record = WorkflowRows.parseRow(RollbackRecord.parser(), value);
+          RollbackRecord record = StoredRows.parseRow(RollbackRecord.parser(), value);
           boolean isExpired = Timestamps.toMillis(record.getRecordTime()) < limitMillis;
           lastKey[0] = isExpired ? key : lastKey[0];
           return isExpired;

@@ -135,7 +135,8 @@ final class UpdateHandlers {
         return StartResult.fromRun(run, isRepeatedStart);
       }
     }
-    StartResult result = MultiOperationErrors.runStart(() -> StartHandler.start(decision, start));
+    StartResult result =
+        MultiOperationErrors.runStart(() -> StartHandler.startWorkflow(decision, start));
     return MultiOperationErrors.runUpdate(
         () -> {
           UpdateHandler.admitUpdate(decision, update);

@@ -2,8 +2,8 @@ package dev.anabranch.server.visibility;
 
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.visibility.Filter;
 import dev.anabranch.protocol.visibility.ListedRun;
 import dev.anabranch.protocol.visibility.ScanRequest;
@@ -141,7 +141,7 @@ final class IndexScan {
           cursor = getSuffix(key, prefix);
           WorkflowExecutionInfo info =
               isRunRow
-                  ? parseRun(value)
+                  ? StoredRows.parseRow(WorkflowExecutionInfo.parser(), value)
                   : findRun(reader, order.getByCloseTime() ? removeTerm(cursor) : cursor);
           stopped = info != null && !visitRun(info);
           return !stopped && --remainingRowCount > 0;
@@ -204,15 +204,7 @@ final class IndexScan {
 
   private @Nullable WorkflowExecutionInfo findRun(KeyValueReader reader, ByteString runKey) {
     byte[] row = reader.get(runPrefix.concat(runKey).toByteArray());
-    return row == null ? null : parseRun(row);
-  }
-
-  private static WorkflowExecutionInfo parseRun(byte[] row) {
-    try {
-      return WorkflowExecutionInfo.parseFrom(row);
-    } catch (InvalidProtocolBufferException exception) {
-      throw new IllegalStateException("A row of the visibility table is corrupt", exception);
-    }
+    return row == null ? null : StoredRows.parseRow(WorkflowExecutionInfo.parser(), row);
   }
 
   private static ByteString getSuffix(byte[] key, ByteString prefix) {

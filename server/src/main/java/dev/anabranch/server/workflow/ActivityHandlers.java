@@ -15,11 +15,12 @@ final class ActivityHandlers {
     endpoint.register(
         WorkflowMethods.COMPLETE_ACTIVITY,
         (call, request) ->
-            handleReport(call, request.getTaskToken(), request, ActivityTaskHandler::complete));
+            handleReport(
+                call, request.getTaskToken(), request, ActivityTaskHandler::handleCompletion));
     endpoint.register(
         WorkflowMethods.FAIL_ACTIVITY,
         (call, request) ->
-            handleReport(call, request.getTaskToken(), request, ActivityTaskHandler::fail));
+            handleReport(call, request.getTaskToken(), request, ActivityTaskHandler::handleFailure));
     endpoint.register(
         WorkflowMethods.CANCEL_ACTIVITY,
         (call, request) ->
@@ -33,7 +34,7 @@ final class ActivityHandlers {
 
   private static <Q, R> CompletableFuture<R> handleReport(
       LeaderCall call, ByteString tokenBytes, Q request, ReportHandler<Q, R> handler) {
-    TaskToken token = TaskTokens.parse(tokenBytes);
+    TaskToken token = TaskTokens.parseToken(tokenBytes);
     return call.makeDecision(decision -> handler.handleReport(decision, token, request));
   }
 

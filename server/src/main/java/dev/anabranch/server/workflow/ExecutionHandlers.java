@@ -64,7 +64,7 @@ final class ExecutionHandlers {
   private static CompletableFuture<StartWorkflowExecutionResponse> decideStart(
       LeaderCall call, WorkflowUpdate update, StartWorkflowExecutionRequest request) {
     Decision decision = update.getDecision();
-    StartResult result = StartHandler.start(decision, request);
+    StartResult result = StartHandler.startWorkflow(decision, request);
     var response =
         StartWorkflowExecutionResponse.newBuilder()
             .setRunId(result.runId())

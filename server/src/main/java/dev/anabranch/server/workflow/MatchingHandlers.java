@@ -70,7 +70,7 @@ final class MatchingHandlers {
   }
 
   static CompletableFuture<Empty> releaseTask(WorkflowLeader leader, ReleaseTaskRequest request) {
-    TaskToken token = TaskTokens.parse(request.getTaskToken());
+    TaskToken token = TaskTokens.parseToken(request.getTaskToken());
     WorkflowKey key = new WorkflowKey(token.getNamespaceId(), token.getWorkflowId());
     return leader
         .partition()
@@ -80,7 +80,8 @@ final class MatchingHandlers {
               if (request.getIsActivity()) {
                 ActivityTaskHandler.release(update.getDecision(), token);
               } else {
-                WorkflowTaskHandler.fail(update.getDecision(), token, createUndeliveredFailure());
+                WorkflowTaskHandler.handleFailure(
+                    update.getDecision(), token, createUndeliveredFailure());
               }
               return Empty.getDefaultInstance();
             });

@@ -113,7 +113,7 @@ final class TaskStarter {
    */
   CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> startWorkflowTask(
       WorkflowUpdate update, String identity, String requestId, boolean isSticky) {
-    return WorkflowTaskHandler.start(update.getDecision(), identity, requestId, isSticky)
+    return WorkflowTaskHandler.startTask(update.getDecision(), identity, requestId, isSticky)
         .map(task -> buildWorkflowTask(update, task))
         .orElseGet(() -> completedFuture(Optional.empty()));
   }
@@ -172,7 +172,7 @@ final class TaskStarter {
     String claimId = poller.getClaimId();
     if (task.type() == TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY) {
       StartedTask activity =
-          ActivityTaskHandler.start(
+          ActivityTaskHandler.startAttempt(
                   decision, task.scheduledEventId(), poller.getIdentity(), claimId)
               .map(response -> StartedTasks.forActivity(claimId, response))
               .orElse(StartedTasks.NONE);

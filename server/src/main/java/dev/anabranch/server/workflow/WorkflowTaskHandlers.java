@@ -38,7 +38,7 @@ final class WorkflowTaskHandlers {
 
   private static CompletableFuture<RespondWorkflowTaskCompletedResponse> completeTask(
       LeaderCall call, RespondWorkflowTaskCompletedRequest request) {
-    TaskToken token = TaskTokens.parse(request.getTaskToken());
+    TaskToken token = TaskTokens.parseToken(request.getTaskToken());
     return call.updateWorkflow(
             List.of(),
             update ->
@@ -56,7 +56,7 @@ final class WorkflowTaskHandlers {
     // A worker at another site keeps the run only to finish a local activity.
     boolean keepsRun = !call.isRelayed() || request.getForceCreateNewWorkflowTask();
     WorkflowTaskCompletion completion =
-        WorkflowTaskCompletionHandler.complete(
+        WorkflowTaskCompletionHandler.handleCompletion(
             update.getDecision(),
             token,
             keepsRun ? request : request.toBuilder().clearStickyAttributes().build());
@@ -72,7 +72,7 @@ final class WorkflowTaskHandlers {
     if (!call.isRelayed() && request.getSerializedSize() <= MAX_EAGER_ACTIVITY_BYTES) {
       update.salvageSteps();
       for (long eventId : completion.eagerActivityEventIds()) {
-        ActivityTaskHandler.start(
+        ActivityTaskHandler.startAttempt(
                 update.getDecision(), eventId, request.getIdentity(), call.getCallId())
             .ifPresent(response::addActivityTasks);
       }
@@ -112,10 +112,10 @@ final class WorkflowTaskHandlers {
 
   private static CompletableFuture<RespondWorkflowTaskFailedResponse> failTask(
       LeaderCall call, RespondWorkflowTaskFailedRequest request) {
-    TaskToken token = TaskTokens.parse(request.getTaskToken());
+    TaskToken token = TaskTokens.parseToken(request.getTaskToken());
     return call.makeDecision(
         decision -> {
-          WorkflowTaskHandler.fail(decision, token, request);
+          WorkflowTaskHandler.handleFailure(decision, token, request);
           return RespondWorkflowTaskFailedResponse.getDefaultInstance();
         });
   }

@@ -30,8 +30,8 @@ class PacingBudgetTest {
   void reservationsAreSpacedByTheRate() {
     int oneSecondCost = (int) budget.getRate();
 
-    assertThat(budget.reserve(oneSecondCost)).isZero();
-    assertThat(budget.reserve(1)).isEqualTo(Duration.ofSeconds(1).toNanos());
+    assertThat(budget.reserveCost(oneSecondCost)).isZero();
+    assertThat(budget.reserveCost(1)).isEqualTo(Duration.ofSeconds(1).toNanos());
   }
 
   @Test
@@ -77,7 +77,7 @@ class PacingBudgetTest {
     for (int window = 0; window < windowCount; window++) {
       long delayNanos = 0;
       while (hasBacklog && delayNanos < WINDOW.toNanos()) {
-        delayNanos = budget.reserve(10);
+        delayNanos = budget.reserveCost(10);
       }
       nowNanos += WINDOW.toNanos();
       budget.recordLiveCommit(nowNanos - liveLatency.toNanos());

@@ -145,7 +145,7 @@ final class Ledger {
   }
 
   /** Terms start again when a group is founded from a backup. */
-  void forgetTerms() {
+  void clearTerms() {
     leadersByTerm.clear();
   }
 

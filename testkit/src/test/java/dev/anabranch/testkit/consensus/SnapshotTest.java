@@ -88,7 +88,7 @@ class SnapshotTest {
 
     NODES.forEach(node -> cluster.getMachine(node).cutPower());
     NODES.forEach(node -> cluster.getMachine(node).getDisk().wipe());
-    ledger.forgetTerms();
+    ledger.clearTerms();
     for (int millis = 2; millis < 20; millis += 3) {
       NODES.forEach(node -> startFounder(node, options));
       cluster.getScheduler().runFor(Duration.ofMillis(millis));

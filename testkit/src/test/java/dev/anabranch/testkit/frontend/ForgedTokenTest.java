@@ -38,7 +38,7 @@ class ForgedTokenTest {
     var description = worker.getClient().describeRun("shipment", "");
     // The queue in a token is only a hint, so it is left out of the mutations.
     byte[] original =
-        TaskTokens.parse(token).toBuilder().clearWorkflowTaskQueue().build().toByteArray();
+        TaskTokens.parseToken(token).toBuilder().clearWorkflowTaskQueue().build().toByteArray();
     Random random = new Random(1);
 
     for (int round = 0; round < 500; round++) {

@@ -121,7 +121,7 @@ final class SiteResizeTest {
     startWorkload(ONE_SITE);
 
     for (SimulatedNode node : east.getNodes()) {
-      scenario.getScheduler().awaitResult(node.findNode().handOverWork());
+      scenario.getScheduler().awaitResult(node.findNode().drainNode());
       assertThat(node.isReady()).isFalse();
       assertThat(node.findNode().getReplicaHost().getStatuses())
           .noneMatch(status -> node.getNodeId().equals(status.leader()));

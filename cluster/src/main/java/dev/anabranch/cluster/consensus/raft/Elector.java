@@ -96,7 +96,7 @@ final class Elector {
       return;
     }
     if (request.getPreVote()) {
-      answerPreVote(candidate, term, request);
+      handlePreVote(candidate, term, request);
       return;
     }
     state.observeTerm(term);
@@ -153,7 +153,7 @@ final class Elector {
     }
   }
 
-  private void answerPreVote(NodeId candidate, long term, VoteRequest request) {
+  private void handlePreVote(NodeId candidate, long term, VoteRequest request) {
     boolean isGranted =
         term >= state.getTerm() && isLogSufficient(request) && storage.isVoteDurable();
     sendVote(candidate, request.getBallotId(), isGranted);
@@ -170,9 +170,9 @@ final class Elector {
     }
   }
 
-  private boolean isBetter(NodeId rival, VoteRequest request) {
+  private boolean isBetter(NodeId candidate, VoteRequest request) {
     int logOrder = EntryIds.compare(request.getLastEntry(), state.getLastEntry());
-    return logOrder != 0 ? logOrder > 0 : getRank(rival) < getRank(context.localNode());
+    return logOrder != 0 ? logOrder > 0 : getRank(candidate) < getRank(context.localNode());
   }
 
   private int getRank(NodeId node) {

@@ -205,7 +205,7 @@ public final class DiskWitness {
     DiskVerdict.Builder verdict =
         DiskVerdict.newBuilder()
             .setCurrentRunId(query.getCurrentRunId())
-            .setResult(peerNotes.judgeDisk(peer, query));
+            .setResult(peerNotes.classifyDisk(peer, query));
     transport.send(peer, VERDICT, verdict.build());
   }
 

@@ -115,7 +115,7 @@ final class PeerNotes {
         });
   }
 
-  Result judgeDisk(NodeId peer, DiskQuery query) {
+  Result classifyDisk(NodeId peer, DiskQuery query) {
     Note note = notes.get(peer);
     if (note != null && note.mark.getRunId() == query.getCurrentRunId()) {
       note = note.previousRun;

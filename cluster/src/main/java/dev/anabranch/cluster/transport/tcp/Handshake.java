@@ -100,11 +100,12 @@ final class Handshake {
     }
   }
 
-  private void checkEqual(NodeId source, String key, Object theirs, Object ours)
+  private void checkEqual(NodeId source, String key, Object peerValue, Object localValue)
       throws RefusedPeerException {
-    if (!theirs.equals(ours)) {
+    if (!peerValue.equals(localValue)) {
       throw new RefusedPeerException(
-          "%s has %s: %s, but %s has %s".formatted(source, key, theirs, options.localNode(), ours));
+          "%s has %s: %s, but %s has %s"
+              .formatted(source, key, peerValue, options.localNode(), localValue));
     }
   }
 

@@ -45,15 +45,15 @@ final class DiskFaults {
         listFiles(dataDirectory).stream()
             .filter(file -> isLogFile(file) || file.toString().endsWith(".sst"))
             .toList();
-    Path victim = candidates.get(random.nextInt(candidates.size()));
-    long offset = random.nextLong(getContentLength(victim));
-    try (RandomAccessFile file = new RandomAccessFile(victim.toFile(), "rw")) {
+    Path corruptedFile = candidates.get(random.nextInt(candidates.size()));
+    long offset = random.nextLong(getContentLength(corruptedFile));
+    try (RandomAccessFile file = new RandomAccessFile(corruptedFile.toFile(), "rw")) {
       file.seek(offset);
       int original = file.read();
       file.seek(offset);
       file.write(~original);
     }
-    return victim;
+    return corruptedFile;
   }
 
   private static boolean isLogFile(Path file) {

@@ -108,7 +108,7 @@ public final class SimulatedNode {
           .execute(
               () ->
                   runningNode
-                      .handOverWork()
+                      .drainNode()
                       .whenComplete((_, _) -> stoppingProcess.getControlLoop().execute(exit)));
     }
   }
