@@ -61,4 +61,5 @@ detector, and library behaviour mostly without the libraries' sources.
 
 Not read: Raft, witnesses, state transfer, membership, reconciliation, retention, most of
 `partition` and of the engine, namespaces, administration, the console, configuration and the CLI.
-The fuzzer ran on one node, and left out the namespace, operator and admin calls.
+The fuzzer ran on one node. A further 20 s on the namespace, operator and admin calls found nothing.
+It left out node changes, opening a backup and deleting a namespace.
