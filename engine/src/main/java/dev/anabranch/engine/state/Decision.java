@@ -60,6 +60,11 @@ public final class Decision {
     return timeMillis;
   }
 
+  /** Returns the state before this decision. */
+  public WorkflowState getParentState() {
+    return parentState;
+  }
+
   /** Returns the state after the records so far. */
   public WorkflowState getState() {
     return records.isEmpty() ? parentState : applier.getState();

@@ -20,7 +20,8 @@ final class ActivityHandlers {
     endpoint.register(
         WorkflowMethods.FAIL_ACTIVITY,
         (call, request) ->
-            handleReport(call, request.getTaskToken(), request, ActivityTaskHandler::handleFailure));
+            handleReport(
+                call, request.getTaskToken(), request, ActivityTaskHandler::handleFailure));
     endpoint.register(
         WorkflowMethods.CANCEL_ACTIVITY,
         (call, request) ->
