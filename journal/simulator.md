@@ -99,10 +99,28 @@ workflow ID appeared about once in 10,000 to 40,000 seeds.
 | No witness vouched after a power cut (616036) | A stalled sync was still in progress, so the witness's durable note was seconds old | The outage begins only when no disk call is stalled |
 | Replicas differed | One was in a state transfer | Such a replica has no log position |
 
+## A clean run
+
+Seeds 30000 to 34999 pass on a4b08d0. They exercised:
+
+| What | Count |
+| --- | --- |
+| Failovers: forced, automatic, graceful, aborted | 7,951; 1,214; 1,036; 44 |
+| Transitions; rolled back | 1,773,818; 126,723 |
+| Forks; rebuilds | 14,241; 17,412 |
+| Steps; salvaged | 172,891; 2,156 |
+| Inputs re-injected; late signals | 23,060; 1,331 |
+| Transitions that arrived before their parent | 2,228 |
+| Disks wiped, old or corrupt; state transfers | 597; 3,233 |
+| Partial outages | 1,609 |
+
+Seeds 40000 to 46999 pass there too. 12,000 seeds are too few to exclude defects as rare as the
+last ones found.
+
 ## Cost
 
-The goal was 0.2 s of CPU per seed. It is missed: 1,500 seeds took 0.46 s each on a busy 32-vCPU
-machine, JIT compilation included, for about 35 virtual seconds and 300 transitions. The profile is
+The goal was 0.2 s of CPU per seed. It is missed: 5,000 seeds took 0.46 s each on a busy 32-vCPU
+machine, JIT compilation included, for about 38 virtual seconds and 350 transitions. The profile is
 flat. The invariants take 14%, the virtual store 7%, the scheduler 5%, and production code the
 rest. Comparing replicas by checksum instead of by sorted map removed 9%. Shorter runs would be
 cheaper but would rarely hold two failovers, each of which outwaits a 5 s lease.
