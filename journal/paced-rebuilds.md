@@ -63,7 +63,9 @@ histories from few, very large transitions. No effect on latency was distinguish
   the rate rose. It now holds for a second after the last live commit.
 - **That an overdue timer is background work.** A burst of 5,000 timers per second fell 2 s behind,
   was paced by the latency that it caused itself, and ran at 715 per second. Now only timers that
-  fell due before the site could write are paced, and by at most 50 ms each.
+  fell due before the site could write are paced, and by at most 50 ms each. A shorter burst at
+  the same rate (10,000 timers, on the shared machine) then ran at 1,736 per second, 2.7 s late at the
+  median. The two runs are not comparable, and that burst has not been profiled.
 
 ## Next
 
