@@ -65,7 +65,7 @@ public final class ActivityTaskHandler {
   }
 
   /** Undoes the start of an attempt that no worker received. */
-  public static void release(Decision decision, TaskToken token) {
+  public static void releaseAttempt(Decision decision, TaskToken token) {
     PendingActivity activity = requireRunningActivity(decision, token);
     if (activity.getCancelRequestedEventId() != 0) {
       cancel(decision, token, RespondActivityTaskCanceledRequest.getDefaultInstance());

@@ -54,13 +54,8 @@ public final class CloseCommandHandler {
             .setFailure(failure)
             .setRetryState(succession.retryState())
             .setWorkflowTaskCompletedEventId(context.completedEventId());
-    var nextStart = succession.nextStart();
-    if (nextStart == null) {
-      RunCloser.closeRun(decision, event);
-    } else {
-      attributes.setNewExecutionRunId(decision.generateUuid());
-      RunCloser.replaceRun(decision, event, nextStart);
-    }
+    RunCloser.closeOrReplaceRun(
+        decision, event, succession.nextStart(), attributes::setNewExecutionRunId);
   }
 
   public static void cancelRun(CommandContext context) {

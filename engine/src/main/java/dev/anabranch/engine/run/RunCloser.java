@@ -15,6 +15,8 @@ import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.history.v1.WorkflowExecutionStartedEventAttributes;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Closes runs, and tells the workflows that depend on them. */
 public final class RunCloser {
@@ -35,6 +37,24 @@ public final class RunCloser {
 
   public static void closeRun(Decision decision, HistoryEvent.Builder closeEvent) {
     closeRun(decision, closeEvent, TransitionRecord.newBuilder());
+  }
+
+  /**
+   * Closes the run, and starts the next one unless {@code nextStart} is null.
+   *
+   * @param nextRunIdSetter writes the ID of the next run into {@code closeEvent}
+   */
+  static void closeOrReplaceRun(
+      Decision decision,
+      HistoryEvent.Builder closeEvent,
+      WorkflowExecutionStartedEventAttributes.@Nullable Builder nextStart,
+      Consumer<String> nextRunIdSetter) {
+    if (nextStart == null) {
+      closeRun(decision, closeEvent);
+    } else {
+      nextRunIdSetter.accept(decision.generateUuid());
+      replaceRun(decision, closeEvent, nextStart);
+    }
   }
 
   /** Closes the run and starts the next run of its chain, whose ID {@code closeEvent} names. */

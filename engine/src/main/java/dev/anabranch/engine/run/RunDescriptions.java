@@ -26,7 +26,7 @@ import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 public final class RunDescriptions {
   private RunDescriptions() {}
 
-  public static DescribeWorkflowExecutionResponse describe(String workflowId, RunState run) {
+  public static DescribeWorkflowExecutionResponse describeRun(String workflowId, RunState run) {
     var start = run.getStart();
     var config =
         WorkflowExecutionConfig.newBuilder()

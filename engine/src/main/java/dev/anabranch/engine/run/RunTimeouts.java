@@ -46,13 +46,8 @@ public final class RunTimeouts {
         event
             .getWorkflowExecutionTimedOutEventAttributesBuilder()
             .setRetryState(succession.retryState());
-    var nextStart = succession.nextStart();
-    if (nextStart == null) {
-      RunCloser.closeRun(decision, event);
-    } else {
-      attributes.setNewExecutionRunId(decision.generateUuid());
-      RunCloser.replaceRun(decision, event, nextStart);
-    }
+    RunCloser.closeOrReplaceRun(
+        decision, event, succession.nextStart(), attributes::setNewExecutionRunId);
   }
 
   /** Returns when the execution timeout elapses, or {@link Deadlines#NONE}. */

@@ -20,7 +20,8 @@ import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 public final class TerminateHandler {
   private TerminateHandler() {}
 
-  public static void terminate(Decision decision, TerminateWorkflowExecutionRequest request) {
+  public static void terminateWorkflow(
+      Decision decision, TerminateWorkflowExecutionRequest request) {
     decision.getLimits().checkIdLength("Identity", request.getIdentity());
     decision.getLimits().checkPayloadSize("Details", request.getDetails());
     RunState run =

@@ -31,7 +31,7 @@ public final class SignalHandler {
   private SignalHandler() {}
 
   /** A duplicate succeeds without effect, even if the run has closed since. */
-  public static void signal(
+  public static void signalWorkflow(
       Decision decision, SignalWorkflowExecutionRequest request, boolean isDuplicate) {
     checkRequest(request, decision.getLimits());
     if (isDuplicate) {

@@ -155,7 +155,7 @@ class ActivityTest {
   void dispatchesAReleasedAttemptAgain() {
     branch.completeTask(scheduleActivity("book"));
     TaskToken token = branch.startActivity(SCHEDULED_EVENT_ID);
-    branch.execute(decision -> ActivityTaskHandler.release(decision, token));
+    branch.execute(decision -> ActivityTaskHandler.releaseAttempt(decision, token));
 
     assertThat(branch.startActivity(SCHEDULED_EVENT_ID).getAttempt()).isEqualTo(1);
     assertFailsWith(Code.NOT_FOUND, () -> branch.completeActivity(token, "stale"));

@@ -168,7 +168,7 @@ class RunLifecycleTest {
         upsertMemo("port", "Oslo"), upsertMemo("hold", "yes"), upsertMemo("hold", "null"));
 
     assertThat(
-            RunDescriptions.describe("shipment", branch.getRun())
+            RunDescriptions.describeRun("shipment", branch.getRun())
                 .getWorkflowExecutionInfo()
                 .getMemo()
                 .getFieldsMap())
@@ -221,7 +221,7 @@ class RunLifecycleTest {
     branch.completeTask(scheduleActivity("book"), completeRun("done"));
 
     assertThat(branch.getTasks()).isEmpty();
-    assertThat(RunDescriptions.describe("shipment", branch.getRun()).getPendingActivitiesList())
+    assertThat(RunDescriptions.describeRun("shipment", branch.getRun()).getPendingActivitiesList())
         .hasSize(1);
   }
 }

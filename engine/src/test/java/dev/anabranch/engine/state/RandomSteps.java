@@ -166,7 +166,7 @@ final class RandomSteps {
     switch (random.nextInt(6)) {
       case 0 -> branch.failActivity(token, "CarrierDown");
       case 1 -> branch.recordHeartbeat(token, "half");
-      case 2 -> branch.execute(decision -> ActivityTaskHandler.release(decision, token));
+      case 2 -> branch.execute(decision -> ActivityTaskHandler.releaseAttempt(decision, token));
       case 3 ->
           branch.execute(
               decision ->

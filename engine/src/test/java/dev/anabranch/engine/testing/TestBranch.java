@@ -160,7 +160,7 @@ public final class TestBranch {
     var request =
         SignalWorkflowExecutionRequest.newBuilder().setSignalName(name).setRequestId(name);
     boolean isDuplicate = getInputIds().contains(InputIds.forSignal(name));
-    execute(decision -> SignalHandler.signal(decision, request.build(), isDuplicate));
+    execute(decision -> SignalHandler.signalWorkflow(decision, request.build(), isDuplicate));
   }
 
   public StartResult signalWithStart(String name) {
@@ -188,7 +188,7 @@ public final class TestBranch {
   public void terminate() {
     execute(
         decision ->
-            TerminateHandler.terminate(
+            TerminateHandler.terminateWorkflow(
                 decision, TerminateWorkflowExecutionRequest.getDefaultInstance()));
   }
 

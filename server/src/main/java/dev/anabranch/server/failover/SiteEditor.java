@@ -11,6 +11,7 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.RegisterSiteCommand;
 import dev.anabranch.protocol.namespace.SiteRecord;
 import dev.anabranch.server.namespace.DirectoryChange;
+import dev.anabranch.server.namespace.NamespaceEditor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,11 +52,7 @@ final class SiteEditor {
 
   /** Removes {@code site} from every replicated namespace, until it registers with new disks. */
   void retireSite(DirectoryChange change, String site) {
-    if (!deploymentSites.contains(site)) {
-      throw new ApiException(
-          Code.INVALID_ARGUMENT,
-          "Unknown site '%s'. The sites are %s.".formatted(site, deploymentSites));
-    }
+    NamespaceEditor.checkKnownSite(deploymentSites, site);
     SiteRecord record = change.getBase().getSite(site);
     if (record.getRetired()) {
       return;

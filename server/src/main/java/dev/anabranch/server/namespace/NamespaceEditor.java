@@ -104,15 +104,20 @@ public final class NamespaceEditor {
     }
   }
 
+  /** Throws {@code INVALID_ARGUMENT} unless {@code site} is one of {@code deploymentSites}. */
+  public static void checkKnownSite(List<String> deploymentSites, String site) {
+    if (!deploymentSites.contains(site)) {
+      throw new ApiException(
+          Code.INVALID_ARGUMENT,
+          "Unknown site '%s'. The sites are %s.".formatted(site, deploymentSites));
+    }
+  }
+
   /** Returns the command's sites in the deployment's order. */
   private List<String> resolveSites(CreateNamespaceCommand command) {
     List<String> requestedSites = command.getSitesList();
     for (String site : requestedSites) {
-      if (!deploymentSites.contains(site)) {
-        throw new ApiException(
-            Code.INVALID_ARGUMENT,
-            "Unknown site '%s'. The sites are %s.".formatted(site, deploymentSites));
-      }
+      checkKnownSite(deploymentSites, site);
     }
     return requestedSites.isEmpty()
         ? deploymentSites

@@ -134,7 +134,8 @@ final class OutboxDispatcher implements GroupLeader {
         session
             .awaitCommit()
             .thenCompose(_ -> session.read(reader -> readKeys(reader, namespaceId, startKey)))
-            .thenCompose(keys -> partition.getPacer().acquire(keys.size()).thenApply(_ -> keys)),
+            .thenCompose(
+                keys -> partition.getPacer().acquirePermit(keys.size()).thenApply(_ -> keys)),
         keys -> {
           keys.forEach(key -> wakeSender(WorkflowKey.parseKey(key)));
           if (keys.size() == SCAN_PAGE_SIZE) {

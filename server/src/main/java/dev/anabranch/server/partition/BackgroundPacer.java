@@ -30,16 +30,19 @@ public final class BackgroundPacer {
   }
 
   /** Completes when work of size {@code cost} may start, which can be at once. */
-  public CompletableFuture<Void> acquire(int cost) {
-    return acquire(cost, Long.MAX_VALUE);
+  public CompletableFuture<Void> acquirePermit(int cost) {
+    return acquirePermit(cost, Long.MAX_VALUE);
   }
 
-  /** Like {@link #acquire(int)}, for work that a request can await for at most {@code maxDelay}. */
-  public CompletableFuture<Void> acquire(int cost, Duration maxDelay) {
-    return acquire(cost, maxDelay.toNanos());
+  /**
+   * Like {@link #acquirePermit(int)}, for work that a request can await for at most {@code
+   * maxDelay}.
+   */
+  public CompletableFuture<Void> acquirePermit(int cost, Duration maxDelay) {
+    return acquirePermit(cost, maxDelay.toNanos());
   }
 
-  private CompletableFuture<Void> acquire(int cost, long maxDelayNanos) {
+  private CompletableFuture<Void> acquirePermit(int cost, long maxDelayNanos) {
     long delayNanos = Math.min(chargeCost(cost), maxDelayNanos);
     if (delayNanos == 0) {
       return CompletableFuture.completedFuture(null);

@@ -241,7 +241,9 @@ public final class HistoryReader {
       WorkflowSnapshot snapshot, HistoryScan scan, boolean isPaced) {
     CompletableFuture<Void> permit =
         isPaced
-            ? store.getPacer().acquire(DEFAULT_PAGE_SIZE / EVENTS_PER_COST_UNIT, MAX_PAGE_DELAY)
+            ? store
+                .getPacer()
+                .acquirePermit(DEFAULT_PAGE_SIZE / EVENTS_PER_COST_UNIT, MAX_PAGE_DELAY)
             : completedFuture(null);
     return permit.thenCompose(
         _ -> store.readRows(snapshot.key(), rows -> scan.readEvents(rows, snapshot.getBranch())));

@@ -109,7 +109,7 @@ final class TimerService {
     WorkflowKey key = new WorkflowKey(queue.getNamespaceId(), row.workflowId());
     CompletableFuture<Void> permit =
         isBacklog(queue, row, nowMillis)
-            ? store.getPacer().acquire(VISIT_COST, MAX_PACING_DELAY)
+            ? store.getPacer().acquirePermit(VISIT_COST, MAX_PACING_DELAY)
             : CompletableFuture.completedFuture(null);
     Continuations.handleOrHalt(
         context.getRuntime(),

@@ -154,7 +154,7 @@ public final class UpdatePipeline {
     if (decision.hasRecords()) {
       Transition transition = decision.toTransition();
       List<RunState> supersededRuns = decision.getSupersededRuns();
-      gate.append(namespaceId, transition);
+      gate.appendTransition(namespaceId, transition);
       writer.appendTransition(
           entry,
           new FoldedTransition(

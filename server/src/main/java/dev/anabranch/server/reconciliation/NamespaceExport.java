@@ -40,7 +40,7 @@ final class NamespaceExport {
       WorkflowStore store, String namespaceId, ByteString cursor) {
     return store
         .getPacer()
-        .acquire(PAGE_COST)
+        .acquirePermit(PAGE_COST)
         // A purge boundary that was staged before the copy began must be visible to all its pages.
         .thenCompose(_ -> store.getSession().awaitCommit())
         .thenCompose(

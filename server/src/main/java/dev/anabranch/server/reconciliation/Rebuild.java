@@ -174,7 +174,7 @@ final class Rebuild {
       runSlice();
       return;
     }
-    pause = store.getPacer().acquire(cost);
+    pause = store.getPacer().acquirePermit(cost);
     Continuations.handleOrHalt(
         store.getContext().getRuntime(), pause, _ -> runSlice(), result::completeExceptionally);
   }

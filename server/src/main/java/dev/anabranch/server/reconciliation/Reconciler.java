@@ -98,7 +98,7 @@ final class Reconciler {
   private CompletableFuture<Void> reconcileWorkflow(WorkflowKey key) {
     return store
         .getPacer()
-        .acquire(PASS_COST)
+        .acquirePermit(PASS_COST)
         .thenCompose(_ -> store.getCache().useEntry(key, this::rebuildIfRequired))
         .thenCompose(_ -> Reinjection.drainInputs(store, key))
         .thenCompose(isDrained -> salvageAndUnmark(key, isDrained))

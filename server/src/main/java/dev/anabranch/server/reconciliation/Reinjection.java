@@ -73,7 +73,7 @@ final class Reinjection {
     List<String> inputIds = inputs.stream().map(Reinjection::getInputId).toList();
     return store
         .getPacer()
-        .acquire(PAGE_COST + inputs.size())
+        .acquirePermit(PAGE_COST + inputs.size())
         .thenCompose(
             _ ->
                 store

@@ -70,7 +70,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
   @Override
   public StoreResult storeReplicatedTransition(String namespaceId, Transition transition) {
     if (unpacedCost >= CATCH_UP_BATCH_COST) {
-      CompletableFuture<Void> permit = store.getPacer().acquire(unpacedCost);
+      CompletableFuture<Void> permit = store.getPacer().acquirePermit(unpacedCost);
       unpacedCost = 0;
       if (!permit.isDone()) {
         return new StoreResult.Deferred(permit);

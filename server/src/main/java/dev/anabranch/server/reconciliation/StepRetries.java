@@ -41,7 +41,7 @@ final class StepRetries {
     return store
         .getWriteGate()
         .awaitWritable(request.getNamespaceId())
-        .thenCompose(_ -> store.getPacer().acquire(PAGE_COST))
+        .thenCompose(_ -> store.getPacer().acquirePermit(PAGE_COST))
         .thenCompose(_ -> store.getSession().read(this::findSteps))
         .thenCompose(
             nextPageToken ->

@@ -37,7 +37,7 @@ final class LogReceiver {
     this.sink = sink;
   }
 
-  CompletableFuture<ShipResponse> receive(LogSegment segment) {
+  CompletableFuture<ShipResponse> receiveSegment(LogSegment segment) {
     if (segment.getEnd().getSequence() <= log.getStaged().getSequence()) {
       return respondAfterCommit(ShipResponse.newBuilder().setDuplicate(true));
     }

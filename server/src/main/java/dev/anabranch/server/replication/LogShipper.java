@@ -139,12 +139,12 @@ final class LogShipper {
       }
       isPaused = true;
       session.continueWith(
-          log.read(firstSequence, SEGMENT_BYTES),
-          segment -> send(firstSequence, segment),
+          log.readSegment(firstSequence, SEGMENT_BYTES),
+          segment -> sendSegment(firstSequence, segment),
           error -> restart());
     }
 
-    void pause(Duration duration) {
+    void pauseShipping(Duration duration) {
       isPaused = true;
       session.schedule(
           duration,
@@ -154,7 +154,7 @@ final class LogShipper {
           });
     }
 
-    private void send(long firstSequence, LogSegment segment) {
+    private void sendSegment(long firstSequence, LogSegment segment) {
       if (segment.getEntriesCount() == 0 || OriginLog.getFirstSequence(segment) > firstSequence) {
         restart();
         return;
@@ -173,7 +173,7 @@ final class LogShipper {
           session.callPeer(peer.getSite(), ReplicationMethods.SHIP, request, CALL_TIMEOUT),
           response -> handleResponse(response, lastSequence, segmentBytes),
           this::handleFailure);
-      pause(segmentBytes >= SEGMENT_BYTES ? Duration.ZERO : BATCH_INTERVAL);
+      pauseShipping(segmentBytes >= SEGMENT_BYTES ? Duration.ZERO : BATCH_INTERVAL);
     }
 
     private void handleResponse(ShipResponse response, long lastSequence, int segmentBytes) {
@@ -205,7 +205,7 @@ final class LogShipper {
     private void restart() {
       if (pipeline == this) {
         pipeline = new Pipeline();
-        pipeline.pause(RETRY_DELAY);
+        pipeline.pauseShipping(RETRY_DELAY);
       }
     }
   }

@@ -84,14 +84,14 @@ final class OriginLog {
 
   /** Stages the first entry. */
   void appendActivation(LogEntry entry) {
-    append(entry, entry, 0);
+    appendEntry(entry, entry, 0);
     storeDescriptor(descriptor.toBuilder().setActivation(entry.getActivation()).build());
   }
 
   /** Stages the next entry, which holds the serialized {@code transition}. */
   void appendTransition(LogEntry entry, Transition transition) {
     LogEntry reference = entry.toBuilder().setWorkflowId(transition.getWorkflowId()).build();
-    append(entry, reference, countEvents(transition));
+    appendEntry(entry, reference, countEvents(transition));
   }
 
   /** Notes the origin's report that its log ended at {@code originEnd} at the time given there. */
@@ -134,7 +134,7 @@ final class OriginLog {
    * Reads committed entries from the segment that holds {@code firstSequence}, until they exceed
    * {@code maxBytes}. The result starts later, or is empty, if that segment has been trimmed.
    */
-  CompletableFuture<LogSegment> read(long firstSequence, int maxBytes) {
+  CompletableFuture<LogSegment> readSegment(long firstSequence, int maxBytes) {
     SegmentReader segments = new SegmentReader(maxBytes);
     if (!tail.isEmpty() && getFirstSequence(tail.getFirst()) <= firstSequence) {
       for (LogSegment segment : tail) {
@@ -183,7 +183,7 @@ final class OriginLog {
     }
   }
 
-  private void append(LogEntry entry, LogEntry storedEntry, int eventCount) {
+  private void appendEntry(LogEntry entry, LogEntry storedEntry, int eventCount) {
     if (unsealedEntries.isEmpty()) {
       session.leader().beforeProposal(this::sealSegment);
     }

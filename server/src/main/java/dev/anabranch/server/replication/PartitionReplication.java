@@ -62,13 +62,15 @@ public final class PartitionReplication {
   public static <L extends GroupLeader> void registerMethods(
       LeaderEndpoint<L> endpoint, Function<L, PartitionReplication> accessor) {
     endpoint.register(
-        ReplicationMethods.SHIP, (leader, request) -> accessor.apply(leader).receive(request));
+        ReplicationMethods.SHIP,
+        (leader, request) -> accessor.apply(leader).receiveSegment(request));
     endpoint.register(
         ReplicationMethods.EXCHANGE_WATERMARKS,
         (leader, request) -> accessor.apply(leader).exchangeWatermarks(request));
     endpoint.register(
         ReplicationMethods.SEED,
-        (leader, request) -> requireNonNull(accessor.apply(leader).seedReceiver).receive(request));
+        (leader, request) ->
+            requireNonNull(accessor.apply(leader).seedReceiver).receivePage(request));
     endpoint.register(
         ReplicationControl.FENCE,
         (leader, request) -> accessor.apply(leader).fenceAndDrain(request));
@@ -125,14 +127,14 @@ public final class PartitionReplication {
     session.leader().getLoop().execute(() -> gate.handleNamespaceChange(namespaceId));
   }
 
-  private CompletableFuture<ShipResponse> receive(ShipRequest request) {
+  private CompletableFuture<ShipResponse> receiveSegment(ShipRequest request) {
     LogSegment segment =
         MessageCodec.decompressMessage(LogSegment.parser(), request.getCompressedSegment());
     OriginLog log =
         logs.getOrCreateLog(request.getNamespaceId(), segment.getEnd().getFailoverVersion());
     return logReceivers
         .computeIfAbsent(log, key -> new LogReceiver(session, log, requireNonNull(sink)))
-        .receive(segment);
+        .receiveSegment(segment);
   }
 
   private CompletableFuture<SiteWatermarks> exchangeWatermarks(SiteWatermarks request) {
@@ -151,7 +153,7 @@ public final class PartitionReplication {
   }
 
   private CompletableFuture<PartitionStatus> getStatus(String namespaceId) {
-    PartitionStatus status = reporter.describe(namespaceId);
+    PartitionStatus status = reporter.describeStatus(namespaceId);
     return session.leader().awaitCommit().thenApply(committed -> status);
   }
 

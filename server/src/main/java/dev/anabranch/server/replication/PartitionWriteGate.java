@@ -76,7 +76,7 @@ final class PartitionWriteGate implements WriteGate {
   }
 
   @Override
-  public void append(String namespaceId, Transition transition) {
+  public void appendTransition(String namespaceId, Transition transition) {
     TransitionId id = transition.getId();
     OriginLog log = logs.findLatestLog(namespaceId);
     checkState(

@@ -26,7 +26,7 @@ final class SeedReceiver {
     this.sessionId = session.context().runtime().getRandom().nextLong();
   }
 
-  CompletableFuture<SeedResponse> receive(SeedRequest request) {
+  CompletableFuture<SeedResponse> receivePage(SeedRequest request) {
     String namespaceId = request.getNamespaceId();
     SeedPage page = MessageCodec.decompressMessage(SeedPage.parser(), request.getCompressedPage());
     if (page.hasSessionId() && page.getSessionId() != sessionId) {

@@ -7,7 +7,7 @@ import dev.anabranch.protocol.replication.Watermark;
 /** Describes a partition's logs and the lag of its peers. */
 record StatusReporter(
     ReplicationSession session, OriginLogs logs, PeerSites peers, WriteGate gate) {
-  PartitionStatus describe(String namespaceId) {
+  PartitionStatus describeStatus(String namespaceId) {
     PartitionStatus.Builder status =
         PartitionStatus.newBuilder()
             .setPartitionIndex(session.leader().getGroupId().index())

@@ -9,8 +9,8 @@ import java.util.function.Consumer;
  * Decides whether a partition may write for a namespace, and logs what it writes (R1). Called on
  * the partition's loop.
  *
- * <p>A write takes these steps: {@link #getNextTransitionId}, decide, {@link #append} in the same
- * loop task, await the commit, {@link #requireLease}, reply or dispatch.
+ * <p>A write takes these steps: {@link #getNextTransitionId}, decide, {@link #appendTransition} in
+ * the same loop task, await the commit, {@link #requireLease}, reply or dispatch.
  */
 public interface WriteGate {
   /** Returns whether the site has the lease, the partition has activated and no fence stands. */
@@ -24,13 +24,13 @@ public interface WriteGate {
   CompletableFuture<Void> awaitWritable(String namespaceId);
 
   /**
-   * Returns the ID that the next {@link #append} must carry, without consuming it. Throws the
-   * errors of {@link #awaitWritable} unless {@link #isWritable}.
+   * Returns the ID that the next {@link #appendTransition} must carry, without consuming it. Throws
+   * the errors of {@link #awaitWritable} unless {@link #isWritable}.
    */
   TransitionId getNextTransitionId(String namespaceId);
 
   /** Stages {@code transition} in the origin log. It is shipped once it has committed. */
-  void append(String namespaceId, Transition transition);
+  void appendTransition(String namespaceId, Transition transition);
 
   /** Throws {@code UNAVAILABLE} unless the site still has the lease for {@code failoverVersion}. */
   void requireLease(String namespaceId, long failoverVersion);

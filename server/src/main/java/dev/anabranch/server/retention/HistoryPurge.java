@@ -76,7 +76,7 @@ final class HistoryPurge {
   CompletableFuture<Outcome> purgeHistory(TransitionId requestId) {
     return store
         .getPacer()
-        .acquire(START_COST)
+        .acquirePermit(START_COST)
         .thenCompose(_ -> store.getCache().useEntry(key, entry -> planPurge(entry, requestId)));
   }
 
@@ -137,7 +137,7 @@ final class HistoryPurge {
               verify(fold.getFailure().isEmpty(), "cannot purge %s: %s", key, fold.getFailure());
               return store
                   .getPacer()
-                  .acquire(fold.getTransitionCount())
+                  .acquirePermit(fold.getTransitionCount())
                   .thenCompose(
                       _ ->
                           fold.hasReached(branch)
@@ -192,7 +192,7 @@ final class HistoryPurge {
                   ? completedFuture(null)
                   : store
                       .getPacer()
-                      .acquire(SLICE_SIZE / 4)
+                      .acquirePermit(SLICE_SIZE / 4)
                       .thenCompose(_ -> deleteSlices(winner, boundaryId));
             });
   }

@@ -68,7 +68,7 @@ final class RunExpiry implements RowSweep.RowHandler {
     // A branch switch can have reopened the run since its row was read.
     return store
         .getPacer()
-        .acquire(DELETION_COST)
+        .acquirePermit(DELETION_COST)
         .thenCompose(
             _ ->
                 store.deleteRun(

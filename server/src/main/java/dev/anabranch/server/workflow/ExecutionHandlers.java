@@ -89,7 +89,7 @@ final class ExecutionHandlers {
     return call.updateWorkflow(
         List.of(inputId),
         update -> {
-          SignalHandler.signal(update.getDecision(), request, update.hasInput(inputId));
+          SignalHandler.signalWorkflow(update.getDecision(), request, update.hasInput(inputId));
           return SignalWorkflowExecutionResponse.getDefaultInstance();
         });
   }
@@ -145,7 +145,7 @@ final class ExecutionHandlers {
     return call.makeDecision(
         decision -> {
           if (!call.isRetry() || !isTerminatedBy(decision.getRun(), request)) {
-            TerminateHandler.terminate(decision, request);
+            TerminateHandler.terminateWorkflow(decision, request);
           }
           return TerminateWorkflowExecutionResponse.getDefaultInstance();
         });
@@ -181,7 +181,7 @@ final class ExecutionHandlers {
       LeaderCall call, DescribeWorkflowExecutionRequest request) {
     return call.getPartition()
         .readRun(call.getKey(), request.getExecution().getRunId())
-        .thenApply(run -> RunDescriptions.describe(call.getKey().workflowId(), run));
+        .thenApply(run -> RunDescriptions.describeRun(call.getKey().workflowId(), run));
   }
 
   private static CompletableFuture<GetWorkflowExecutionHistoryResponse> getHistory(

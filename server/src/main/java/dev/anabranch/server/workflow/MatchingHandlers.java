@@ -78,7 +78,7 @@ final class MatchingHandlers {
             key,
             update -> {
               if (request.getIsActivity()) {
-                ActivityTaskHandler.release(update.getDecision(), token);
+                ActivityTaskHandler.releaseAttempt(update.getDecision(), token);
               } else {
                 WorkflowTaskHandler.handleFailure(
                     update.getDecision(), token, createUndeliveredFailure());
