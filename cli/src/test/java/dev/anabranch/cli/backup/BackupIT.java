@@ -49,7 +49,10 @@ class BackupIT {
       cluster.start("east", "--restore-from", backup.toString());
       cluster.waitUntilReady("east");
 
-      assertThat(client.readHistory(WORKFLOW_ID, "")).isEqualTo(expectedHistory);
+      // The first connection can still be in its reconnect backoff, and readHistory does not retry.
+      try (var restored = new SiteClient(address, LocalCluster.NAMESPACE)) {
+        assertThat(restored.readHistory(WORKFLOW_ID, "")).isEqualTo(expectedHistory);
+      }
       workflow.signal("after the restore");
       assertThat(runCommand("backup", "verify", "--dir", backup, "--json").requireJson())
           .isEqualTo(created);
