@@ -1,6 +1,5 @@
 package dev.anabranch.testkit.client;
 
-import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.admin.DescribeNamespaceRequest;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.admin.ListLateSignalsRequest;
@@ -13,6 +12,7 @@ import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.replication.LogStatus;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.testkit.cluster.Polling;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,8 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Reads what the sites publish through AdminService, and waits for states that it describes.
@@ -100,7 +102,8 @@ public record DeploymentReports(
     ListRollbacksRequest.Builder request =
         ListRollbacksRequest.newBuilder().setNamespace(client.getNamespace());
     while (true) {
-      ListRollbacksResponse page = client.getAdminService().listRollbacks(request.build());
+      ListRollbacksResponse page =
+          callWithRetries(() -> client.getAdminService().listRollbacks(request.build()));
       rollbacks.addAll(page.getRollbacksList());
       if (!page.getHasMore()) {
         return rollbacks;
@@ -114,14 +117,29 @@ public record DeploymentReports(
     List<LateSignal> signals = new ArrayList<>();
     ListLateSignalsRequest.Builder request =
         ListLateSignalsRequest.newBuilder().setNamespace(client.getNamespace());
-    ByteString pageToken = ByteString.EMPTY;
     do {
       ListLateSignalsResponse page =
-          client.getAdminService().listLateSignals(request.setPageToken(pageToken).build());
+          callWithRetries(() -> client.getAdminService().listLateSignals(request.build()));
       signals.addAll(page.getSignalsList());
-      pageToken = page.getNextPageToken();
-    } while (!pageToken.isEmpty());
+      request.setPageToken(page.getNextPageToken());
+    } while (!request.getPageToken().isEmpty());
     return signals;
+  }
+
+  /** Retries while a partition changes its leader, as it does after a node has returned. */
+  private <T> T callWithRetries(Supplier<T> call) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      try {
+        return call.get();
+      } catch (StatusRuntimeException failure) {
+        if (failure.getStatus().getCode() != Status.Code.UNAVAILABLE
+            || System.nanoTime() - deadlineNanos > 0) {
+          throw failure;
+        }
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      }
+    }
   }
 
   private DescribeNamespaceResponse waitForDescription(
