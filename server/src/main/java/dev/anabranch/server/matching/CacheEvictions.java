@@ -19,13 +19,15 @@ import java.util.function.BiConsumer;
  * asks for this by returning an eviction task instead of starting the real one. Thread-safe.
  *
  * <p>The worker confirms by failing the eviction task. Older SDKs send nothing if they had not
- * cached the run, and a confirmation can reach another node, so the wait has a timeout.
+ * cached the run, and a confirmation can reach another node, so the wait has a timeout. Silence can
+ * also mean that the task was lost on its way, so only repeated silence counts as an eviction.
  */
 final class CacheEvictions {
   private static final ByteString TOKEN_PREFIX = ByteString.copyFromUtf8("evict/");
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration POLL_CHECK_INTERVAL = Duration.ofMillis(20);
   private static final int MAX_POLL_CHECK_COUNT = 25;
+  private static final int MAX_UNCONFIRMED_ATTEMPTS = 3;
 
   /** A forgotten stamp costs one more eviction. */
   private static final int MAX_STAMP_COUNT = 20_000;
@@ -33,7 +35,7 @@ final class CacheEvictions {
   private final MatchingContext context;
   private final BiConsumer<PollClaim, TaskHint> taskStarter;
   private final Map<ByteString, Eviction> unconfirmedEvictions = new ConcurrentHashMap<>();
-  private final SequencedMap<CachedWorkflow, String> stamps = new LinkedHashMap<>();
+  private final SequencedMap<CachedWorkflow, Stamp> stamps = new LinkedHashMap<>();
   private final Counter evictionCount;
 
   CacheEvictions(MatchingContext context, BiConsumer<PollClaim, TaskHint> taskStarter) {
@@ -49,7 +51,8 @@ final class CacheEvictions {
       return "";
     }
     synchronized (stamps) {
-      return stamps.getOrDefault(new CachedWorkflow(poller.getCacheKey(), workflowId), "");
+      Stamp stamp = stamps.get(new CachedWorkflow(poller.getCacheKey(), workflowId));
+      return stamp != null && stamp.remainingAttempts() <= 0 ? stamp.value() : "";
     }
   }
 
@@ -63,7 +66,7 @@ final class CacheEvictions {
     unconfirmedEvictions.put(token, new Eviction(claim, hint, evictionTask.getEvictionStamp()));
     if (claim.offerTask(task.build())) {
       evictionCount.increment();
-      getLoop(claim).schedule(CONFIRMATION_TIMEOUT, () -> confirmEviction(token));
+      getLoop(claim).schedule(CONFIRMATION_TIMEOUT, () -> finishAttempt(token, false));
     } else {
       unconfirmedEvictions.remove(token);
     }
@@ -71,19 +74,32 @@ final class CacheEvictions {
 
   /** Returns false if {@code token} does not belong to an eviction task. */
   boolean confirmEviction(ByteString token) {
-    Eviction eviction = unconfirmedEvictions.remove(token);
-    if (eviction != null) {
-      String cacheKey = eviction.claim().getPoller().getCacheKey();
-      synchronized (stamps) {
-        stamps.putLast(
-            new CachedWorkflow(cacheKey, eviction.hint().getWorkflowId()), eviction.stamp());
-        if (stamps.size() > MAX_STAMP_COUNT) {
-          stamps.pollFirstEntry();
-        }
-      }
-      startTask(eviction, 1);
-    }
+    finishAttempt(token, true);
     return token.startsWith(TOKEN_PREFIX);
+  }
+
+  /** Offers the task again. The leader repeats the eviction unless the stamp is now final. */
+  private void finishAttempt(ByteString token, boolean isConfirmed) {
+    Eviction eviction = unconfirmedEvictions.remove(token);
+    if (eviction == null) {
+      return;
+    }
+    var workflow =
+        new CachedWorkflow(
+            eviction.claim().getPoller().getCacheKey(), eviction.hint().getWorkflowId());
+    synchronized (stamps) {
+      Stamp previous = stamps.get(workflow);
+      int remainingAttempts =
+          previous != null && previous.value().equals(eviction.stamp())
+              ? previous.remainingAttempts()
+              : MAX_UNCONFIRMED_ATTEMPTS;
+      stamps.putLast(
+          workflow, new Stamp(eviction.stamp(), isConfirmed ? 0 : remainingAttempts - 1));
+      if (stamps.size() > MAX_STAMP_COUNT) {
+        stamps.pollFirstEntry();
+      }
+    }
+    startTask(eviction, 1);
   }
 
   /** If the worker does not poll again, the leader's next offer finds another worker. */
@@ -102,6 +118,8 @@ final class CacheEvictions {
   }
 
   private record Eviction(PollClaim claim, TaskHint hint, String stamp) {}
+
+  private record Stamp(String value, int remainingAttempts) {}
 
   private record CachedWorkflow(String cacheKey, String workflowId) {}
 }
