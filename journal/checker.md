@@ -58,3 +58,13 @@ nine nodes from 36 s to 25 s, and an ahead-of-time cache to 22 s. That is 5% of 
 CPU, and needs a training run in the build, so neither is used. Together, the C1 compiler alone for
 the demo's own process (13 s less CPU), a 3 ms minimum loop cycle and 210 shipments instead of 240
 took a run from 104 s to 88 s. Single runs on a shared machine.
+
+## Twenty seeds of each scenario
+
+On 9c4fd40, `failover` passed seeds 41 to 60, with six failovers each. `node-faults` passed 17 of seeds 21 to
+40. In seeds 25, 26 and 38 a node met a corrupted table file long after the injection and halted, as it is
+meant to. The checker does not restart such a node as a service manager would, so those runs ended without a
+verdict. That gap is open.
+
+On separate machines at 0491e9e, `external` passed through power cuts that dropped unsynced writes: of one
+node, of two of three, of a site, and of all nine nodes. It saw 13,693 saved steps and 6,631 signals.

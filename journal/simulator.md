@@ -124,3 +124,23 @@ machine, JIT compilation included, for about 38 virtual seconds and 350 transiti
 flat. The invariants take 14%, the virtual store 7%, the scheduler 5%, and production code the
 rest. Comparing replicas by checksum instead of by sorted map removed 9%. Shorter runs would be
 cheaper but would rarely hold two failovers, each of which outwaits a 5 s lease.
+
+## 100,000 seeds
+
+Seeds 1000000 to 1099999 on 9c4fd40 had three failures.
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 1035814 | The response that carried a cache eviction was lost, and the server took a second of silence as success. A Core worker then decided from a losing branch. | An unconfirmed eviction is sent three times. That makes the fault rarer, not impossible, so docs/guarantees.md lists it as an assumption. |
+| 1010214, 1015915 | False alarm. The old site committed a start late and did not acknowledge it. It relayed the call, and the new site returned another run. | A start acknowledges only the run that it returns. |
+
+## Review of the narrowed checks
+
+A second model read the changes under "False alarms". These findings are open:
+
+- **507034 may be a real wrong answer.** The Java SDK 1.42 does cache a replay that it made for a query, so the
+  premise of that change is wrong. The worker model should be reverted and the seed investigated.
+- The late-acknowledgement check exempts any write that another site has, also without a relay.
+- Every partial outage waits for stalled disks, although only a whole-site power cut needs that.
+- The final comparison skips a replica whose state transfer is stuck.
+- Simulated history and describe calls forbid redirection, so relayed reads have only a scripted test.

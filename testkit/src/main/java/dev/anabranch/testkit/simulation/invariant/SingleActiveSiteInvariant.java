@@ -15,6 +15,7 @@ import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,7 +95,15 @@ final class SingleActiveSiteInvariant implements Invariant {
 
   private boolean isLocalResult(StoredTransition transition, CallRecord call) {
     return transition.getCommitNanos() >= call.startNanos()
-        && sites.stream().filter(transition::isStoredAt).toList().equals(List.of(call.site()));
+        && sites.stream().filter(transition::isStoredAt).toList().equals(List.of(call.site()))
+        && !returnsOtherRun(transition, call);
+  }
+
+  /** A start that returns a run which {@code transition} did not create has not acknowledged it. */
+  private static boolean returnsOtherRun(StoredTransition transition, CallRecord call) {
+    return call.response() instanceof StartWorkflowExecutionResponse response
+        && transition.getRecords().stream()
+            .noneMatch(record -> record.getRunStarted().getRunId().equals(response.getRunId()));
   }
 
   private void checkNoSuccessor(StoredTransition transition, CallRecord call, String action) {
