@@ -39,6 +39,8 @@ final class SingleActiveSiteInvariant implements Invariant {
   private final ListMultimap<String, StoredTransition> transitionsByWrite =
       MultimapBuilder.hashKeys().arrayListValues().build();
 
+  private final Map<String, String> originSitesByRunId = new HashMap<>();
+
   SingleActiveSiteInvariant(TransitionLedger ledger, List<String> sites) {
     this.ledger = ledger;
     this.sites = sites;
@@ -57,6 +59,7 @@ final class SingleActiveSiteInvariant implements Invariant {
     for (TransitionRecord record : transition.getRecords()) {
       HistoryEvent event = StoredTransition.getRecordedEvent(record);
       if (record.hasRunStarted()) {
+        originSitesByRunId.put(record.getRunStarted().getRunId(), transition.getOriginSite());
         transitionsByWrite.put(record.getRunStarted().getRequestId(), transition);
       } else if (record.hasInput()) {
         Payloads input = event.getWorkflowExecutionSignaledEventAttributes().getInput();
@@ -88,6 +91,7 @@ final class SingleActiveSiteInvariant implements Invariant {
         write.isEmpty() ? List.of() : transitionsByWrite.get(write);
     // Any other site that has the write can acknowledge a relayed call as a duplicate.
     if (!transitions.isEmpty()
+        && !returnsRunOfOtherSite(call)
         && transitions.stream().allMatch(transition -> isLocalResult(transition, call))) {
       checkNoSuccessor(transitions.getLast(), call, "acknowledged");
     }
@@ -95,15 +99,13 @@ final class SingleActiveSiteInvariant implements Invariant {
 
   private boolean isLocalResult(StoredTransition transition, CallRecord call) {
     return transition.getCommitNanos() >= call.startNanos()
-        && sites.stream().filter(transition::isStoredAt).toList().equals(List.of(call.site()))
-        && !returnsOtherRun(transition, call);
+        && sites.stream().filter(transition::isStoredAt).toList().equals(List.of(call.site()));
   }
 
-  /** A start that returns a run which {@code transition} did not create has not acknowledged it. */
-  private static boolean returnsOtherRun(StoredTransition transition, CallRecord call) {
+  /** Such a start was relayed, and acknowledges the other site's run. */
+  private boolean returnsRunOfOtherSite(CallRecord call) {
     return call.response() instanceof StartWorkflowExecutionResponse response
-        && transition.getRecords().stream()
-            .noneMatch(record -> record.getRunStarted().getRunId().equals(response.getRunId()));
+        && !originSitesByRunId.getOrDefault(response.getRunId(), call.site()).equals(call.site());
   }
 
   private void checkNoSuccessor(StoredTransition transition, CallRecord call, String action) {
