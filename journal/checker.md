@@ -64,7 +64,7 @@ took a run from 104 s to 88 s. Single runs on a shared machine.
 On 9c4fd40, `failover` passed seeds 41 to 60, with six failovers each. `node-faults` passed 17 of seeds 21 to
 40. In seeds 25, 26 and 38 a node met a corrupted table file long after the injection and halted, as it is
 meant to. The checker does not restart such a node as a service manager would, so those runs ended without a
-verdict. That gap is open.
+verdict. That gap is open. On 488af7f, `failover` passed seeds 101 to 120.
 
 On separate machines at 0491e9e, `external` passed through power cuts that dropped unsynced writes: of one
 node, of two of three, of a site, and of all nine nodes. It saw 13,693 saved steps and 6,631 signals.

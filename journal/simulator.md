@@ -134,6 +134,9 @@ Seeds 1000000 to 1099999 on 9c4fd40 had three failures.
 | 1035814 | The response that carried a cache eviction was lost, and the server took a second of silence as success. A Core worker then decided from a losing branch. | An unconfirmed eviction is sent three times. That makes the fault rarer, not impossible, so docs/guarantees.md lists it as an assumption. |
 | 1010214, 1015915 | False alarm. The old site committed a start late and did not acknowledge it. It relayed the call, and the new site returned another run. | A start that returns a run of another site acknowledges no local transition. |
 
+The same 100,000 seeds all pass on 488af7f. b9a7cff then narrowed the new exemption, and has run only the
+build's seeds.
+
 ## Review of the narrowed checks
 
 A second model read the changes under "False alarms". These findings are open:
