@@ -50,8 +50,10 @@ public final class ResetHandler {
     if (request.getRequestId().isEmpty()) {
       throw Errors.createInvalidArgument("RequestId is not set on request.");
     }
-    if (StartHandler.isStartedBy(decision.getRun(), request.getRequestId())) {
-      return decision.getRun().getOrigin().getLineage().getOriginRunId();
+    for (RunState knownRun : List.of(decision.getRun(), decision.getState().getDeletedRun())) {
+      if (StartHandler.isStartedBy(knownRun, request.getRequestId())) {
+        return knownRun.getOrigin().getLineage().getOriginRunId();
+      }
     }
     if (request.getPostResetOperationsCount() > 0) {
       throw Errors.createInvalidArgument("PostResetOperations is not supported.");

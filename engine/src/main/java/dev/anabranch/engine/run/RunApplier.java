@@ -59,9 +59,21 @@ public final class RunApplier {
     if (deleted.getRunId().equals(state.getRunOrBuilder().getRunId())) {
       state
           .setDeletedParentMessageId(state.getRunOrBuilder().getOrigin().getParentMessageId())
+          .setDeletedRun(summarizeRun(state.getRun()))
           .clearRun()
           .setDeletedRunId(deleted.getRunId());
     }
+  }
+
+  private static RunState summarizeRun(RunState run) {
+    RunState.Builder summary =
+        RunState.newBuilder()
+            .setRunId(run.getRunId())
+            .setStatus(run.getStatus())
+            .setOrigin(run.getOrigin())
+            .addAllAttachedRequestIds(run.getAttachedRequestIdsList());
+    summary.getStartBuilder().setFirstExecutionRunId(Runs.getFirstRunId(run));
+    return summary.build();
   }
 
   /** Applies an event that concerns the run as a whole. */

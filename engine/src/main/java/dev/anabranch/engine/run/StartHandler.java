@@ -35,16 +35,11 @@ public final class StartHandler {
       Decision decision, StartWorkflowExecutionRequest clientRequest) {
     StartWorkflowExecutionRequest request = StartRequests.validateRequest(decision, clientRequest);
     RunState run = decision.getRun();
-    if (isStartedBy(run, request.getRequestId())) {
-      // A retry resolves to the run that the request started, also after it has continued as new.
-      return new StartResult(
-          run.getOrigin().getLineage().getOriginRunId(),
-          Runs.getFirstRunId(run),
-          true,
-          run.getStatus());
-    }
-    if (run.getAttachedRequestIdsList().contains(request.getRequestId())) {
-      return StartResult.fromRun(run, /* started= */ false);
+    for (RunState knownRun : List.of(run, decision.getState().getDeletedRun())) {
+      StartResult earlierResult = findEarlierResult(knownRun, request.getRequestId());
+      if (earlierResult != null) {
+        return earlierResult;
+      }
     }
     if (Runs.isOpen(run)
         && request.getWorkflowIdConflictPolicy() == WORKFLOW_ID_CONFLICT_POLICY_USE_EXISTING) {
@@ -54,6 +49,21 @@ public final class StartHandler {
     beginChain(decision, request);
     WorkflowTaskScheduler.notifyWorkflow(decision);
     return StartResult.fromRun(decision.getRun(), /* started= */ true);
+  }
+
+  /** Returns the result of the request {@code requestId}, if it has resolved to {@code run}. */
+  public static @Nullable StartResult findEarlierResult(RunState run, String requestId) {
+    if (isStartedBy(run, requestId)) {
+      // A retry resolves to the run that the request started, also after it has continued as new.
+      return new StartResult(
+          run.getOrigin().getLineage().getOriginRunId(),
+          Runs.getFirstRunId(run),
+          true,
+          run.getStatus());
+    }
+    return run.getAttachedRequestIdsList().contains(requestId)
+        ? StartResult.fromRun(run, /* started= */ false)
+        : null;
   }
 
   /** Returns whether the request {@code requestId} started or reset the chain of {@code run}. */

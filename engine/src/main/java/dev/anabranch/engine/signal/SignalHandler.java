@@ -55,7 +55,10 @@ public final class SignalHandler {
               + " this operation.");
     }
     if (isDuplicate) {
-      RunState run = decision.getRun();
+      RunState deletedRun = decision.getState().getDeletedRun();
+      boolean isDeleted =
+          !decision.hasRun() || StartHandler.isStartedBy(deletedRun, request.getRequestId());
+      RunState run = isDeleted ? deletedRun : decision.getRun();
       return StartResult.fromRun(run, StartHandler.isStartedBy(run, request.getRequestId()));
     }
     boolean startsRun = !decision.hasOpenRun() || StartHandler.terminatesOpenRun(start);

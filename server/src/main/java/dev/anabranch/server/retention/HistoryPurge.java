@@ -7,7 +7,6 @@ import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
-import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -38,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A deletion is a transition, and can lose like any other. So its rows stay until a transition
  * of the winning segment, at or after the deletion, has settled: then every transition that can
  * still arrive and win descends from it. The head row, with the version history, stays as the
- * parent of the next start. Input IDs stay too if a site that has fallen behind can still deliver a
- * losing tail, so that only its unmatched inputs are re-injected (R7).
+ * parent of the next start. The input IDs of the winning branch stay too, so that a retry is
+ * recognized and only the unmatched inputs of a losing tail are re-injected (R7).
  *
  * <p>The boundary and its checkpoint commit first. Nothing reads a row before the boundary, so the
  * rows are then deleted in paced slices, and a repeated purge finishes an interrupted one. Each row
@@ -54,7 +53,6 @@ final class HistoryPurge {
   private final WorkflowKey key;
   private final Function<TransitionId, Settlement> settlements;
   private TransitionId settledId = TransitionIds.NONE;
-  private boolean freesInputs;
 
   enum Outcome {
     FINISHED,
@@ -162,23 +160,9 @@ final class HistoryPurge {
       }
     }
     plan.obsoleteRuns().forEach(record -> session.delete(WorkflowRows.getRunKey(key, record)));
-    freesInputs =
-        settlements.apply(settledId) == Settlement.ALL_SITES
-            && !hasSurvivingEarlyFork(entry.getTree(), boundaryId);
     store.getContext().getMetrics().purges().increment();
     Branch winner = entry.getTree().getWinningBranch();
     return deleteSlices(winner, boundaryId).thenApply(_ -> Outcome.FINISHED);
-  }
-
-  /**
-   * A site that copies such a branch must still find its inputs on the purged part of the winner.
-   */
-  private static boolean hasSurvivingEarlyFork(HistoryTree tree, TransitionId boundaryId) {
-    return tree.getLosingBranches().stream()
-        .anyMatch(
-            branch ->
-                !branch.contains(boundaryId)
-                    && TransitionIds.ORDER.compare(branch.getTipId(), boundaryId) > 0);
   }
 
   private CompletableFuture<Void> deleteSlices(Branch winner, TransitionId boundaryId) {
@@ -221,7 +205,7 @@ final class HistoryPurge {
     boolean isWinning = winner.contains(transition.getId());
     for (WorkflowInput input : Transitions.getInputs(transition)) {
       String inputId = input.getReceipt().getInputId();
-      if (freesInputs || !isWinning) {
+      if (!isWinning) {
         rowKeys.add(
             WorkflowRows.getInputKey(
                 key, inputId, InputLookup.createOccurrence(transition, input)));

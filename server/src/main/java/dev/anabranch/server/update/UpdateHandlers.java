@@ -139,6 +139,8 @@ final class UpdateHandlers {
         MultiOperationErrors.runStart(() -> StartHandler.startWorkflow(decision, start));
     return MultiOperationErrors.runUpdate(
         () -> {
+          // The retry of a start whose run is deleted must not update a later run.
+          decision.requireRunOfChain("", result.firstRunId());
           UpdateHandler.admitUpdate(decision, update);
           return StartResult.fromRun(decision.getRun(), result.started());
         });

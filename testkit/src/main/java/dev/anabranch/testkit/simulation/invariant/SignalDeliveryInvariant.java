@@ -76,10 +76,7 @@ final class SignalDeliveryInvariant implements Invariant {
     }
   }
 
-  /**
-   * A reset repeats signals of its base run, and a client's retry is new once its run has been
-   * deleted.
-   */
+  /** A reset repeats signals of its base run. */
   private static void checkSignals(WorkflowTree tree, List<TransitionRecord> winningRecords) {
     Map<String, String> runIdsByPayload = new HashMap<>();
     for (RunEvent run : tree.getWinningTip().getRuns().values()) {
@@ -90,10 +87,7 @@ final class SignalDeliveryInvariant implements Invariant {
         String earlierRunId = runIdsByPayload.put(payload, run.getRunId());
         verify(
             payload.isEmpty()
-                || (isFirstInRun
-                    && (earlierRunId == null
-                        || event.getTransition().isReset()
-                        || event.getTransition().getDeletedRunIds().contains(earlierRunId))),
+                || (isFirstInRun && (earlierRunId == null || event.getTransition().isReset())),
             "%s delivers the signal %s twice",
             event,
             payload);

@@ -16,8 +16,8 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * On any branch, a run ID starts once and an input is delivered once, unless a reset repeats it or
- * a client retries it after a deletion. An acknowledged start or update is committed.
+ * On any branch, a run ID starts once and an input is delivered once, unless a reset repeats it. An
+ * acknowledged start or update is committed.
  */
 final class SingleEffectInvariant implements Invariant {
   private final Set<String> committedRunIds = new HashSet<>();
@@ -61,7 +61,6 @@ final class SingleEffectInvariant implements Invariant {
     for (WorkflowTree tree : state.trees()) {
       Set<String> runIds = new HashSet<>();
       Set<String> inputIds = new HashSet<>();
-      Set<String> deletableInputIds = new HashSet<>();
       for (StoredTransition transition : tree.getWinningTip().getBranch()) {
         if (transition.isReset()) {
           inputIds.clear();
@@ -69,15 +68,11 @@ final class SingleEffectInvariant implements Invariant {
         for (TransitionRecord record : transition.getRecords()) {
           String runId = record.getRunStarted().getRunId();
           verify(runId.isEmpty() || runIds.add(runId), "%s starts run %s again", transition, runId);
-          if (record.hasRunDeleted()) {
-            deletableInputIds.addAll(inputIds);
-          }
           InputReceipt input = record.getInput();
           verify(
               !record.hasInput()
                   || input.getDisposition() != InputDisposition.INPUT_DISPOSITION_DELIVERED
-                  || inputIds.add(input.getInputId())
-                  || (!input.hasOriginId() && deletableInputIds.remove(input.getInputId())),
+                  || inputIds.add(input.getInputId()),
               "%s delivers the input %s again",
               transition,
               input.getInputId());

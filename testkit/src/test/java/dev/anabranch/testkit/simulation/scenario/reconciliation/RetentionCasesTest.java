@@ -16,6 +16,7 @@ import dev.anabranch.testkit.simulation.ledger.PartitionRows;
 import dev.anabranch.testkit.simulation.scenario.Scenario;
 import dev.anabranch.testkit.simulation.scenario.SimulatedSite;
 import dev.anabranch.testkit.simulation.worker.Step;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.operatorservice.v1.DeleteNamespaceRequest;
 import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
 import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
@@ -58,7 +59,6 @@ class RetentionCasesTest extends ThreeSiteFixture {
           .isEqualTo(Code.NOT_FOUND);
       for (PartitionTable table :
           List.of(
-              PartitionTable.INPUT,
               PartitionTable.RUN,
               PartitionTable.RETENTION,
               PartitionTable.TIMER,
@@ -66,7 +66,7 @@ class RetentionCasesTest extends ThreeSiteFixture {
         assertThat(countRows(site, table)).as("%s at %s", table, site.getName()).isZero();
       }
     }
-    assertThat(listInputOutcomes(east)).containsExactly(InputOutcome.INPUT_OUTCOME_EXPIRED);
+    assertThat(listInputOutcomes(east)).containsExactly(InputOutcome.INPUT_OUTCOME_REINJECTED);
     central.getClient().startWorkflow(WORKFLOW_ID, Step.runActivity());
     assertThat(central.getClient().awaitResult(WORKFLOW_ID)).isEmpty();
     finishScenario();
@@ -124,6 +124,36 @@ class RetentionCasesTest extends ThreeSiteFixture {
     finishScenario();
 
     scenario.getSites().forEach(site -> assertThat(getSignals(site)).isEmpty());
+  }
+
+  @Test
+  void signalRetriedAfterItsRunIsFreedReachesNoLaterRun() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    var retried = east.getClient().signalWorkflow(WORKFLOW_ID, "retried");
+    deleteRun(east, runId);
+    scenario.getSites().forEach(this::awaitTombstone);
+    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+
+    east.getClient().sendSignal(retried);
+    scenario.awaitReplication();
+    central.getClient().failOverByForce();
+    central.getClient().sendSignal(retried);
+    finishScenario();
+
+    scenario.getSites().forEach(site -> assertThat(getSignals(site)).isEmpty());
+  }
+
+  @Test
+  void startRetriedAfterItsRunIsDeletedStartsNoRun() {
+    var request = scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
+    var method = WorkflowServiceGrpc.getStartWorkflowExecutionMethod();
+    String runId = east.getClient().call(method, request).getRunId();
+    deleteRun(east, runId);
+    awaitTombstone(east);
+
+    assertThat(east.getClient().call(method, request).getRunId()).isEqualTo(runId);
+    assertThat(catchApiException(() -> describeRun(east, "")).getCode()).isEqualTo(Code.NOT_FOUND);
+    finishScenario();
   }
 
   @Test
