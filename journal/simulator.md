@@ -79,6 +79,7 @@ deployment shapes and fault mixes.
 | 94, 273, 5206 | e42498d (5206) | A peer message created an empty replica before the recovered one was added: two leaders in a term, and different rows. It needed the reordering described above, and is now impossible by construction. |
 | 217 | | A restarted voter waited for a lost site, although two witnesses had seen it stop. |
 | 523754 | d4fc276 | A rebuild folded buffered transitions of a branch that had lost meanwhile, and quarantined the workflow. |
+| 507034 | d4fc276 | A late query task moved a worker's cache backwards, and the next query missed a signal. It was first taken for a false alarm: see [queries.md](queries.md). |
 | 513962 | d4fc276 | Salvageable steps were dropped when their run was superseded, although a later switch made it current again. |
 | 514311 | d4fc276 | A re-seeded site showed a deleted child as rolled back. |
 | 627854 | e3d6fa2 | A child's start lost to another root of its ID, and was refused without a word to the parent, which waited for ever. |
@@ -95,7 +96,6 @@ workflow ID appeared about once in 10,000 to 40,000 seeds.
 | A task came from a transition older than the poll | The server hands a recovered task to a later poll | The task's branch must win during the call, and a token is delivered once |
 | A signal arrived twice | A client retried after the first run had been deleted | Allowed only for a client's retry after a deletion |
 | The old site acknowledged a late commit (315164) | It had relayed the call, and the new site had its own copy | Applies only if no other site has the write |
-| A query was stale (507034) | The simulated worker cached a replay that the Java SDK discards | The worker follows the SDK |
 | No witness vouched after a power cut (616036) | A stalled sync was still in progress, so the witness's durable note was seconds old | The outage begins only when no disk call is stalled |
 | Replicas differed | One was in a state transfer | Such a replica has no log position |
 
@@ -141,8 +141,6 @@ build's seeds.
 
 A second model read the changes under "False alarms". These findings are open:
 
-- **507034 may be a real wrong answer.** The Java SDK 1.42 does cache a replay that it made for a query, so the
-  premise of that change is wrong. The worker model should be reverted and the seed investigated.
 - The late-acknowledgement check exempts any write that another site has, also without a relay.
 - Every partial outage waits for stalled disks, although only a whole-site power cut needs that.
 - The final comparison skips a replica whose state transfer is stuck.

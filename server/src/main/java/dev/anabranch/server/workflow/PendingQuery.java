@@ -5,10 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.ScheduledTask;
-import dev.anabranch.engine.state.Decision;
-import dev.anabranch.engine.state.DispatchableTasks;
-import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.frontend.QueryToken;
 import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskHint;
@@ -20,21 +18,18 @@ import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowUpdate;
-import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.QueryResultType;
 import io.temporal.api.errordetails.v1.QueryFailedFailure;
 import io.temporal.api.query.v1.QueryRejected;
 import io.temporal.api.query.v1.WorkflowQuery;
 import io.temporal.api.query.v1.WorkflowQueryResult;
-import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
-import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
-import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.QueryWorkflowRequest;
 import io.temporal.api.workflowservice.v1.QueryWorkflowResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One query, from its arrival at the partition leader to its answer. Confined to the loop.
@@ -61,6 +56,7 @@ final class PendingQuery {
   private Phase phase = Phase.READING;
   private RunState run = RunState.getDefaultInstance();
   private int intervalCount;
+  private @Nullable ScheduledTask offerTimer;
 
   PendingQuery(
       String id, LeaderCall call, QueryWorkflowRequest request, Matcher matcher, NodeClock clock) {
@@ -97,8 +93,8 @@ final class PendingQuery {
     continueAfter(commit, committed -> answerQuery(queryResult));
   }
 
-  void answerQuery(WorkflowQueryResult queryResult) {
-    if (queryResult.getResultType() == QueryResultType.QUERY_RESULT_TYPE_ANSWERED) {
+  private void answerQuery(WorkflowQueryResult queryResult) {
+    if (isAnswered(queryResult)) {
       result.complete(
           QueryWorkflowResponse.newBuilder().setQueryResult(queryResult.getAnswer()).build());
       return;
@@ -122,23 +118,69 @@ final class PendingQuery {
         .thenCompose(Function.identity());
   }
 
+  /**
+   * Takes a worker's reply to the task of {@code token}. Completes with false if the worker must
+   * drop the run, as {@link QueryTasks} describes.
+   */
+  CompletableFuture<Boolean> handleReply(
+      QueryToken token, WorkflowQueryResult reply, boolean isRelayed) {
+    if (!token.getHasHistory()) {
+      // A worker that has moved to a standby site can have fetched an older history there.
+      answerOrRestart(reply, !isRelayed);
+      return completedFuture(!isRelayed);
+    }
+    return partition
+        .readWorkflow(key)
+        .thenApply(
+            snapshot -> {
+              boolean isOnBranch = !QueryTasks.isRolledBack(token, snapshot);
+              boolean isCurrent = isOnBranch && !QueryTasks.hasLaterWorkflowTask(token, snapshot);
+              // An outdated history is still newer than the query, but Core can refuse to use it.
+              answerOrRestart(reply, isCurrent || (isOnBranch && isAnswered(reply)));
+              return isCurrent;
+            });
+  }
+
+  private void answerOrRestart(WorkflowQueryResult reply, boolean isValid) {
+    if (isValid) {
+      answerQuery(reply);
+    } else if (phase == Phase.DISPATCHED) {
+      readRun(request.getExecution().getRunId());
+    }
+  }
+
+  private static boolean isAnswered(WorkflowQueryResult reply) {
+    return reply.getResultType() == QueryResultType.QUERY_RESULT_TYPE_ANSWERED;
+  }
+
   private CompletableFuture<StartedTask> decideTask(
       WorkflowUpdate update, Poller poller, WorkerCachePolicy cachePolicy) {
     if (phase != Phase.OFFERED) {
       return completedFuture(StartedTasks.NONE);
     }
-    boolean canUseCache = canUseCache(update.getDecision(), poller);
+    if (!QueryTasks.isRunUnchanged(update, run)) {
+      phase = Phase.READING;
+      continueAfter(update.getCommit(), committed -> readRun(request.getExecution().getRunId()));
+      return completedFuture(StartedTasks.NONE);
+    }
+    boolean isSticky = QueryTasks.isStickyWorker(update.getDecision(), run, poller);
     StartedTask evictionTask =
-        canUseCache ? null : cachePolicy.findEvictionTask(poller, update.getDecision(), run);
+        isSticky ? null : cachePolicy.findEvictionTask(poller, update.getDecision(), run);
     if (evictionTask != null) {
       return completedFuture(evictionTask);
     }
     phase = Phase.DISPATCHED;
     intervalCount = 0;
+    RunState taskRun = run;
+    boolean hasHistory = !isSticky || !poller.getCacheKey().isEmpty();
+    QueryToken token = QueryTokens.createToken(key, id, taskRun, hasHistory);
     return update
         .getCommit()
-        .thenCompose(snapshot -> readHistory(canUseCache))
-        .thenApply(history -> buildTask(poller, history));
+        .thenCompose(
+            snapshot ->
+                QueryTasks.buildTask(
+                    partition.getHistoryReader(), snapshot, taskRun, token, request.getQuery()))
+        .thenApply(task -> StartedTasks.forWorkflow(poller.getClaimId(), task));
   }
 
   private void readRun(String runId) {
@@ -159,6 +201,7 @@ final class PendingQuery {
       continueAfter(partition.awaitWorkflow(key, this::isWaitOver, timeout), this::endWait);
     } else {
       phase = Phase.OFFERED;
+      intervalCount = 0;
       offerTask(run.getStickyQueue().getName());
     }
   }
@@ -195,11 +238,15 @@ final class PendingQuery {
       String queueName = stickyQueue.isEmpty() ? normalQueue : stickyQueue;
       matcher.offerTask(QueueKey.forWorkflowTasks(key.namespaceId(), queueName), hint);
     }
-    partition.getSession().getLoop().schedule(OFFER_INTERVAL, () -> repeatOffer(stickyQueue));
+    if (offerTimer != null) {
+      offerTimer.cancel();
+    }
+    offerTimer =
+        partition.getSession().getLoop().schedule(OFFER_INTERVAL, () -> repeatOffer(stickyQueue));
   }
 
   private void repeatOffer(String stickyQueue) {
-    if (result.isDone()) {
+    if (result.isDone() || (phase != Phase.OFFERED && phase != Phase.DISPATCHED)) {
       return;
     }
     if (++intervalCount < INTERVALS_PER_WORKER) {
@@ -208,45 +255,6 @@ final class PendingQuery {
       phase = Phase.OFFERED;
       offerTask("");
     }
-  }
-
-  /** Returns whether the poller ran the last workflow task, under the current failover version. */
-  private boolean canUseCache(Decision decision, Poller poller) {
-    String stickyQueue =
-        DispatchableTasks.getStickyQueue(decision.getState(), decision.getFailoverVersion());
-    return decision.hasOpenRun()
-        && decision.getRun().getRunId().equals(run.getRunId())
-        && stickyQueue.equals(poller.getQueue().getName());
-  }
-
-  private CompletableFuture<GetWorkflowExecutionHistoryResponse> readHistory(boolean canUseCache) {
-    if (canUseCache) {
-      return completedFuture(GetWorkflowExecutionHistoryResponse.getDefaultInstance());
-    }
-    var historyRequest =
-        GetWorkflowExecutionHistoryRequest.newBuilder().setExecution(getExecution());
-    return partition
-        .getHistoryReader()
-        .readHistory(key.namespaceId(), historyRequest.build(), Duration.ZERO);
-  }
-
-  private StartedTask buildTask(Poller poller, GetWorkflowExecutionHistoryResponse history) {
-    PollWorkflowTaskQueueResponse.Builder task =
-        PollWorkflowTaskQueueResponse.newBuilder()
-            .setTaskToken(QueryTokens.createToken(key, id))
-            .setWorkflowExecution(getExecution())
-            .setWorkflowType(run.getStart().getWorkflowType())
-            .setWorkflowExecutionTaskQueue(run.getStart().getTaskQueue())
-            .setPreviousStartedEventId(run.getPreviousStartedEventId())
-            .setAttempt(1)
-            .setHistory(history.getHistory())
-            .setNextPageToken(history.getNextPageToken())
-            .setQuery(request.getQuery());
-    return StartedTasks.forWorkflow(poller.getClaimId(), task.build());
-  }
-
-  private WorkflowExecution getExecution() {
-    return Runs.toExecution(key.workflowId(), run.getRunId());
   }
 
   private void expireQuery() {

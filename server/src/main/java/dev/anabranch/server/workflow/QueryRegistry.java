@@ -6,6 +6,7 @@ import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.frontend.QueryToken;
 import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.server.matching.Matcher;
@@ -92,10 +93,10 @@ final class QueryRegistry {
         : query.startTask(poller, cachePolicy);
   }
 
-  RespondQueryTaskCompletedResponse completeQueryTask(
+  CompletableFuture<RespondQueryTaskCompletedResponse> completeQueryTask(
       LeaderCall call, RespondQueryTaskCompletedRequest request) {
-    String id = QueryTokens.parseToken(request.getTaskToken()).getQueryId();
-    PendingQuery query = getQueries(call.getKey()).get(id);
+    QueryToken token = QueryTokens.parseToken(request.getTaskToken());
+    PendingQuery query = getQueries(call.getKey()).get(token.getQueryId());
     if (query == null) {
       throw Errors.createNotFound("query task not found, or already expired");
     }
@@ -107,8 +108,15 @@ final class QueryRegistry {
     if (request.hasFailure()) {
       result.setFailure(request.getFailure());
     }
-    query.answerQuery(result.build());
-    return RespondQueryTaskCompletedResponse.getDefaultInstance();
+    return query
+        .handleReply(token, result.build(), call.isRelayed())
+        .thenApply(
+            isCurrent -> {
+              if (!isCurrent) {
+                throw Errors.createNotFound("The history of the query task is outdated.");
+              }
+              return RespondQueryTaskCompletedResponse.getDefaultInstance();
+            });
   }
 
   void failAllQueries() {

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.QueryToken;
+import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.WorkflowKey;
 
 /** The tokens of query tasks, which any node can route to the partition that holds the query. */
@@ -25,12 +26,15 @@ public final class QueryTokens {
     }
   }
 
-  static ByteString createToken(WorkflowKey key, String queryId) {
+  static QueryToken createToken(WorkflowKey key, String queryId, RunState run, boolean hasHistory) {
     return QueryToken.newBuilder()
         .setNamespaceId(key.namespaceId())
         .setWorkflowId(key.workflowId())
         .setQueryId(queryId)
-        .build()
-        .toByteString();
+        .setHasHistory(hasHistory)
+        .setRunId(run.getRunId())
+        .setPreviousStartedEventId(run.getPreviousStartedEventId())
+        .setLastEventTransitionId(run.getLastEventTransitionId())
+        .build();
   }
 }

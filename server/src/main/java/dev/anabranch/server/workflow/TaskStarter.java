@@ -26,11 +26,13 @@ import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowUpdate;
 import io.temporal.api.enums.v1.TaskQueueType;
+import io.temporal.api.query.v1.WorkflowQuery;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -114,11 +116,17 @@ final class TaskStarter {
   CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> startWorkflowTask(
       WorkflowUpdate update, String identity, String requestId, boolean isSticky) {
     return WorkflowTaskHandler.startTask(update.getDecision(), identity, requestId, isSticky)
-        .map(task -> buildWorkflowTask(update, task))
+        .map(
+            task ->
+                buildWorkflowTask(
+                    update, task, queries.listWaitingQueries(update.getKey(), task.runId())))
         .orElseGet(() -> completedFuture(Optional.empty()));
   }
 
-  /** Returns the running workflow task again if it was started under {@code requestId}. */
+  /**
+   * Returns the running workflow task again if it was started under {@code requestId}. It carries
+   * no queries, because it lacks the signals that were acknowledged since its start.
+   */
   CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> findWorkflowTask(
       WorkflowUpdate update, String requestId) {
     Decision decision = update.getDecision();
@@ -127,7 +135,7 @@ final class TaskStarter {
     }
     String namespaceId = update.getKey().namespaceId();
     return buildWorkflowTask(
-        update, StartedWorkflowTask.fromState(namespaceId, decision.getState()));
+        update, StartedWorkflowTask.fromState(namespaceId, decision.getState()), Map.of());
   }
 
   static boolean hasWorkflowTask(Decision decision, String requestId) {
@@ -197,10 +205,9 @@ final class TaskStarter {
   }
 
   private CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> buildWorkflowTask(
-      WorkflowUpdate update, StartedWorkflowTask task) {
+      WorkflowUpdate update, StartedWorkflowTask task, Map<String, WorkflowQuery> waitingQueries) {
     PollWorkflowTaskQueueResponse.Builder response =
-        task.response().toBuilder()
-            .putAllQueries(queries.listWaitingQueries(update.getKey(), task.runId()));
+        task.response().toBuilder().putAllQueries(waitingQueries);
     return update
         .getCommit()
         .thenCompose(

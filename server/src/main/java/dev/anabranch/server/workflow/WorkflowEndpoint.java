@@ -1,7 +1,5 @@
 package dev.anabranch.server.workflow;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.protobuf.Message;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
 import dev.anabranch.cluster.runtime.NodeRuntime;
@@ -36,7 +34,7 @@ public final class WorkflowEndpoint {
     register(WorkflowMethods.QUERY, (call, request) -> call.getQueries().runQuery(call, request));
     register(
         WorkflowMethods.COMPLETE_QUERY,
-        (call, request) -> completedFuture(call.getQueries().completeQueryTask(call, request)));
+        (call, request) -> call.getQueries().completeQueryTask(call, request));
   }
 
   /** Serves {@code method}. The handler runs on the partition's loop. Call it before the start. */

@@ -75,6 +75,10 @@ final class WorkerPool {
             random.nextBoolean());
     SimulatedWorker worker = site.startWorker(scenario.getContext(namespace), options);
     worker.setTaskFailureProbability(random.nextInt(4) == 0 ? random.nextDouble(0.3) : 0);
+    // Only the Java SDK runs the tasks of one run in another order than it received them.
+    if (options.sdk() == WorkerOptions.Sdk.JAVA && random.nextBoolean()) {
+      worker.setQueryDelayProbability(random.nextDouble(0.5));
+    }
     members.add(new Member(worker, namespace));
   }
 }

@@ -31,10 +31,13 @@ import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.ResetStickyTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +74,7 @@ final class Workload {
     READ_HISTORY(10, true),
     AWAIT_RESULT(2, false),
     QUERY(6, false),
+    QUERY_AROUND_SIGNAL(10, false),
     LIST(4, false),
     UPDATE(8, false),
     CANCEL(1, false),
@@ -140,9 +144,8 @@ final class Workload {
               requests.createSignalWithStart(workflowId, drawInput(), drawSignalName()));
       case READ_HISTORY -> readHistory(workflowId, false);
       case AWAIT_RESULT -> readHistory(workflowId, true);
-      case QUERY ->
-          drawChannel()
-              .call(getQueryWorkflowMethod(), requests.createQuery(workflowId), ATTEMPT_TIMEOUT);
+      case QUERY -> sendQuery(workflowId);
+      case QUERY_AROUND_SIGNAL -> queryAroundSignal(workflowId);
       case LIST ->
           drawChannel()
               .call(getListWorkflowExecutionsMethod(), requests.createList(), ATTEMPT_TIMEOUT);
@@ -167,6 +170,27 @@ final class Workload {
           sendWrite(
               getDeleteWorkflowExecutionMethod(), requests.createDelete(drawExecution(workflowId)));
     }
+  }
+
+  private CompletableFuture<?> sendQuery(String workflowId) {
+    return drawChannel()
+        .call(getQueryWorkflowMethod(), requests.createQuery(workflowId), LONG_ATTEMPT_TIMEOUT);
+  }
+
+  /** Races a query that needs a replay against a signal, and then queries the worker's cache. */
+  private void queryAroundSignal(String workflowId) {
+    var reset =
+        ResetStickyTaskQueueRequest.newBuilder()
+            .setNamespace(requests.getNamespace())
+            .setExecution(RequestFactory.createExecution(workflowId, ""));
+    scheduler.handleOutcome(
+        activeChannel.call(
+            WorkflowServiceGrpc.getResetStickyTaskQueueMethod(), reset.build(), ATTEMPT_TIMEOUT),
+        _ -> {
+          scheduler.handleOutcome(sendQuery(workflowId), _ -> sendQuery(workflowId), _ -> {});
+          runOperation(Operation.SIGNAL, workflowId);
+        },
+        _ -> {});
   }
 
   /** Reads the current run or any earlier one, in pages of random size. */

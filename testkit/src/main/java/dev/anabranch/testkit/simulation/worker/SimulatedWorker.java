@@ -52,6 +52,11 @@ public final class SimulatedWorker {
     workflowExecutor.setTaskFailureProbability(probability);
   }
 
+  /** Delays this fraction of the query tasks, as a stalled thread or connection does. */
+  public void setQueryDelayProbability(double probability) {
+    workflowExecutor.setQueryDelayProbability(probability);
+  }
+
   /** Ends the process. Its polls are cancelled and its running tasks never report. */
   public void kill() {
     channel.close();

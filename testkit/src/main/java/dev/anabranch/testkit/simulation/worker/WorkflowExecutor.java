@@ -33,6 +33,7 @@ import java.util.stream.Stream;
  */
 final class WorkflowExecutor {
   private static final long MAX_TASK_NANOS = 10_000_000;
+  private static final long MAX_QUERY_DELAY_NANOS = 8_000_000_000L;
 
   private final WorkerContext context;
   private final WorkerOptions options;
@@ -46,6 +47,7 @@ final class WorkflowExecutor {
   private final Map<String, CompletableFuture<Boolean>> runLocks = new HashMap<>();
 
   private double taskFailureProbability;
+  private double queryDelayProbability;
 
   WorkflowExecutor(
       WorkerContext context,
@@ -73,7 +75,21 @@ final class WorkflowExecutor {
         .build();
   }
 
+  /** Makes this fraction of the query tasks wait, so that later tasks of the run overtake them. */
+  void setQueryDelayProbability(double probability) {
+    queryDelayProbability = probability;
+  }
+
   void executeTask(PollWorkflowTaskQueueResponse task) {
+    if (task.hasQuery() && random.nextDouble() < queryDelayProbability) {
+      long delayNanos = random.nextLong(MAX_QUERY_DELAY_NANOS);
+      context.scheduler().scheduleNanos(delayNanos, () -> enqueueTask(task));
+    } else {
+      enqueueTask(task);
+    }
+  }
+
+  private void enqueueTask(PollWorkflowTaskQueueResponse task) {
     CompletableFuture<Boolean> completion = new CompletableFuture<>();
     CompletableFuture<Boolean> previous = runLocks.put(getRunId(task), completion);
     Runnable start = () -> loadRun(task, () -> completion.complete(true));
@@ -103,7 +119,7 @@ final class WorkflowExecutor {
               if (!applyEvents(task, run, events)) {
                 failTask(task, releaseRun);
               } else if (task.hasQuery()) {
-                answerQuery(task, run, run.equals(cachedRun), releaseRun);
+                answerQuery(task, run, releaseRun);
               } else if (random.nextDouble() < taskFailureProbability) {
                 failTask(task, releaseRun);
               } else {
@@ -196,19 +212,29 @@ final class WorkflowExecutor {
     return request.build();
   }
 
-  /** As in the SDKs, a run that was replayed only for a query does not enter the cache. */
+  /**
+   * A run that was replayed only for a query enters the cache too. The reply is sent once. Java
+   * holds the run until the reply has ended, and evicts it if that fails. Core does neither.
+   */
   private void answerQuery(
-      PollWorkflowTaskQueueResponse task, ScriptedRun run, boolean wasCached, Runnable releaseRun) {
+      PollWorkflowTaskQueueResponse task, ScriptedRun run, Runnable releaseRun) {
     var request =
         startQueryReply(task)
             .setCompletedType(QueryResultType.QUERY_RESULT_TYPE_ANSWERED)
             .setQueryResult(run.getResult())
             .build();
-    if (wasCached && run.getEvents().getLast().hasWorkflowTaskStartedEventAttributes()) {
-      cacheRun(task, run);
+    var method = WorkflowServiceGrpc.getRespondQueryTaskCompletedMethod();
+    var reply = channel.call(method, request, ApiChannel.CALL_TIMEOUT);
+    Runnable keepRun =
+        () -> {
+          cacheRun(task, run);
+          releaseRun.run();
+        };
+    if (options.sdk() == WorkerOptions.Sdk.JAVA) {
+      context.scheduler().handleOutcome(reply, _ -> keepRun.run(), _ -> releaseRun.run());
+    } else {
+      keepRun.run();
     }
-    channel.callWithRetries(WorkflowServiceGrpc.getRespondQueryTaskCompletedMethod(), request);
-    releaseRun.run();
   }
 
   private void failTask(PollWorkflowTaskQueueResponse task, Runnable releaseRun) {
