@@ -104,6 +104,24 @@ public final class BenchCommand implements Callable<Integer> {
   private Duration duration;
 
   @Option(
+      names = "--phases",
+      paramLabel = "N",
+      description = "Consecutive phases at each rate, without a pause. Default: ${DEFAULT-VALUE}.")
+  private int phasesPerRate = 1;
+
+  @Option(
+      names = "--history-events",
+      paramLabel = "N",
+      description = "The mean history length of cold. Default: ${DEFAULT-VALUE}.")
+  private int meanEventCount = 150;
+
+  @Option(
+      names = "--population",
+      paramLabel = "FILE",
+      description = "Keep the workflows of cold open, list them in FILE, and reuse them next time.")
+  private @Nullable Path populationFile;
+
+  @Option(
       names = "--driver",
       paramLabel = "NAME",
       description = "sdk (default): Java SDK workers. protocol: the same calls with less CPU.")
@@ -164,7 +182,9 @@ public final class BenchCommand implements Callable<Integer> {
             size,
             warmUp,
             duration,
+            phasesPerRate,
             pollerCount,
+            new BenchOptions.Cold(meanEventCount, populationFile),
             new BenchOptions.Background(
                 openWorkflowCount,
                 fleetSize,
@@ -219,6 +239,14 @@ public final class BenchCommand implements Callable<Integer> {
       addLatencyRow(table, "Step latency", phase.stepLatency());
       addLatencyRow(table, "Start or signal latency", phase.callLatency());
       addLatencyRow(table, "Replication lag", phase.replicationLag());
+      if (phase.workerCache().missRatio() > 0) {
+        table.addRow(
+            "Worker cache misses",
+            "%d%% of workflow tasks, %d events each"
+                .formatted(
+                    Math.round(100 * phase.workerCache().missRatio()),
+                    Math.round(phase.workerCache().meanEventCount())));
+      }
       phase
           .cpuMicrosPerStep()
           .forEach((group, micros) -> table.addRow("CPU per step, " + group, micros + " us"));

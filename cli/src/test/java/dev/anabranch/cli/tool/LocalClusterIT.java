@@ -125,6 +125,32 @@ class LocalClusterIT {
   }
 
   @Test
+  void benchContinuesWithWorkflowsOfEarlierRun() throws IOException {
+    Path population = directory.resolve("population");
+    for (int runIndex = 0; runIndex < 2; runIndex++) {
+      JsonNode report =
+          runCommand(
+                  "bench",
+                  "--dir=" + directory,
+                  "--workload=cold",
+                  "--size=10",
+                  "--history-events=20",
+                  "--population=" + population,
+                  "--driver=protocol",
+                  "--rate=50",
+                  "--warm-up=0",
+                  "--duration=200ms",
+                  "--phases=2",
+                  "--json")
+              .requireJson();
+
+      assertThat(report.get("phases")).hasSize(2);
+      assertThat(report.get("repeatedStepCount").asInt()).isZero();
+      assertThat(population).isNotEmptyFile();
+    }
+  }
+
+  @Test
   void refusesToCutNodeWhoseLinksAreNotRelayed() {
     CommandResult result = runCommand("cluster", "isolate", "east-1", "--dir", directory);
     assertThat(result.exitCode()).isOne();

@@ -2,9 +2,11 @@ package dev.anabranch.testkit.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parameters of a benchmark run.
@@ -14,6 +16,7 @@ import java.util.Map;
  *     the saturation throughput and one open-loop phase runs below it
  * @param concurrency the concurrent operations of closed-loop phases
  * @param size the workload's size parameter, or 0 for its default; see {@link WorkloadKind}
+ * @param phasesPerRate the consecutive phases at each rate, between which the load continues
  * @param serverPids the processes whose CPU time is reported, by the name of their group
  */
 public record BenchOptions(
@@ -26,7 +29,9 @@ public record BenchOptions(
     int size,
     Duration warmUp,
     Duration duration,
+    int phasesPerRate,
     int pollerCount,
+    Cold cold,
     Background background,
     Map<String, List<Long>> serverPids) {
 
@@ -34,6 +39,22 @@ public record BenchOptions(
   public enum Driver {
     SDK,
     PROTOCOL
+  }
+
+  /**
+   * The parameters of the cold workload.
+   *
+   * @param meanEventCount the mean length of a history
+   * @param populationFile if set, the workflows stay open after the run and are listed in this
+   *     file, and a run that finds the file continues with them
+   */
+  public record Cold(int meanEventCount, @Nullable Path populationFile) {
+    public Cold {
+      checkArgument(
+          meanEventCount >= 10 && meanEventCount <= 10_000,
+          "the mean history must have 10 to 10000 events: %s",
+          meanEventCount);
+    }
   }
 
   /**
@@ -59,8 +80,13 @@ public record BenchOptions(
     checkArgument(!addresses.isEmpty(), "no address is given");
     checkArgument(rates.stream().allMatch(rate -> rate > 0), "rates must be positive: %s", rates);
     checkArgument(concurrency > 0, "concurrency must be positive: %s", concurrency);
+    checkArgument(
+        cold.populationFile() == null || workload == WorkloadKind.COLD,
+        "a population file requires the workload cold, not %s",
+        workload);
     checkArgument(size >= 0, "size must not be negative: %s", size);
     checkArgument(duration.isPositive(), "duration must be positive: %s", duration);
+    checkArgument(phasesPerRate > 0, "the phase count must be positive: %s", phasesPerRate);
     checkArgument(pollerCount >= 2, "the poller count must be at least 2: %s", pollerCount);
   }
 

@@ -36,5 +36,14 @@ public record BenchReport(
       LatencySummary stepLatency,
       LatencySummary callLatency,
       LatencySummary replicationLag,
+      WorkerCache workerCache,
       Map<String, Long> cpuMicrosPerStep) {}
+
+  /**
+   * The effect of the workers' caches.
+   *
+   * @param missRatio the share of workflow tasks for which a worker replayed the history
+   * @param meanEventCount the mean length of those histories
+   */
+  public record WorkerCache(double missRatio, double meanEventCount) {}
 }

@@ -7,8 +7,9 @@ interface BenchWorker extends AutoCloseable {
    *
    * @param pollerCount the concurrent polls for each kind of task
    * @param cacheSize the number of workflows whose state the worker keeps between tasks
+   * @param forcesCacheMisses whether a protocol worker evicts more, until half of its tasks miss
    */
-  record Settings(String taskQueue, int pollerCount, int cacheSize) {}
+  record Settings(String taskQueue, int pollerCount, int cacheSize, boolean forcesCacheMisses) {}
 
   @Override
   void close();

@@ -1,13 +1,16 @@
 package dev.anabranch.testkit.bench;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.anabranch.testkit.client.SiteClient;
 import dev.anabranch.testkit.cluster.Polling;
 import io.temporal.api.workflowservice.v1.DescribeNamespaceRequest;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.Consumer;
 
 /** Runs one workload, on a new task queue and with new workflow IDs. */
@@ -26,32 +29,43 @@ public final class Benchmark {
   private final BenchOptions options;
   private final Consumer<String> progress;
   private final StepLedger ledger = new StepLedger();
-  private final String taskQueue = "bench-" + UUID.randomUUID().toString().substring(0, 8);
+  private final Population population;
+  private final String taskQueue;
+  private final CacheMissCounter missCounter;
   private final ScriptClient client;
   private final PhaseMeter meter;
 
-  private Benchmark(BenchOptions options, List<SiteClient> sites, Consumer<String> progress) {
+  private Benchmark(
+      BenchOptions options,
+      List<SiteClient> sites,
+      CacheMissCounter missCounter,
+      Consumer<String> progress)
+      throws IOException {
     this.options = options;
     this.progress = progress;
+    this.missCounter = missCounter;
+    population = Population.readOrCreate(options.cold().populationFile());
+    taskQueue = population.taskQueue();
     client = new ScriptClient(sites, ledger, taskQueue);
-    meter = new PhaseMeter(ledger, client, sites.getFirst(), options.serverPids());
+    meter = new PhaseMeter(ledger, client, sites.getFirst(), missCounter, options.serverPids());
   }
 
   public static BenchReport runBenchmark(BenchOptions options, Consumer<String> progress)
       throws IOException {
     List<SiteClient> sites = new ArrayList<>();
     List<BenchWorker> workers = new ArrayList<>();
+    CacheMissCounter missCounter = new CacheMissCounter();
     try {
       options
           .addresses()
-          .forEach(address -> sites.add(new SiteClient(address, options.namespace())));
-      Benchmark benchmark = new Benchmark(options, sites, progress);
+          .forEach(address -> sites.add(new SiteClient(address, options.namespace(), missCounter)));
+      Benchmark benchmark = new Benchmark(options, sites, missCounter, progress);
       sites.forEach(Benchmark::checkNamespace);
       benchmark.createOpenWorkflows(sites);
       if (options.background().fleetSize() > 0) {
         workers.add(benchmark.startFleet(sites.getFirst()));
       } else {
-        sites.forEach(site -> workers.add(benchmark.startWorker(site)));
+        sites.forEach(site -> workers.add(benchmark.startWorker(workers.size(), site)));
       }
       return benchmark.client.createReport(options, benchmark.measureWorkload());
     } finally {
@@ -75,11 +89,10 @@ public final class Benchmark {
     }
   }
 
-  private BenchWorker startWorker(SiteClient site) {
+  private BenchWorker startWorker(int workerIndex, SiteClient site) {
     return switch (options.driver()) {
       case SDK -> new SdkWorker(site, ledger, getWorkerSettings());
-      case PROTOCOL ->
-          new ProtocolWorker(site, site.getWorkflowService(), ledger, getWorkerSettings());
+      case PROTOCOL -> new ProtocolWorker(workerIndex, site, ledger, getWorkerSettings());
     };
   }
 
@@ -87,12 +100,18 @@ public final class Benchmark {
     BenchOptions.Background background = options.background();
     progress.accept("Starting " + background.fleetSize() + " workers");
     return new WorkerFleet(
-        background.fleetAddresses(), background.fleetSize(), site, ledger, getWorkerSettings());
+        background.fleetAddresses(),
+        background.fleetSize(),
+        site,
+        ledger,
+        missCounter,
+        getWorkerSettings());
   }
 
   private BenchWorker.Settings getWorkerSettings() {
-    int cacheSize = options.workload() == WorkloadKind.COLD ? COLD_CACHE_SIZE : WARM_CACHE_SIZE;
-    return new BenchWorker.Settings(taskQueue, options.pollerCount(), cacheSize);
+    boolean isCold = options.workload() == WorkloadKind.COLD;
+    return new BenchWorker.Settings(
+        taskQueue, options.pollerCount(), isCold ? COLD_CACHE_SIZE : WARM_CACHE_SIZE, isCold);
   }
 
   private List<BenchReport.Phase> measureWorkload() throws IOException {
@@ -101,7 +120,7 @@ public final class Benchmark {
       case WARM -> measurePhases(StartWorkload.createWarm(client, size));
       case FANOUT -> measurePhases(StartWorkload.createFanout(client, size));
       case LONG_HISTORY -> measurePhases(StartWorkload.createLongHistory(client, size));
-      case COLD -> measurePhases(SignalWorkload.createCold(client, size));
+      case COLD -> measureCold(size);
       case SIGNALS -> measurePhases(SignalWorkload.createHot(client, size));
       case TIMERS ->
           List.of(
@@ -110,25 +129,54 @@ public final class Benchmark {
     };
   }
 
+  private List<BenchReport.Phase> measureCold(int size) throws IOException {
+    SignalWorkload workload =
+        SignalWorkload.createCold(client, size, options.cold().meanEventCount());
+    Path file = options.cold().populationFile();
+    if (file == null) {
+      return measurePhases(workload);
+    }
+    checkArgument(
+        population.members().size() <= size,
+        "%s lists %s workflows, more than the size %s",
+        file,
+        population.members().size(),
+        size);
+    workload.restoreMembers(population.members());
+    // The file is outdated from the first signal on, and a failed run must not leave it.
+    Files.deleteIfExists(file);
+    List<BenchReport.Phase> phases = runPhases(workload);
+    if (!client.hasFailures()) {
+      new Population(taskQueue, workload.listMembers()).writeTo(file);
+    }
+    return phases;
+  }
+
   private List<BenchReport.Phase> measurePhases(Workload workload) throws IOException {
+    List<BenchReport.Phase> phases = runPhases(workload);
+    workload.checkRemainingResults();
+    return phases;
+  }
+
+  private List<BenchReport.Phase> runPhases(Workload workload) throws IOException {
     progress.accept("Preparing the workload " + options.workload());
     workload.prepareState();
     List<BenchReport.Phase> phases = new ArrayList<>();
     List<Double> rates = options.rates();
     if (rates.isEmpty()) {
-      BenchReport.Phase saturation = measureLoad(workload, 0, options.warmUp());
-      phases.add(saturation);
-      rates = List.of(Math.max(1, Math.rint(saturation.stepsPerSecond() * DEFAULT_UTILIZATION)));
+      phases.addAll(measureLoad(workload, 0, options.warmUp()));
+      rates =
+          List.of(Math.max(1, Math.rint(phases.getLast().stepsPerSecond() * DEFAULT_UTILIZATION)));
     }
     for (double rate : rates) {
-      phases.add(measureLoad(workload, rate, phases.isEmpty() ? options.warmUp() : Duration.ZERO));
+      phases.addAll(
+          measureLoad(workload, rate, phases.isEmpty() ? options.warmUp() : Duration.ZERO));
     }
-    workload.checkRemainingResults();
     return phases;
   }
 
   /** Runs open loop at {@code rate} steps per second, or closed loop if it is 0. */
-  private BenchReport.Phase measureLoad(Workload workload, double rate, Duration warmUp)
+  private List<BenchReport.Phase> measureLoad(Workload workload, double rate, Duration warmUp)
       throws IOException {
     try (LoadSource load = new LoadSource(workload, client, ledger)) {
       if (rate == 0) {
@@ -140,8 +188,17 @@ public final class Benchmark {
       }
       Polling.sleepFor(warmUp);
       waitForRampUp(rate);
-      long endNanos = System.nanoTime() + options.duration().toNanos();
-      return meter.measurePhase(rate, () -> System.nanoTime() - endNanos >= 0);
+      List<BenchReport.Phase> phases = new ArrayList<>();
+      while (phases.size() < options.phasesPerRate()) {
+        long endNanos = System.nanoTime() + options.duration().toNanos();
+        BenchReport.Phase phase = meter.measurePhase(rate, () -> System.nanoTime() - endNanos >= 0);
+        progress.accept(
+            Math.round(phase.stepsPerSecond())
+                + " steps/s, "
+                + phase.stepLatency().formatPercentiles());
+        phases.add(phase);
+      }
+      return phases;
     }
   }
 

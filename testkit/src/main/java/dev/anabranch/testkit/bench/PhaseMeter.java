@@ -20,13 +20,19 @@ final class PhaseMeter {
   private final StepLedger ledger;
   private final ScriptClient client;
   private final SiteClient site;
+  private final CacheMissCounter missCounter;
   private final Map<String, List<Long>> pidsByGroup;
 
   PhaseMeter(
-      StepLedger ledger, ScriptClient client, SiteClient site, Map<String, List<Long>> serverPids) {
+      StepLedger ledger,
+      ScriptClient client,
+      SiteClient site,
+      CacheMissCounter missCounter,
+      Map<String, List<Long>> serverPids) {
     this.ledger = ledger;
     this.client = client;
     this.site = site;
+    this.missCounter = missCounter;
     pidsByGroup = new LinkedHashMap<>(serverPids);
     pidsByGroup.put("load-generator", List.of(ProcessHandle.current().pid()));
     // Fails before the run if a process does not exist.
@@ -38,6 +44,7 @@ final class PhaseMeter {
       throws IOException {
     ledger.takeStepLatencyMicros();
     client.takeCallLatencyMicros();
+    missCounter.takeSummary();
     Map<String, Long> cpuByGroup = new LinkedHashMap<>();
     pidsByGroup.forEach((group, pids) -> cpuByGroup.put(group, readCpuNanos(pids)));
     Histogram lagMicros = new Histogram(3);
@@ -61,6 +68,7 @@ final class PhaseMeter {
         LatencySummary.summarizeMicros(stepMicros),
         LatencySummary.summarizeMicros(callMicros),
         LatencySummary.summarizeMicros(lagMicros),
+        missCounter.takeSummary(),
         cpuByGroup);
   }
 

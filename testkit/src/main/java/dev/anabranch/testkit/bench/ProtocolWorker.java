@@ -24,10 +24,10 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlo
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,17 +39,29 @@ import org.slf4j.LoggerFactory;
 final class ProtocolWorker implements BenchWorker {
   private static final Logger logger = LoggerFactory.getLogger(ProtocolWorker.class);
   private static final int STICKY_TIMEOUT_SECONDS = 5;
+  private static final int MAX_EXCESS_COUNT = 100;
 
   private final SiteClient client;
   private final WorkflowServiceBlockingStub service;
   private final StepLedger ledger;
-  private final String identity = "bench-" + UUID.randomUUID();
+  private final String identity;
+  private final boolean forcesCacheMisses;
+
+  /** Recent tasks that hit the cache, minus those that missed it. */
+  private final AtomicInteger excessHitCount = new AtomicInteger();
+
   private final TaskQueue normalQueue;
   private final TaskQueue stickyQueue;
   private final Map<String, ScriptReplayer> replayersByRunId;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
+  ProtocolWorker(int workerIndex, SiteClient client, StepLedger ledger, Settings settings) {
+    this(workerIndex, client, client.getWorkflowService(), ledger, settings);
+  }
+
+  /** A worker with the same {@code workerIndex} and task queue has the same sticky queue. */
   ProtocolWorker(
+      int workerIndex,
       SiteClient client,
       WorkflowServiceBlockingStub service,
       StepLedger ledger,
@@ -57,6 +69,8 @@ final class ProtocolWorker implements BenchWorker {
     this.client = client;
     this.ledger = ledger;
     this.service = service;
+    identity = settings.taskQueue() + "-worker-" + workerIndex;
+    forcesCacheMisses = settings.forcesCacheMisses();
     normalQueue =
         TaskQueue.newBuilder()
             .setName(settings.taskQueue())
@@ -138,13 +152,16 @@ final class ProtocolWorker implements BenchWorker {
     ScriptReplayer replayer = replayersByRunId.remove(runId);
     List<HistoryEvent> events = readRemainingPages(task);
     long firstEventId = events.getFirst().getEventId();
-    if (replayer == null || replayer.getLastEventId() + 1 != firstEventId) {
+    if (replayer == null || replayer.getLastEventId() + 1 != firstEventId || forcesMiss(events)) {
+      countTask(task.getPreviousStartedEventId() == 0);
       if (firstEventId != 1) {
         String workflowId = task.getWorkflowExecution().getWorkflowId();
         List<HistoryEvent> history = callWithRetries(() -> client.readHistory(workflowId, runId));
         events.addAll(0, history.subList(0, (int) firstEventId - 1));
       }
       replayer = new ScriptReplayer(events.getFirst(), normalQueue.getName());
+    } else {
+      countTask(true);
     }
     RespondWorkflowTaskCompletedRequest completion =
         RespondWorkflowTaskCompletedRequest.newBuilder()
@@ -165,6 +182,18 @@ final class ProtocolWorker implements BenchWorker {
     callWithRetries(() -> service.respondWorkflowTaskCompleted(completion))
         .getActivityTasksList()
         .forEach(this::startActivityTask);
+  }
+
+  /** The busiest workflows never leave the cache, so some of their signals must find it empty. */
+  private boolean forcesMiss(List<HistoryEvent> events) {
+    return forcesCacheMisses
+        && excessHitCount.get() > 0
+        && events.stream().anyMatch(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes);
+  }
+
+  private void countTask(boolean isHit) {
+    excessHitCount.updateAndGet(
+        count -> Math.clamp(count + (isHit ? 1 : -1), -MAX_EXCESS_COUNT, MAX_EXCESS_COUNT));
   }
 
   private List<HistoryEvent> readRemainingPages(PollWorkflowTaskQueueResponse task) {

@@ -1,8 +1,11 @@
 package dev.anabranch.testkit.bench;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** The benchmark workflow as a deterministic state machine, which both kinds of worker drive. */
 final class Script {
@@ -11,7 +14,21 @@ final class Script {
   static final String SIGNAL_NAME = "wake";
   static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Below the server's limit of 2,000 pending activities. */
+  private static final int MAX_PENDING_SIGNAL_STEPS = 1_000;
+
   sealed interface Action {}
+
+  record RecordMarkers(int count) implements Action {
+    /** As many payload bytes as a signal's step has per event: 512 in 10 events. */
+    private static final int MARKER_BYTES = 52;
+
+    static byte[] createMarkerData() {
+      byte[] data = new byte[MARKER_BYTES];
+      ThreadLocalRandom.current().nextBytes(data);
+      return data;
+    }
+  }
 
   record RunStep(byte[] input) implements Action {}
 
@@ -31,8 +48,8 @@ final class Script {
   private long signalChecksum;
   private long lastReturnTimeMicros;
 
-  /** The time of the oldest signal or timer that has not yet caused a step, or 0. */
-  private long wakeTimeMicros;
+  /** The times of the signals and timers that have not yet caused their steps. */
+  private final Queue<Long> wakeTimesMicros = new ArrayDeque<>();
 
   Script(Plan plan) {
     this.plan = plan;
@@ -53,7 +70,7 @@ final class Script {
 
   void applyTimerFired() {
     pendingActionCount--;
-    wakeTimeMicros = plan.dueTimeMillis() * 1000;
+    wakeTimesMicros.add(plan.dueTimeMillis() * 1000);
   }
 
   void applySignal(byte[] input) {
@@ -62,19 +79,18 @@ final class Script {
     signalChecksum += (signal.signalIndex() + 1L) * (signal.signalIndex() + 1L);
     if (signal.isFinal()) {
       finalSignalCount = signal.signalIndex() + 1;
-    } else if (wakeTimeMicros == 0) {
-      wakeTimeMicros = signal.intendedTimeMicros();
     }
+    wakeTimesMicros.add(signal.intendedTimeMicros());
   }
 
   boolean hasActions() {
-    return pendingActionCount == 0
-        && (remainingSequentialSteps > 0
-            || remainingParallelSteps > 0
-            || timerRequired
-            || wakeTimeMicros != 0
-            || !plan.waitsForSignals()
-            || signalCount >= finalSignalCount);
+    if (remainingSequentialSteps > 0 || remainingParallelSteps > 0 || timerRequired) {
+      return pendingActionCount == 0;
+    }
+    if (!wakeTimesMicros.isEmpty()) {
+      return pendingActionCount < MAX_PENDING_SIGNAL_STEPS;
+    }
+    return pendingActionCount == 0 && (!plan.waitsForSignals() || signalCount >= finalSignalCount);
   }
 
   /** Returns the actions of the workflow task that started at {@code workflowTimeMillis}. */
@@ -82,6 +98,9 @@ final class Script {
     List<Action> actions = new ArrayList<>();
     if (!hasActions()) {
       return actions;
+    }
+    if (stepCount == 0 && plan.markerCount() > 0) {
+      actions.add(new RecordMarkers(plan.markerCount()));
     }
     if (remainingSequentialSteps > 0) {
       remainingSequentialSteps--;
@@ -92,22 +111,24 @@ final class Script {
       }
     } else if (timerRequired) {
       timerRequired = false;
+      pendingActionCount++;
       long delayMillis = Math.max(1, plan.dueTimeMillis() - workflowTimeMillis);
       actions.add(new StartTimer(Duration.ofMillis(delayMillis)));
-    } else if (wakeTimeMicros != 0) {
-      actions.add(createStep(wakeTimeMicros));
-      wakeTimeMicros = 0;
+    } else if (!wakeTimesMicros.isEmpty()) {
+      while (!wakeTimesMicros.isEmpty() && hasActions()) {
+        actions.add(createStep(wakeTimesMicros.remove()));
+      }
     } else {
       actions.add(
           new Complete(new ScriptResult(stepCount, stepChecksum, signalChecksum).toBytes()));
     }
-    pendingActionCount = actions.size();
     return actions;
   }
 
   private RunStep createStep(long triggerTimeMicros) {
     StepPayload input =
         new StepPayload(plan.workflowIndex(), stepCount++, triggerTimeMicros, false);
+    pendingActionCount++;
     return new RunStep(input.toBytes(false));
   }
 }

@@ -22,7 +22,7 @@ final class ScriptClient {
   private static final int MAX_DESCRIBED_FAILURES = 10;
 
   /** A workflow that has been started. */
-  record Started(Plan plan, StepLedger.Entry entry, WorkflowStub stub) {}
+  record Started(Plan plan, StepLedger.Entry entry) {}
 
   private final List<SiteClient> clients;
   private final StepLedger ledger;
@@ -51,11 +51,15 @@ final class ScriptClient {
         getClient(plan).getWorkflowClient().newUntypedWorkflowStub(Script.WORKFLOW_TYPE, options);
     stub.start((Object) plan.toBytes());
     recordCall(intendedMicros);
-    return new Started(plan, entry, stub);
+    return new Started(plan, entry);
+  }
+
+  Started restoreWorkflow(Plan plan, int stepCount) {
+    return new Started(plan, ledger.restoreWorkflow(plan.workflowIndex(), stepCount));
   }
 
   void sendSignal(Started workflow, SignalPayload signal) {
-    workflow.stub().signal(Script.SIGNAL_NAME, (Object) signal.toBytes());
+    createStub(workflow.plan()).signal(Script.SIGNAL_NAME, (Object) signal.toBytes());
     recordCall(signal.intendedTimeMicros());
   }
 
@@ -65,7 +69,7 @@ final class ScriptClient {
     ScriptResult result;
     try {
       byte[] bytes =
-          workflow.stub().getResult(RESULT_TIMEOUT_MINUTES, TimeUnit.MINUTES, byte[].class);
+          createStub(plan).getResult(RESULT_TIMEOUT_MINUTES, TimeUnit.MINUTES, byte[].class);
       result = ScriptResult.decodeFrom(bytes);
     } catch (TimeoutException _) {
       recordFailure(getWorkflowId(plan) + " did not complete");
@@ -73,8 +77,11 @@ final class ScriptClient {
     }
     int stepCount = workflow.entry().getExecutedStepCount();
     int plannedStepCount =
-        plan.sequentialStepCount() + plan.parallelStepCount() + (plan.dueTimeMillis() == 0 ? 0 : 1);
-    boolean hasFixedStepCount = !plan.waitsForSignals() && !workflow.entry().isSequenceEnded();
+        plan.sequentialStepCount()
+            + plan.parallelStepCount()
+            + (plan.dueTimeMillis() == 0 ? 0 : 1)
+            + signalCount;
+    boolean hasFixedStepCount = plan.waitsForSignals() || !workflow.entry().isSequenceEnded();
     ScriptResult expected =
         ScriptResult.computeExpected(
             plan.workflowIndex(), hasFixedStepCount ? plannedStepCount : stepCount, signalCount);
@@ -143,6 +150,10 @@ final class ScriptClient {
 
   private void recordCall(long intendedMicros) {
     callLatencyMicros.recordValue(Math.max(0, StepLedger.getWallTimeMicros() - intendedMicros));
+  }
+
+  private WorkflowStub createStub(Plan plan) {
+    return getClient(plan).getWorkflowClient().newUntypedWorkflowStub(getWorkflowId(plan));
   }
 
   private SiteClient getClient(Plan plan) {

@@ -5,6 +5,7 @@ import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.command.v1.CompleteWorkflowExecutionCommandAttributes;
+import io.temporal.api.command.v1.RecordMarkerCommandAttributes;
 import io.temporal.api.command.v1.ScheduleActivityTaskCommandAttributes;
 import io.temporal.api.command.v1.StartTimerCommandAttributes;
 import io.temporal.api.common.v1.ActivityType;
@@ -16,6 +17,7 @@ import io.temporal.api.taskqueue.v1.TaskQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** Drives a {@link Script} from history events and turns its actions into commands. */
 final class ScriptReplayer {
@@ -68,10 +70,22 @@ final class ScriptReplayer {
     }
     lastEventId = events.getLast().getEventId();
     List<Command> commands = new ArrayList<>();
+    int stepCount = 0;
     for (Script.Action action :
         script.takeActions(Timestamps.toMillis(events.getLast().getEventTime()))) {
-      commands.add(createCommand(action, commands.size() < MAX_EAGER_ACTIVITY_COUNT));
-      completed = action instanceof Script.Complete;
+      switch (action) {
+        case Script.RecordMarkers markers ->
+            Stream.generate(ScriptReplayer::createMarker)
+                .limit(markers.count())
+                .forEach(commands::add);
+        case Script.RunStep step ->
+            commands.add(createActivity(step, stepCount++ < MAX_EAGER_ACTIVITY_COUNT));
+        case Script.StartTimer timer -> commands.add(createTimer(timer));
+        case Script.Complete complete -> {
+          commands.add(createCompletion(complete));
+          completed = true;
+        }
+      }
     }
     return commands;
   }
@@ -88,36 +102,46 @@ final class ScriptReplayer {
     }
   }
 
-  private Command createCommand(Script.Action action, boolean requestsEagerExecution) {
-    Command.Builder command = Command.newBuilder();
-    return switch (action) {
-      case Script.RunStep step ->
-          command
-              .setCommandType(CommandType.COMMAND_TYPE_SCHEDULE_ACTIVITY_TASK)
-              .setScheduleActivityTaskCommandAttributes(
-                  ScheduleActivityTaskCommandAttributes.newBuilder()
-                      .setActivityId(UUID.nameUUIDFromBytes(step.input()).toString())
-                      .setActivityType(ActivityType.newBuilder().setName(Script.ACTIVITY_TYPE))
-                      .setTaskQueue(TaskQueue.newBuilder().setName(taskQueue))
-                      .setInput(encodePayloads(step.input()))
-                      .setStartToCloseTimeout(Durations.fromMillis(Script.STEP_TIMEOUT.toMillis()))
-                      .setRequestEagerExecution(requestsEagerExecution))
-              .build();
-      case Script.StartTimer timer ->
-          command
-              .setCommandType(CommandType.COMMAND_TYPE_START_TIMER)
-              .setStartTimerCommandAttributes(
-                  StartTimerCommandAttributes.newBuilder()
-                      .setTimerId("due-time")
-                      .setStartToFireTimeout(Durations.fromMillis(timer.delay().toMillis())))
-              .build();
-      case Script.Complete complete ->
-          command
-              .setCommandType(CommandType.COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION)
-              .setCompleteWorkflowExecutionCommandAttributes(
-                  CompleteWorkflowExecutionCommandAttributes.newBuilder()
-                      .setResult(encodePayloads(complete.result())))
-              .build();
-    };
+  private static Command createMarker() {
+    return Command.newBuilder()
+        .setCommandType(CommandType.COMMAND_TYPE_RECORD_MARKER)
+        .setRecordMarkerCommandAttributes(
+            RecordMarkerCommandAttributes.newBuilder()
+                .setMarkerName("SideEffect")
+                .putDetails("data", encodePayloads(Script.RecordMarkers.createMarkerData())))
+        .build();
+  }
+
+  private Command createActivity(Script.RunStep step, boolean requestsEagerExecution) {
+    return Command.newBuilder()
+        .setCommandType(CommandType.COMMAND_TYPE_SCHEDULE_ACTIVITY_TASK)
+        .setScheduleActivityTaskCommandAttributes(
+            ScheduleActivityTaskCommandAttributes.newBuilder()
+                .setActivityId(UUID.nameUUIDFromBytes(step.input()).toString())
+                .setActivityType(ActivityType.newBuilder().setName(Script.ACTIVITY_TYPE))
+                .setTaskQueue(TaskQueue.newBuilder().setName(taskQueue))
+                .setInput(encodePayloads(step.input()))
+                .setStartToCloseTimeout(Durations.fromMillis(Script.STEP_TIMEOUT.toMillis()))
+                .setRequestEagerExecution(requestsEagerExecution))
+        .build();
+  }
+
+  private static Command createTimer(Script.StartTimer timer) {
+    return Command.newBuilder()
+        .setCommandType(CommandType.COMMAND_TYPE_START_TIMER)
+        .setStartTimerCommandAttributes(
+            StartTimerCommandAttributes.newBuilder()
+                .setTimerId("due-time")
+                .setStartToFireTimeout(Durations.fromMillis(timer.delay().toMillis())))
+        .build();
+  }
+
+  private static Command createCompletion(Script.Complete complete) {
+    return Command.newBuilder()
+        .setCommandType(CommandType.COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION)
+        .setCompleteWorkflowExecutionCommandAttributes(
+            CompleteWorkflowExecutionCommandAttributes.newBuilder()
+                .setResult(encodePayloads(complete.result())))
+        .build();
   }
 }

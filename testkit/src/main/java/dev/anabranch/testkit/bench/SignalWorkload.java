@@ -11,42 +11,61 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Each operation signals one of a population of open workflows, which then runs a step. Signals
- * that arrive during a step share the next one. A workflow is completed, checked and replaced after
- * {@code signalLimit} signals. Workflows that received no signal stay open.
+ * Each operation signals one of a population of open workflows, which then runs one step. Histories
+ * start at a uniformly distributed length, and a workflow is completed, checked and replaced at
+ * twice the mean length. The distribution therefore stays the same throughout a run.
  */
 final class SignalWorkload implements Workload {
-  /** The mean of 25 steps gives a mean history of about 150 events. */
-  private static final int MAX_COLD_STEP_COUNT = 49;
+  /**
+   * The busiest workflows get their initial history from steps. The others get it from markers,
+   * which one call records: a million histories of steps would take 25 million steps.
+   */
+  private static final int STEP_HISTORY_WORKFLOW_COUNT = 10_000;
 
-  /** One start per 50 steps. A higher limit lets the mean history grow throughout a long run. */
-  private static final int COLD_SIGNAL_LIMIT = 50;
+  private static final int START_EVENT_COUNT = 4;
+  private static final int EVENTS_PER_STEP = 6;
 
-  /** Keeps the busiest workflows below the history limit of 51,200 events. */
-  private static final int HOT_SIGNAL_LIMIT = 4_000;
+  /** Up to 10, and fewer for a busy workflow, whose signals share workflow tasks. */
+  private static final int EVENTS_PER_SIGNAL = 9;
 
-  private static final int PREPARATION_CONCURRENCY = 512;
-  private static final Duration PREPARATION_TIMEOUT = Duration.ofMinutes(10);
+  private static final int PREPARATION_CONCURRENCY = 1024;
+  private static final Duration STEP_WAIT_TIMEOUT = Duration.ofMinutes(10);
 
   private final ScriptClient client;
   private final List<Slot> slots;
-  private final int maxInitialStepCount;
-  private final int signalLimit;
+  private final int maxInitialEventCount;
+  private final int maxEventCount;
 
   private SignalWorkload(
-      ScriptClient client, int workflowCount, int maxInitialStepCount, int signalLimit) {
+      ScriptClient client, int workflowCount, int maxInitialEventCount, int maxEventCount) {
     this.client = client;
     this.slots = Stream.generate(Slot::new).limit(workflowCount).toList();
-    this.maxInitialStepCount = maxInitialStepCount;
-    this.signalLimit = signalLimit;
+    this.maxInitialEventCount = maxInitialEventCount;
+    this.maxEventCount = maxEventCount;
   }
 
-  static SignalWorkload createCold(ScriptClient client, int workflowCount) {
-    return new SignalWorkload(client, workflowCount, MAX_COLD_STEP_COUNT, COLD_SIGNAL_LIMIT);
+  static SignalWorkload createCold(ScriptClient client, int workflowCount, int meanEventCount) {
+    return new SignalWorkload(client, workflowCount, 2 * meanEventCount, 2 * meanEventCount);
   }
 
+  /** The busiest workflows stay below the history limit of 51,200 events. */
   static SignalWorkload createHot(ScriptClient client, int workflowCount) {
-    return new SignalWorkload(client, workflowCount, 1, HOT_SIGNAL_LIMIT);
+    return new SignalWorkload(client, workflowCount, 0, 36_000);
+  }
+
+  /** Continues with the workflows of an earlier run, which {@link #prepareState} then keeps. */
+  void restoreMembers(List<Population.Member> members) {
+    for (int rank = 0; rank < Math.min(members.size(), slots.size()); rank++) {
+      slots.get(rank).restoreMember(members.get(rank));
+    }
+  }
+
+  /** Waits until every signal has caused its step, and returns the workflows by rank. */
+  List<Population.Member> listMembers() throws IOException {
+    for (Slot slot : slots) {
+      waitForSteps(slot);
+    }
+    return slots.stream().map(Slot::toMember).toList();
   }
 
   @Override
@@ -56,25 +75,33 @@ final class SignalWorkload implements Workload {
 
   @Override
   public void prepareState() throws IOException {
-    Parallel.runForEach(
-        slots,
+    Parallel.runForRange(
+        slots.size(),
         PREPARATION_CONCURRENCY,
-        slot -> {
-          int stepCount = ThreadLocalRandom.current().nextInt(1, maxInitialStepCount + 1);
-          StepLedger.Entry entry = slot.getOrStartWorkflow(stepCount).entry();
-          Polling.waitUntil(
-              "the initial steps of workflow " + entry.workflowIndex,
-              PREPARATION_TIMEOUT,
-              () -> entry.getExecutedStepCount() == stepCount);
+        rank -> {
+          int eventCount = ThreadLocalRandom.current().nextInt(maxInitialEventCount + 1);
+          int addedCount = Math.max(EVENTS_PER_STEP, eventCount - START_EVENT_COUNT);
+          Slot slot = slots.get(rank);
+          if (rank < STEP_HISTORY_WORKFLOW_COUNT) {
+            slot.getOrStartWorkflow(0, Math.ceilDiv(addedCount, EVENTS_PER_STEP));
+          } else {
+            slot.getOrStartWorkflow(addedCount - EVENTS_PER_STEP, 1);
+          }
+          waitForSteps(slot);
         });
   }
 
   @Override
   public void runOperation(long intendedMicros) {
     Slot slot = slots.get(Zipf.sampleIndex(ThreadLocalRandom.current(), slots.size()));
-    sendSignal(slot.reserveSignal(false), intendedMicros);
+    Reservation reservation = slot.reserveSignal(false);
+    sendSignal(reservation, intendedMicros);
+    if (reservation.isFinal()) {
+      slot.getOrStartWorkflow(0, 0);
+    }
   }
 
+  /** Completes the workflows that have received a signal. The others stay open. */
   @Override
   public void checkRemainingResults() throws IOException {
     Parallel.runForEach(
@@ -94,6 +121,15 @@ final class SignalWorkload implements Workload {
     }
   }
 
+  private static void waitForSteps(Slot slot) throws IOException {
+    Population.Member member = slot.toMember();
+    StepLedger.Entry entry = slot.getOrStartWorkflow(0, 0).entry();
+    Polling.waitUntil(
+        member.getStepCount() + " steps of workflow " + entry.workflowIndex,
+        STEP_WAIT_TIMEOUT,
+        () -> entry.getExecutedStepCount() == member.getStepCount());
+  }
+
   private record Reservation(ScriptClient.Started workflow, int signalIndex, boolean isFinal) {}
 
   /** One rank of the Zipf distribution, and the workflow that currently has it. */
@@ -101,13 +137,23 @@ final class SignalWorkload implements Workload {
     private ScriptClient.@Nullable Started workflow;
     private int signalCount;
 
-    synchronized ScriptClient.Started getOrStartWorkflow(int stepCount) {
+    synchronized ScriptClient.Started getOrStartWorkflow(int markerCount, int stepCount) {
       if (workflow == null) {
         workflow =
             client.startWorkflow(
-                index -> new Plan(index, stepCount, 0, 0, true), StepLedger.getWallTimeMicros());
+                index -> new Plan(index, markerCount, stepCount, 0, 0, true),
+                StepLedger.getWallTimeMicros());
       }
       return workflow;
+    }
+
+    synchronized void restoreMember(Population.Member member) {
+      workflow = client.restoreWorkflow(member.plan(), member.getStepCount());
+      signalCount = member.signalCount();
+    }
+
+    synchronized Population.Member toMember() {
+      return new Population.Member(getOrStartWorkflow(0, 0).plan(), signalCount);
     }
 
     synchronized boolean hasSignals() {
@@ -115,10 +161,14 @@ final class SignalWorkload implements Workload {
     }
 
     synchronized Reservation reserveSignal(boolean isFinal) {
+      ScriptClient.Started target = getOrStartWorkflow(0, 0);
+      int signalIndex = signalCount++;
+      int eventCount =
+          target.plan().markerCount()
+              + target.plan().sequentialStepCount() * EVENTS_PER_STEP
+              + signalCount * EVENTS_PER_SIGNAL;
       Reservation reservation =
-          new Reservation(
-              getOrStartWorkflow(0), signalCount, isFinal || signalCount == signalLimit);
-      signalCount++;
+          new Reservation(target, signalIndex, isFinal || eventCount >= maxEventCount);
       if (reservation.isFinal()) {
         workflow = null;
         signalCount = 0;

@@ -4,6 +4,7 @@ import dev.anabranch.testkit.client.LatencySummary;
 import dev.anabranch.testkit.client.SiteClient;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /** The warm workload at a fixed rate in the background, for measuring how other work affects it. */
 public final class SteadyLoad implements AutoCloseable {
@@ -19,11 +20,12 @@ public final class SteadyLoad implements AutoCloseable {
 
   public SteadyLoad(List<String> addresses, String namespace, double stepsPerSecond) {
     String taskQueue = "steady-" + UUID.randomUUID();
-    BenchWorker.Settings settings = new BenchWorker.Settings(taskQueue, POLLER_COUNT, CACHE_SIZE);
+    BenchWorker.Settings settings =
+        new BenchWorker.Settings(taskQueue, POLLER_COUNT, CACHE_SIZE, false);
     sites = addresses.stream().map(address -> new SiteClient(address, namespace)).toList();
     workers =
-        sites.stream()
-            .map(site -> new ProtocolWorker(site, site.getWorkflowService(), ledger, settings))
+        IntStream.range(0, sites.size())
+            .mapToObj(index -> new ProtocolWorker(index, sites.get(index), ledger, settings))
             .toList();
     client = new ScriptClient(sites, ledger, taskQueue);
     load = new LoadSource(StartWorkload.createWarm(client, MAX_STEP_COUNT), client, ledger);

@@ -59,6 +59,15 @@ final class StepLedger {
     return entry;
   }
 
+  /** Adds a workflow of an earlier run, which has executed {@code stepCount} steps. */
+  Entry restoreWorkflow(int workflowIndex, int stepCount) {
+    Entry entry = new Entry(workflowIndex, 0);
+    entry.executedSteps.set(0, stepCount);
+    entries.put(workflowIndex, entry);
+    nextWorkflowIndex.accumulateAndGet(workflowIndex + 1, Math::max);
+    return entry;
+  }
+
   void removeWorkflow(Entry entry) {
     entries.remove(entry.workflowIndex);
   }

@@ -35,22 +35,27 @@ final class WorkerFleet implements BenchWorker {
       int workerCount,
       SiteClient client,
       StepLedger ledger,
+      CacheMissCounter missCounter,
       Settings settings) {
     Metadata headers = new Metadata();
     headers.put(Metadata.Key.of("client-name", Metadata.ASCII_STRING_MARSHALLER), "temporal-java");
     Settings workerSettings =
-        new Settings(settings.taskQueue(), POLLER_COUNT, settings.cacheSize());
+        new Settings(
+            settings.taskQueue(), POLLER_COUNT, settings.cacheSize(), settings.forcesCacheMisses());
     for (int index = 0; index < workerCount; index++) {
       ManagedChannel channel =
           Grpc.newChannelBuilder(
                   addresses.get(index % addresses.size()), InsecureChannelCredentials.create())
               .directExecutor()
-              .intercept(MetadataUtils.newAttachHeadersInterceptor(headers), new SdkCallOptions())
+              .intercept(
+                  MetadataUtils.newAttachHeadersInterceptor(headers),
+                  new SdkCallOptions(),
+                  missCounter)
               .build();
       channels.add(channel);
       workers.add(
           new ProtocolWorker(
-              client, WorkflowServiceGrpc.newBlockingStub(channel), ledger, workerSettings));
+              index, client, WorkflowServiceGrpc.newBlockingStub(channel), ledger, workerSettings));
     }
   }
 

@@ -8,7 +8,7 @@ public enum WorkloadKind {
   WARM(400),
   /**
    * As many open workflows as the size, with 150 events on average. Zipf-distributed signals wake
-   * them for one step, and the worker's cache holds only the busiest.
+   * them for one step, and half of the workflow tasks miss the worker's cache.
    */
   COLD(10_000),
   /** Zipf-distributed signals to as many open workflows as the size, all in the worker's cache. */
