@@ -145,7 +145,8 @@ public final class GrpcListener implements AutoCloseable {
         .channelType(
             Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .directExecutor()
-        .addTransportFilter(ResponseBudget.createTransportFilter())
+        .addTransportFilter(BufferBudget.createTransportFilter())
+        .addStreamTracerFactory(RequestMeter.FACTORY)
         .maxInboundMessageSize(MAX_FRAME_BYTES)
         .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
         // SDKs ping as often as every 10 s, also with no call open.
@@ -171,7 +172,11 @@ public final class GrpcListener implements AutoCloseable {
     for (MethodDescriptor<?, ?> untypedMethod : service.getMethods()) {
       var method = (MethodDescriptor<Message, Message>) untypedMethod;
       MethodDescriptor<RequestFrame, ByteString> frameMethod =
-          method.toBuilder(RequestFrame.MARSHALLER, ResponseStream.MARSHALLER).build();
+          method.toBuilder(RequestFrame.MARSHALLER, ResponseStream.MARSHALLER)
+              // grpc-java would buffer the request of a unary call until the client ends its
+              // stream.
+              .setType(MethodDescriptor.MethodType.CLIENT_STREAMING)
+              .build();
       descriptor.addMethod(frameMethod);
       definitions.add(
           ServerMethodDefinition.create(

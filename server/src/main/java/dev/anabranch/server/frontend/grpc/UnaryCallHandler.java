@@ -37,6 +37,9 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
    */
   private static final int SMALL_RESPONSE_BYTES = 256;
 
+  /** The headers and trailers of a reply. */
+  private static final long REPLY_OVERHEAD_BYTES = 64;
+
   private static final long CALL_CLOSED = -1;
   private static final Metadata.Key<String> CLIENT_NAME = createKey("client-name");
   private static final Metadata.Key<String> REDIRECTION = createKey("xdc-redirection");
@@ -64,7 +67,8 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
   @Override
   public ServerCall.Listener<RequestFrame> startCall(
       ServerCall<RequestFrame, ByteString> call, Metadata metadata) {
-    call.request(1);
+    // grpc-java buffers data that nobody has requested, and no tracer sees it.
+    call.request(Integer.MAX_VALUE);
     return new CallListener(call, new CallContext(clock, getTimeout(), parseHeaders(metadata)));
   }
 
@@ -92,7 +96,7 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
   private final class CallListener extends ServerCall.Listener<RequestFrame> {
     private final ServerCall<RequestFrame, ByteString> call;
     private final CallContext context;
-    private final ResponseBudget budget;
+    private final BufferBudget budget;
 
     /** The size of the unread response, or {@link #CALL_CLOSED}. */
     private final AtomicLong unreadBytes = new AtomicLong();
@@ -102,11 +106,15 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
     CallListener(ServerCall<RequestFrame, ByteString> call, CallContext context) {
       this.call = call;
       this.context = context;
-      this.budget = Objects.requireNonNull(call.getAttributes().get(ResponseBudget.ATTRIBUTE));
+      this.budget = Objects.requireNonNull(call.getAttributes().get(BufferBudget.RESPONSES));
     }
 
     @Override
     public void onMessage(RequestFrame frame) {
+      if (hasRequest) {
+        sendError(new ApiException(Code.INVALID_ARGUMENT, "The call has a second request message"));
+        return;
+      }
       hasRequest = true;
       try {
         budget.requireCapacity();
@@ -154,8 +162,7 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
       if (size > SMALL_RESPONSE_BYTES) {
         budget.requireCapacity();
       }
-      if (unreadBytes.compareAndSet(0, size)) {
-        budget.addBytes(size);
+      if (claimReply(size)) {
         call.sendHeaders(new Metadata());
         call.sendMessage(response);
         call.close(Status.OK, new Metadata());
@@ -163,9 +170,21 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
     }
 
     private void sendError(ApiException error) {
-      StatusRuntimeException exception =
-          StatusProto.toStatusRuntimeException(ErrorTrailers.limitStatus(error.getStatus()));
-      call.close(exception.getStatus(), exception.getTrailers());
+      var status = ErrorTrailers.limitStatus(error.getStatus());
+      if (claimReply(status.getSerializedSize())) {
+        StatusRuntimeException exception = StatusProto.toStatusRuntimeException(status);
+        call.close(exception.getStatus(), exception.getTrailers());
+      }
+    }
+
+    /** Charges the call's one reply. Returns false if the call has a reply or has ended. */
+    private boolean claimReply(int size) {
+      long byteCount = REPLY_OVERHEAD_BYTES + size;
+      boolean isFirst = unreadBytes.compareAndSet(0, byteCount);
+      if (isFirst) {
+        budget.addBytes(byteCount);
+      }
+      return isFirst;
     }
   }
 }

@@ -26,6 +26,8 @@ import io.grpc.protobuf.ProtoUtils;
 import io.grpc.protobuf.StatusProto;
 import io.grpc.stub.ClientCalls;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http2.Http2Headers;
 import io.temporal.api.errordetails.v1.NamespaceNotFoundFailure;
 import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.workflowservice.v1.DescribeNamespaceRequest;
@@ -37,6 +39,7 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -46,8 +49,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Timeout(60)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class GrpcListenerTest {
+  private static final int INCOMPLETE_REQUEST_BYTES = 2 << 20;
+
   private final ApiDispatcher dispatcher = new ApiDispatcher(new SimpleMeterRegistry());
   private GrpcListener listener;
   private ManagedChannel channel;
@@ -197,7 +202,7 @@ class GrpcListenerTest {
         };
 
     // No call requests its message, so flow control keeps the responses on the server.
-    for (long bytes = 0; bytes < 2 * ResponseBudget.MAX_CONNECTION_BYTES; bytes += 3 << 20) {
+    for (long bytes = 0; bytes < 2 * BufferBudget.MAX_CONNECTION_BYTES; bytes += 3 << 20) {
       var call = channel.newCall(method, CallOptions.DEFAULT);
       call.start(statusListener, new Metadata());
       call.sendMessage(createRequest("freight"));
@@ -206,6 +211,53 @@ class GrpcListenerTest {
 
     assertThat(firstStatus.join().getCode()).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
     assertThat(firstStatus.join().getDescription()).contains("has not read");
+  }
+
+  @Test
+  void boundsTheIncompleteRequestsOfAConnection() {
+    try (RawConnection connection = new RawConnection(listener.getPort())) {
+      var trailers = sendIncompleteRequests(connection, BufferBudget.MAX_CONNECTION_BYTES);
+
+      assertThat(trailers.join().getInt("grpc-status"))
+          .isEqualTo(Status.Code.RESOURCE_EXHAUSTED.value());
+      assertThat(trailers.join().get("grpc-message").toString()).contains("incomplete requests");
+    }
+  }
+
+  @Test
+  void boundsTheIncompleteRequestsOfANodeAndServesOtherConnections() {
+    var method = WorkflowServiceGrpc.getDescribeNamespaceMethod();
+    dispatcher.register(
+        method,
+        (request, context) -> completedFuture(DescribeNamespaceResponse.getDefaultInstance()));
+    long bytesPerConnection = BufferBudget.MAX_CONNECTION_BYTES / 2;
+    List<RawConnection> connections = new ArrayList<>();
+    List<CompletableFuture<Http2Headers>> refusals = new ArrayList<>();
+    for (long bytes = 0; bytes < BufferBudget.MAX_NODE_BYTES; bytes += bytesPerConnection) {
+      connections.add(new RawConnection(listener.getPort()));
+      refusals.add(sendIncompleteRequests(connections.getLast(), bytesPerConnection));
+    }
+
+    CompletableFuture.anyOf(refusals.toArray(CompletableFuture[]::new)).join();
+    assertThat(stub.describeNamespace(createRequest("freight"))).isNotNull();
+
+    connections.forEach(RawConnection::close);
+    while (!isAccepted(createRequest("x".repeat(INCOMPLETE_REQUEST_BYTES)))) {
+      Thread.onSpinWait();
+    }
+  }
+
+  @Test
+  void readsAndRefusesDataThatFollowsTheRequest() {
+    var method = WorkflowServiceGrpc.getDescribeNamespaceMethod();
+    dispatcher.register(method, (request, context) -> new CompletableFuture<>());
+    try (RawConnection connection = new RawConnection(listener.getPort())) {
+      var twoEmptyMessages = Unpooled.buffer().writeZero(10);
+
+      var trailers = connection.sendBody(method.getFullMethodName(), twoEmptyMessages).join();
+
+      assertThat(trailers.getInt("grpc-status")).isEqualTo(Status.Code.INVALID_ARGUMENT.value());
+    }
   }
 
   @Test
@@ -218,6 +270,29 @@ class GrpcListenerTest {
     listener.setServing(true);
 
     assertThat(health.check(request).getStatus()).isEqualTo(ServingStatus.SERVING);
+  }
+
+  /** Sends more than {@code minBytes}. Completes with the trailers of the first call that ends. */
+  private static CompletableFuture<Http2Headers> sendIncompleteRequests(
+      RawConnection connection, long minBytes) {
+    String methodName = WorkflowServiceGrpc.getDescribeNamespaceMethod().getFullMethodName();
+    CompletableFuture<Http2Headers> firstTrailers = new CompletableFuture<>();
+    for (long bytes = 0; bytes <= minBytes; bytes += INCOMPLETE_REQUEST_BYTES) {
+      connection
+          .sendBody(methodName, RawConnection.createIncompleteMessage(INCOMPLETE_REQUEST_BYTES))
+          .thenAccept(firstTrailers::complete);
+    }
+    return firstTrailers;
+  }
+
+  private boolean isAccepted(DescribeNamespaceRequest request) {
+    try {
+      stub.describeNamespace(request);
+      return true;
+    } catch (StatusRuntimeException refusal) {
+      assertThat(refusal.getStatus().getCode()).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
+      return false;
+    }
   }
 
   private static DescribeNamespaceRequest createRequest(String namespace) {
