@@ -40,3 +40,9 @@ Reading the rest of the path found four more. `QueryTaskTest` has a case for eac
 | A workflow task that was sent again after a lost response took along queries that had arrived since its start, but not the signals | A repeated task carries no queries |
 | The active site switched branches between reading the run and taking the reply | The token names the history's last transition. The query starts again if that is not on the winning branch |
 | A worker without the run in its cache moved to a standby site and fetched the history there | A relayed reply to a task without history is refused, and the query starts again |
+
+## Evidence
+
+The random workload now races a query against a signal, and Java workers delay query tasks. The old server fails 9 of 2,000 seeds.
+The first fix still failed 4 of 7,500 (2220341): it accepted the late reply if the run had been superseded, although a delayed sticky
+query of that run could still follow. Such a reply is now refused too.

@@ -84,6 +84,8 @@ deployment shapes and fault mixes.
 | 514311 | d4fc276 | A re-seeded site showed a deleted child as rolled back. |
 | 627854 | e3d6fa2 | A child's start lost to another root of its ID, and was refused without a word to the parent, which waited for ever. |
 | 645139 | e3d6fa2 | A standby listed a deleted run that had started and ended in one transition. |
+| 2220341 and 7 more | 555e2f5 | The fix for 507034 missed a run that had been superseded. |
+| 2231763 | 555e2f5 | A paused node kept a started task, and gave it to a later poll after a retry of the step had been saved. The leader now confirms such a task first. |
 | 7 seeds | e3d6fa2 | With one voter down, a member that began a state transfer lost its vote, and a node with a stalled disk let its witnesses' notes lapse. |
 
 The frequent ones were in features that connect workflows. Those in the rebuild and salvage of one

@@ -7,12 +7,14 @@ import java.util.concurrent.CompletableFuture;
 public final class Poll {
   private final PollQueue queue;
   private final PollRequest request;
+  private final long startNanos;
   private final long expiryNanos;
   private final CompletableFuture<StartedTask> result = new CompletableFuture<>();
 
   Poll(PollQueue queue, PollRequest request, long nowNanos) {
     this.queue = queue;
     this.request = request;
+    this.startNanos = nowNanos;
     this.expiryNanos = nowNanos + request.timeout().toNanos();
   }
 
@@ -28,6 +30,10 @@ public final class Poll {
 
   PollRequest getRequest() {
     return request;
+  }
+
+  boolean hasStartedBy(long timeNanos) {
+    return timeNanos - startNanos >= 0;
   }
 
   long getExpiryNanos() {

@@ -2,6 +2,7 @@ package dev.anabranch.server.matching;
 
 import com.google.protobuf.DoubleValue;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.protocol.matching.AssignTasksResponse;
 import dev.anabranch.protocol.matching.FetchTasksRequest;
 import dev.anabranch.protocol.matching.QueueDescription;
@@ -9,6 +10,7 @@ import dev.anabranch.protocol.matching.QueueId;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskBatch;
 import dev.anabranch.protocol.matching.TaskHint;
+import dev.anabranch.protocol.matching.TaskKind;
 import dev.anabranch.protocol.matching.TaskOffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  * called only outside the lock, because both run other components' code.
  *
  * <p>One timer per queue expires polls and claims, so a poll that gets a task schedules nothing.
+ *
+ * <p>A started task goes only to a poll that was open before the leader was asked for it. For a
+ * later poll the leader is asked again, because the attempt can have timed out and a retry can have
+ * been saved since.
  */
 final class PollQueue {
   /** Polls expire up to this early, so that one scan of a long queue ends many of them. */
@@ -85,20 +91,22 @@ final class PollQueue {
   /** Returns null if this queue has been removed from the registry. */
   @Nullable Poll addPoll(PollRequest request) {
     Poll poll = new Poll(this, request, context.getNowNanos());
-    StartedTask undeliveredTask;
+    UndeliveredTask undeliveredTask;
+    PollClaim claim = null;
     synchronized (this) {
       if (isRemoved) {
         return null;
       }
       recordPoll(request);
+      polls.addPoll(poll);
       undeliveredTask = takeUndeliveredTask(request);
-      if (undeliveredTask == null) {
-        polls.addPoll(poll);
+      if (undeliveredTask != null) {
+        claim = claimPoll(poll, undeliveredTask.task().getClaimId());
       }
       scheduleTimer(poll.getExpiryNanos());
     }
-    if (undeliveredTask != null) {
-      poll.getResult().complete(undeliveredTask);
+    if (claim != null && undeliveredTask != null) {
+      redeliverTask(claim, undeliveredTask.task());
     }
     serveIdlePolls();
     return poll;
@@ -186,20 +194,38 @@ final class PollQueue {
     boolean isLate =
         context.getNowNanos() - claim.getClaimNanos() > PollSet.CLAIM_TIMEOUT.toNanos();
     boolean canDispatch = !isLate || context.holdsLease(key.namespaceId(), task);
-    Poll poll;
+    Poll poll =
+        canDispatch
+            ? endPollOfSameWorker(claim, other -> other.hasStartedBy(claim.getClaimNanos()))
+            : null;
+    if (poll != null) {
+      poll.getResult().complete(task);
+      return;
+    }
+    PollClaim laterClaim;
     synchronized (this) {
-      poll = canDispatch ? endPollOfSameWorker(claim) : null;
-      if (poll == null) {
+      Poll laterPoll = canDispatch ? polls.findIdlePollOfSameWorker(claim.getPoll()) : null;
+      if (laterPoll == null) {
         holdUndeliveredTask(new UndeliveredTask(claim.getPoll().getRequest(), task));
         return;
       }
+      laterClaim = claimPoll(laterPoll, task.getClaimId());
     }
-    poll.getResult().complete(task);
+    redeliverTask(laterClaim, task);
+  }
+
+  /** Delivers {@code task} if the leader confirms that it still runs. A query needs no check. */
+  private void redeliverTask(PollClaim claim, StartedTask task) {
+    if (task.getKind() == TaskKind.TASK_KIND_QUERY) {
+      deliverTask(claim, task);
+    } else {
+      leaderClient.findTask(claim, TaskTokens.parseToken(task.getTaskToken()).getWorkflowId());
+    }
   }
 
   /** Like {@link #deliverTask}, but returns false instead of holding the task. */
   boolean offerTask(PollClaim claim, StartedTask task) {
-    Poll poll = endPollOfSameWorker(claim);
+    Poll poll = endPollOfSameWorker(claim, _ -> true);
     return poll != null && poll.getResult().complete(task);
   }
 
@@ -208,9 +234,9 @@ final class PollQueue {
     return poll == null ? null : claimPoll(poll);
   }
 
-  private synchronized @Nullable Poll endPollOfSameWorker(PollClaim claim) {
+  private synchronized @Nullable Poll endPollOfSameWorker(PollClaim claim, Predicate<Poll> filter) {
     lastActivityNanos = context.getNowNanos();
-    return polls.endPollOfSameWorker(claim.getPoll());
+    return polls.endPollOfSameWorker(claim.getPoll(), filter);
   }
 
   private void recordPoll(PollRequest request) {
@@ -238,20 +264,24 @@ final class PollQueue {
     leaderClient.releaseTask(key.namespaceId(), undeliveredTask.task());
   }
 
-  private @Nullable StartedTask takeUndeliveredTask(PollRequest request) {
+  private @Nullable UndeliveredTask takeUndeliveredTask(PollRequest request) {
     for (int index = 0; index < undeliveredTasks.size(); index++) {
       UndeliveredTask candidate = undeliveredTasks.get(index);
       if (candidate.request().isFromSameWorker(request)
           && context.holdsLease(key.namespaceId(), candidate.task())) {
-        return undeliveredTasks.remove(index).task();
+        return undeliveredTasks.remove(index);
       }
     }
     return null;
   }
 
   private PollClaim claimPoll(Poll poll) {
+    return claimPoll(poll, leaderClient.createClaimId());
+  }
+
+  private PollClaim claimPoll(Poll poll, String claimId) {
     long nowNanos = context.getNowNanos();
-    PollClaim claim = new PollClaim(this, poll, leaderClient.createClaimId(), nowNanos);
+    PollClaim claim = new PollClaim(this, poll, claimId, nowNanos);
     polls.addClaim(claim);
     scheduleTimer(nowNanos + PollSet.CLAIM_TIMEOUT.toNanos());
     return claim;

@@ -82,13 +82,17 @@ final class PollSet {
     return endedPolls;
   }
 
-  /** Removes and returns {@code poll} or, if it has ended, another poll of the same worker. */
-  @Nullable Poll endPollOfSameWorker(Poll poll) {
+  /**
+   * Removes and returns {@code poll} or, if it has ended, another poll of the same worker that
+   * matches {@code filter}.
+   */
+  @Nullable Poll endPollOfSameWorker(Poll poll, Predicate<Poll> filter) {
     if (endPoll(poll)) {
       return poll;
     }
     Poll substitute =
-        findPollOfSameWorker(Stream.concat(idlePolls.stream(), claims.keySet().stream()), poll);
+        findPollOfSameWorker(
+            Stream.concat(idlePolls.stream(), claims.keySet().stream()).filter(filter), poll);
     return substitute != null && endPoll(substitute) ? substitute : null;
   }
 

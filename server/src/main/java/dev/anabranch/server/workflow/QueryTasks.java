@@ -69,9 +69,11 @@ final class QueryTasks {
   /** Returns whether a worker can have run a workflow task that the token's history lacks. */
   static boolean hasLaterWorkflowTask(QueryToken token, WorkflowSnapshot snapshot) {
     RunState run = snapshot.state().getRun();
-    return run.getRunId().equals(token.getRunId())
-        && (Runs.hasStartedTask(run)
-            || run.getPreviousStartedEventId() != token.getPreviousStartedEventId());
+    if (!run.getRunId().equals(token.getRunId())) {
+      return token.getIsRunOpen();
+    }
+    return Runs.hasStartedTask(run)
+        || run.getPreviousStartedEventId() != token.getPreviousStartedEventId();
   }
 
   /** Builds the task of {@code token} from a committed snapshot that has {@code run}. */

@@ -3,6 +3,7 @@ package dev.anabranch.server.workflow;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.rpc.Code;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.QueryToken;
 import dev.anabranch.protocol.state.RunState;
@@ -33,6 +34,7 @@ public final class QueryTokens {
         .setQueryId(queryId)
         .setHasHistory(hasHistory)
         .setRunId(run.getRunId())
+        .setIsRunOpen(Runs.isOpen(run))
         .setPreviousStartedEventId(run.getPreviousStartedEventId())
         .setLastEventTransitionId(run.getLastEventTransitionId())
         .build();

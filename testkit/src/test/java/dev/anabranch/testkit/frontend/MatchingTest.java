@@ -21,6 +21,7 @@ import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.workflowservice.v1.DescribeTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.ListTaskQueuePartitionsRequest;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedByIdRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -180,20 +181,32 @@ class MatchingTest {
 
   @Test
   void taskWhosePollIsCancelledDuringItsStartGoesToAnotherWorker() {
-    scheduleBacklog(1, 1);
-    ProtocolWorker dyingWorker = new ProtocolWorker(scenario, "east", "dying");
-    long commitCount = east.getCounterTotal(DECISION_COUNTER);
-    dyingWorker.startActivityPoll();
-    while (east.getCounterTotal(DECISION_COUNTER) == commitCount) {
-      scenario.runFor(Duration.ofNanos(10_000));
-    }
-    NetworkFault hold =
-        scenario.getNetwork().holdFrames(route -> route.trafficClass() == TrafficClass.DATA);
-    dyingWorker.getClient().getChannel().close();
-    scenario.runFor(Duration.ofMillis(100));
-    hold.heal();
+    cancelPollDuringStart();
+
+    assertThat(new ProtocolWorker(scenario, "east", "other").pollActivity().getAttempt())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void taskWhosePollIsCancelledDuringItsStartGoesToTheNextPollOfItsWorker() {
+    cancelPollDuringStart();
 
     assertThat(worker.pollActivity().getAttempt()).isEqualTo(1);
+    assertThat(east.getCounterTotal("anabranch.matching.released")).isZero();
+  }
+
+  @Test
+  void undeliveredTaskIsDroppedOnceItsStepIsSaved() {
+    cancelPollDuringStart();
+    var completion =
+        RespondActivityTaskCompletedByIdRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setWorkflowId("shipment")
+            .setActivityId("customs");
+    east.getClient()
+        .call(WorkflowServiceGrpc.getRespondActivityTaskCompletedByIdMethod(), completion.build());
+
+    assertThat(worker.pollActivity().getTaskToken()).isEmpty();
   }
 
   @Test
@@ -256,6 +269,22 @@ class MatchingTest {
 
     assertThat(description.getPollersCount()).isEqualTo(5);
     assertThat(description.getStats().getApproximateBacklogCount()).isEqualTo(7);
+  }
+
+  /** Leaves a started task at the node of {@code worker}, whose next poll goes there too. */
+  private void cancelPollDuringStart() {
+    worker.scheduleActivities("shipment", List.of(ProtocolWorker.createActivity("customs", 0)));
+
+    long commitCount = east.getCounterTotal(DECISION_COUNTER);
+    worker.startActivityPoll();
+    while (east.getCounterTotal(DECISION_COUNTER) == commitCount) {
+      scenario.runFor(Duration.ofNanos(10_000));
+    }
+    NetworkFault hold = scenario.getNetwork().holdFrames(_ -> true);
+    worker.getClient().getChannel().cancelCalls();
+    scenario.runFor(Duration.ofMillis(100));
+    hold.heal();
+    scenario.runFor(Duration.ofMillis(100));
   }
 
   private void completeFirstTaskAsSticky() {

@@ -73,6 +73,17 @@ class QueryTaskTest {
   }
 
   @Test
+  void replyIsRefusedAfterTheRunHasBeenSuperseded() {
+    worker.scheduleActivities(WORKFLOW_ID, List.of());
+    startQuery(client);
+    PollWorkflowTaskQueueResponse queryTask = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+    client.terminateWorkflow(WORKFLOW_ID);
+    client.startWorkflow(WORKFLOW_ID);
+
+    assertReplyIsRefused(client, queryTask, "");
+  }
+
+  @Test
   void queryTaskNeverHasTheEventsOfAPendingWorkflowTask() {
     worker.scheduleActivities(WORKFLOW_ID, List.of());
     startQuery(client);

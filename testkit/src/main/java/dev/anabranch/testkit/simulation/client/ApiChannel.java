@@ -90,6 +90,13 @@ public final class ApiChannel {
     endpoint = null;
   }
 
+  /** Cancels the calls in flight, and keeps the connection. */
+  public void cancelCalls() {
+    ApiEndpoint connection = endpoint;
+    List.copyOf(attempts).forEach(attempt -> attempt.failLocally(Code.CANCELLED, "cancelled"));
+    endpoint = connection;
+  }
+
   /** Cancels all calls, as the death of the client does. Their futures never complete. */
   public void close() {
     isClosed = true;
