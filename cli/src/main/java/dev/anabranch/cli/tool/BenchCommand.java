@@ -153,6 +153,12 @@ public final class BenchCommand implements Callable<Integer> {
   private List<String> fleetAddresses = new ArrayList<>();
 
   @Option(
+      names = "--shared-queue",
+      paramLabel = "NAME",
+      description = "Share this task queue with other bench processes on this machine.")
+  private @Nullable String sharedQueue;
+
+  @Option(
       names = "--chart",
       paramLabel = "FILE",
       description = "Write latency by throughput as SVG.")
@@ -188,7 +194,8 @@ public final class BenchCommand implements Callable<Integer> {
             new BenchOptions.Background(
                 openWorkflowCount,
                 fleetSize,
-                fleetAddresses.isEmpty() ? clientAddresses : fleetAddresses),
+                fleetAddresses.isEmpty() ? clientAddresses : fleetAddresses,
+                sharedQueue),
             pidsByGroup);
     BenchReport report = Benchmark.runBenchmark(options, output::printProgress);
     output.print(report, writer -> printReport(report, writer));

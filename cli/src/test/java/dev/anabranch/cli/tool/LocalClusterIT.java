@@ -151,6 +151,25 @@ class LocalClusterIT {
   }
 
   @Test
+  void benchChecksResultsOnSharedQueue() throws IOException {
+    JsonNode report =
+        runCommand(
+                "bench",
+                "--dir=" + directory,
+                "--shared-queue=shared",
+                "--workers=4",
+                "--size=8",
+                "--rate=20",
+                "--warm-up=0",
+                "--duration=200ms",
+                "--json")
+            .requireJson();
+
+    assertThat(report.get("checkedWorkflowCount").asInt()).isPositive();
+    assertThat(report.get("failureCount").asInt()).isZero();
+  }
+
+  @Test
   void refusesToCutNodeWhoseLinksAreNotRelayed() {
     CommandResult result = runCommand("cluster", "isolate", "east-1", "--dir", directory);
     assertThat(result.exitCode()).isOne();

@@ -65,8 +65,13 @@ public record BenchOptions(
    *     worker per address
    * @param fleetAddresses the addresses that those workers connect to, which can include standby
    *     sites
+   * @param sharedQueue if set, the task queue, which other load generators also serve
    */
-  public record Background(int openWorkflowCount, int fleetSize, List<String> fleetAddresses) {
+  public record Background(
+      int openWorkflowCount,
+      int fleetSize,
+      List<String> fleetAddresses,
+      @Nullable String sharedQueue) {
     public Background {
       checkArgument(
           openWorkflowCount >= 0,
@@ -83,6 +88,10 @@ public record BenchOptions(
     checkArgument(
         cold.populationFile() == null || workload == WorkloadKind.COLD,
         "a population file requires the workload cold, not %s",
+        workload);
+    checkArgument(
+        background.sharedQueue() == null || workload == WorkloadKind.WARM,
+        "a shared queue requires the workload warm, not %s",
         workload);
     checkArgument(size >= 0, "size must not be negative: %s", size);
     checkArgument(duration.isPositive(), "duration must be positive: %s", duration);

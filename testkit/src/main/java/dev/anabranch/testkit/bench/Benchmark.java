@@ -28,7 +28,7 @@ public final class Benchmark {
 
   private final BenchOptions options;
   private final Consumer<String> progress;
-  private final StepLedger ledger = new StepLedger();
+  private final StepLedger ledger;
   private final Population population;
   private final String taskQueue;
   private final CacheMissCounter missCounter;
@@ -45,7 +45,9 @@ public final class Benchmark {
     this.progress = progress;
     this.missCounter = missCounter;
     population = Population.readOrCreate(options.cold().populationFile());
-    taskQueue = population.taskQueue();
+    String sharedQueue = options.background().sharedQueue();
+    taskQueue = sharedQueue == null ? population.taskQueue() : sharedQueue;
+    ledger = new StepLedger(sharedQueue != null);
     client = new ScriptClient(sites, ledger, taskQueue);
     meter = new PhaseMeter(ledger, client, sites.getFirst(), missCounter, options.serverPids());
   }

@@ -12,7 +12,7 @@ public final class SteadyLoad implements AutoCloseable {
   private static final int POLLER_COUNT = 16;
   private static final int CACHE_SIZE = 10_000;
 
-  private final StepLedger ledger = new StepLedger();
+  private final StepLedger ledger = new StepLedger(false);
   private final List<SiteClient> sites;
   private final List<ProtocolWorker> workers;
   private final ScriptClient client;

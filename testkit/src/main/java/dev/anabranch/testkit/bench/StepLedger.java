@@ -5,6 +5,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
@@ -47,7 +48,21 @@ final class StepLedger {
   private final LongAdder stepCount = new LongAdder();
   private final LongAdder repeatedStepCount = new LongAdder();
   private final Recorder stepLatencyMicros = new Recorder(3);
+  private final boolean isShared;
   private volatile boolean endingSequences;
+
+  /**
+   * With {@code isShared}, workers also execute the steps of other processes. Each process then
+   * numbers its workflows from a random index, and none sees all steps of a workflow.
+   */
+  StepLedger(boolean isShared) {
+    this.isShared = isShared;
+    nextWorkflowIndex.set(isShared ? ThreadLocalRandom.current().nextInt(1 << 30) : 0);
+  }
+
+  boolean isShared() {
+    return isShared;
+  }
 
   static long getWallTimeMicros() {
     return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
@@ -74,7 +89,7 @@ final class StepLedger {
 
   /** While set, each step ends its workflow's sequential stage, so that a phase drains quickly. */
   void setEndingSequences(boolean ending) {
-    endingSequences = ending;
+    endingSequences = ending && !isShared;
   }
 
   byte[] executeStep(byte[] input) {
@@ -82,11 +97,15 @@ final class StepLedger {
     long nowMicros = getWallTimeMicros();
     boolean endsSequence = endingSequences;
     Entry entry = entries.get(step.workflowIndex());
-    if (entry != null && entry.markExecuted(step, endsSequence)) {
+    if (entry == null && isShared) {
+      // Only the process that started a workflow knows when its first step was due.
+      if (step.triggerTimeMicros() != 0) {
+        recordStep(nowMicros - step.triggerTimeMicros());
+      }
+    } else if (entry != null && entry.markExecuted(step, endsSequence)) {
       long triggerMicros =
           step.triggerTimeMicros() == 0 ? entry.intendedStartMicros : step.triggerTimeMicros();
-      stepLatencyMicros.recordValue(Math.max(0, nowMicros - triggerMicros));
-      stepCount.increment();
+      recordStep(nowMicros - triggerMicros);
     } else {
       repeatedStepCount.increment();
     }
@@ -106,5 +125,10 @@ final class StepLedger {
   /** Returns the step latencies since the previous call. */
   Histogram takeStepLatencyMicros() {
     return stepLatencyMicros.getIntervalHistogram();
+  }
+
+  private void recordStep(long latencyMicros) {
+    stepLatencyMicros.recordValue(Math.max(0, latencyMicros));
+    stepCount.increment();
   }
 }
