@@ -1,10 +1,10 @@
 package dev.anabranch.testkit.bench;
 
-import dev.anabranch.testkit.client.LatencySummary;
 import dev.anabranch.testkit.client.SiteClient;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
 
 /** The warm workload at a fixed rate in the background, for measuring how other work affects it. */
 public final class SteadyLoad implements AutoCloseable {
@@ -33,8 +33,8 @@ public final class SteadyLoad implements AutoCloseable {
   }
 
   /** Returns the step latency since the previous call. */
-  public LatencySummary takeStepLatency() {
-    return LatencySummary.summarizeMicros(ledger.takeStepLatencyMicros());
+  public Histogram takeStepLatencyMicros() {
+    return ledger.takeStepLatencyMicros();
   }
 
   /** Returns the first few wrong results and failed calls. Complete after {@link #close}. */

@@ -120,6 +120,7 @@ public final class CheckRun {
   }
 
   public void addMeasurement(String name, double value, String unit) {
+    log.printLine("Measured %s: %.1f %s", name, value, unit);
     measurements.add(new Measurement(name, value, unit));
   }
 

@@ -90,7 +90,8 @@ public record DeploymentReports(
           site,
           "to finish rebuilds and re-injection",
           description ->
-              description.getReconciliation().getRebuildingCount() == 0
+              description.hasReconciliation()
+                  && description.getReconciliation().getRebuildingCount() == 0
                   && description.getReconciliation().getPendingInputCount() == 0);
     }
     waitUntilReplicated();

@@ -40,8 +40,8 @@ final class StormWorkflows implements AutoCloseable {
   private static final String NAME = "storm";
   private static final TaskQueue TASK_QUEUE = TaskQueue.newBuilder().setName(NAME).build();
   private static final int MAX_TIMERS_PER_TASK = 250;
-  private static final int POLLERS_PER_NODE = 16;
-  private static final int CONCURRENCY = 64;
+  private static final int POLLERS_PER_NODE = 64;
+  private static final int CONCURRENCY = 192;
   private static final int TAIL_EVENT_COUNT = 24;
   private static final Duration GROWTH_TIMEOUT = Duration.ofHours(1);
 

@@ -2,23 +2,16 @@ package dev.anabranch.testkit.check.scenario;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.replication.PeerLag;
-import dev.anabranch.testkit.bench.SteadyLoad;
 import dev.anabranch.testkit.check.CheckRun;
 import dev.anabranch.testkit.check.Scenario;
-import dev.anabranch.testkit.client.DeploymentReports;
-import dev.anabranch.testkit.client.SiteClient;
 import dev.anabranch.testkit.cluster.ClusterOptions;
 import dev.anabranch.testkit.cluster.LocalCluster;
 import dev.anabranch.testkit.cluster.Polling;
 import dev.anabranch.testkit.link.LinkFault;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 
 /**
  * A forced failover strands events of many workflows, and the new site forks each of them. When the
@@ -34,7 +27,6 @@ public record StrandedStormScenario(double scale) implements Scenario {
   private static final int SMALL_WORKFLOW_COUNT = 200_000;
   private static final int MIN_LARGE_EVENT_COUNT = 1_000;
   private static final int MAX_LARGE_EVENT_COUNT = 40_000;
-  private static final int LIVE_STEPS_PER_SECOND = 200;
   private static final Duration STEADY_DURATION = Duration.ofSeconds(10);
   private static final String OLD_SITE = "east";
   private static final String NEW_SITE = "central";
@@ -100,50 +92,19 @@ public record StrandedStormScenario(double scale) implements Scenario {
   }
 
   private static void measureReconciliation(LocalCluster cluster, CheckRun run) throws IOException {
-    Map<String, SteadyLoad> loads = new LinkedHashMap<>();
-    try {
-      for (String site : List.of(OLD_SITE, NEW_SITE)) {
-        loads.put(site, startLiveLoad(run, site));
-      }
+    try (LiveTraffic traffic = new LiveTraffic(run)) {
+      traffic.start(List.of(OLD_SITE, NEW_SITE));
       run.getLog().printLine("Measuring the steady latency of live traffic");
       Polling.sleepFor(STEADY_DURATION);
-      loads.values().forEach(SteadyLoad::takeStepLatency);
+      traffic.discardPeriod();
       Polling.sleepFor(STEADY_DURATION);
-      addLatencies(run, loads, "steady");
+      traffic.reportPeriod("steady");
       run.getLog().printLine("Healing the links");
       long healNanos = System.nanoTime();
       cluster.heal();
       run.getReports().waitUntilReconciled();
       run.addMeasurement("reconciliation", (System.nanoTime() - healNanos) / 1e9, "s");
-      addLatencies(run, loads, "during reconciliation");
-    } finally {
-      loads.values().forEach(SteadyLoad::close);
+      traffic.reportPeriod("during reconciliation");
     }
-    loads.values().forEach(load -> load.getFailures().forEach(run::addError));
-  }
-
-  private static SteadyLoad startLiveLoad(CheckRun run, String site) throws IOException {
-    String namespace = "live-" + site;
-    CreateNamespaceRequest request =
-        CreateNamespaceRequest.newBuilder().setNamespace(namespace).setActiveSite(site).build();
-    run.getClients().callSite(site, client -> client.getAdminService().createNamespace(request));
-    List<String> addresses =
-        Objects.requireNonNull(run.getDeployment().addressesBySite().get(site));
-    for (String address : addresses) {
-      try (SiteClient client = new SiteClient(address, namespace)) {
-        new DeploymentReports(List.of(site), _ -> client, run.getReports().timeout())
-            .waitForActiveSite(List.of(site));
-      }
-    }
-    return new SteadyLoad(addresses, namespace, LIVE_STEPS_PER_SECOND);
-  }
-
-  private static void addLatencies(CheckRun run, Map<String, SteadyLoad> loads, String period) {
-    loads.forEach(
-        (site, load) ->
-            run.addMeasurement(
-                "live step p99 at " + site + ", " + period,
-                load.takeStepLatency().p99Millis(),
-                "ms"));
   }
 }
