@@ -133,7 +133,7 @@ Seeds 1000000 to 1099999 on 9c4fd40 had three failures.
 
 | Seed | Cause | Change |
 | --- | --- | --- |
-| 1035814 | The response that carried a cache eviction was lost, and the server took a second of silence as success. A Core worker then decided from a losing branch. | An unconfirmed eviction is sent three times. That makes the fault rarer, not impossible, so docs/guarantees.md lists it as an assumption. |
+| 1035814 | The response that carried a cache eviction was lost, and the server took a second of silence as success. A Core worker then decided from a losing branch. | An unconfirmed eviction is sent three times. That made the fault rarer, not impossible. Only a reply counts now: see [worker caches](worker-caches.md#silence-is-not-a-confirmation). |
 | 1010214, 1015915 | False alarm. The old site committed a start late and did not acknowledge it. It relayed the call, and the new site returned another run. | A start that returns a run of another site acknowledges no local transition. |
 
 The same 100,000 seeds all pass on 488af7f. b9a7cff then narrowed the new exemption, and has run only the

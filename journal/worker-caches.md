@@ -38,10 +38,44 @@ tasks with a full history are affected, so the cost is one extra round trip per 
 ## Evidence
 
 `WorkerCacheIT` passes with the TypeScript SDK 1.11.8, 1.22.0 and 1.28.0. With the eviction removed it fails with `AA` on 1.28.0. The
-simulator's Core worker models the same behaviour. Python, .NET and Ruby were not run.
+simulator's Core worker models the same behaviour. .NET and Ruby were not run.
 
 ## A wrong guess
 
 We assumed that a run which began under the current version cannot be in any cache of an earlier one. The simulator found the exception
 (seed 1170). A child's run ID is derived from its parent, so a child that was lost in a failover is created again under the same ID, and a
 worker that had moved sites continued from the lost run. A child is now as old as the ancestor from which its ID derives.
+
+## Silence is not a confirmation
+
+Core up to at least May 2026 does not reply to the empty task if it has not cached the run. We took one second of silence as success,
+and after seed 1035814 three seconds. A lost task is silent too, so both gave a wrong answer with enough loss. We read Core again
+(`workflow_stream.rs`, `managed_run.rs`, `history_update.rs`; May 2026, and the copy in the TypeScript SDK 1.28.0) for evidence that does
+not depend on delivery.
+
+| Option | Result |
+| --- | --- |
+| Another run ID per branch in the task | The cache key changes, so nothing is needed from the worker. But workflow code reads that ID and can return it |
+| The real task with a partial history, and a completion accepted only after the worker has fetched the rest | The first fetch has no token, so it cannot be attributed to a worker |
+| An eviction task with a page token, whose fetch we refuse | The fetch proves delivery, but precedes the eviction. The real task can overtake it |
+| The worker's next poll as the confirmation | It polls again after a lost response too |
+| Refuse the first completion | The refusal can be lost like any message, though Core then evicts too. Local activities have already run on the wrong state, and a query has no completion |
+| A task with a gap, under a workflow ID that is the task's token | Chosen. Core keys its cache by run ID alone. With the run it fails the task, and without it it fetches the history of that workflow ID. Each reply names the task and proves the state of the cache |
+
+The gap task does not replace the empty one: a cached run that has seen its close event ignores all events and sends nothing. The node
+alternates between the two until one is confirmed, and starts with the kind that the worker last confirmed, so an old SDK pays the second
+of silence once per node and not once per run. The gap task needs two events, because Core takes a single one for the end of the replay.
+
+The same reading found three more ways to a stale cache, all closed:
+
+- A confirmation that reached another node was dropped, which only worked because silence counted. The token now names the node.
+- Without an instance key, two workers with one identity shared their confirmations. The connection now tells them apart.
+- A query writes no transition, so the tail of an earlier version can replace the branch that it replayed, under the same failover
+  version. The stamp now includes the version of the tip.
+
+One case remains, as an assumption in docs/guarantees.md. Core caches the run that it replays for a query and ignores a refused reply. A
+query task that the network holds across a whole failover and eviction would therefore put the losing branch back. A delayed workflow task is
+harmless, since its completion is refused. Answering every query through a speculative workflow task would close this for open runs only.
+
+`WorkerCacheIT` drops the first four eviction tasks of each run and site. It passes with TypeScript 1.28.0, Python 1.38.0 and Python
+1.18.0, which needs the gap task. With silence counted as a confirmation after three attempts, it fails. The simulator has both kinds of Core worker.

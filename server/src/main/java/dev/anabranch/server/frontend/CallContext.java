@@ -2,8 +2,10 @@ package dev.anabranch.server.frontend;
 
 import com.google.common.collect.Comparators;
 import dev.anabranch.cluster.runtime.NodeClock;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The deadline, cancellation state and headers of one client call. Thread-safe. */
 public final class CallContext {
@@ -13,10 +15,21 @@ public final class CallContext {
   private final long deadlineNanos;
   private final long replyMarginNanos;
   private final CallHeaders headers;
+  private final @Nullable SocketAddress clientAddress;
   private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
 
   /** Creates the context of a call that ends {@code timeout} from now on the serving node. */
   public CallContext(NodeClock clock, Duration timeout, CallHeaders headers) {
+    this(clock, timeout, headers, null);
+  }
+
+  /** Creates the context of a call that arrived on a connection from {@code clientAddress}. */
+  public CallContext(
+      NodeClock clock,
+      Duration timeout,
+      CallHeaders headers,
+      @Nullable SocketAddress clientAddress) {
+    this.clientAddress = clientAddress;
     this.clock = clock;
     this.deadlineNanos = clock.getMonotonicNanos() + timeout.toNanos();
     this.replyMarginNanos = Math.min(timeout.toNanos() / 16, MAX_REPLY_MARGIN.toNanos());
@@ -25,6 +38,10 @@ public final class CallContext {
 
   public CallHeaders getHeaders() {
     return headers;
+  }
+
+  public @Nullable SocketAddress getClientAddress() {
+    return clientAddress;
   }
 
   /** Returns the time until the deadline, or zero after it. */

@@ -2,6 +2,7 @@ package dev.anabranch.server.frontend;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import dev.anabranch.server.matching.CacheEvictions;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.workflow.CallKind;
@@ -31,8 +32,10 @@ final class ExecutionCalls {
       GET_RESULT = WorkflowMethods.GET_HISTORY.withKind(CallKind.FORWARDED_READ);
 
   private final WorkflowRouter router;
+  private final CacheEvictions evictions;
 
-  ExecutionCalls(WorkflowRouter router) {
+  ExecutionCalls(WorkflowRouter router, CacheEvictions evictions) {
+    this.evictions = evictions;
     this.router = router;
   }
 
@@ -131,6 +134,17 @@ final class ExecutionCalls {
         getFirstQueue(key, request.getTaskQueue()));
   }
 
+  /** A worker that does not have the run of an eviction task replies by reading its history. */
+  private CompletableFuture<ByteString> readHistory(
+      WorkflowKey key, GetWorkflowExecutionHistoryRequest request, CallContext context) {
+    CompletableFuture<ByteString> history =
+        router.readWorkflow(WorkflowMethods.GET_HISTORY, key, request, context);
+    return CacheEvictions.isEvictionToken(key.workflowId())
+        ? history.whenComplete(
+            (response, failure) -> evictions.confirmEviction(key.namespaceId(), key.workflowId()))
+        : history;
+  }
+
   private CompletableFuture<ByteString> getHistory(
       GetWorkflowExecutionHistoryRequest request, CallContext context) {
     WorkflowKey key = resolveKey(request.getNamespace(), request.getExecution());
@@ -138,7 +152,7 @@ final class ExecutionCalls {
         request.getHistoryEventFilterType()
             == HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
     if (!awaitsResult) {
-      return router.readWorkflow(WorkflowMethods.GET_HISTORY, key, request, context);
+      return readHistory(key, request, context);
     }
     if (context.getHeaders().followsNextRunId()) {
       return router.callWithoutParsing(GET_RESULT, key, request, context, List.of());

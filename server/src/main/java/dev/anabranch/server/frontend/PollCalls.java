@@ -78,7 +78,7 @@ final class PollCalls {
         new PollRequest(
             resolveQueue(request.getNamespace(), request.getTaskQueue(), false),
             request.getIdentity(),
-            getCacheKey(request, context.getHeaders()),
+            getCacheKey(request, context),
             OptionalDouble.empty(),
             context.limitWaitTime(MAX_POLL_TIME));
     return awaitTask(poll, context);
@@ -155,11 +155,17 @@ final class PollCalls {
     return new QueueKey(namespaceId, taskQueue.getName(), isActivityQueue);
   }
 
-  /** The Java and Go SDKs replace a cached run when they get its full history. Others may not. */
-  private static String getCacheKey(PollWorkflowTaskQueueRequest request, CallHeaders headers) {
-    return switch (headers.clientName()) {
+  /**
+   * The Java and Go SDKs replace a cached run when they get its full history. Others may not. Older
+   * SDKs send no instance key, and users can give several workers one identity.
+   */
+  private static String getCacheKey(PollWorkflowTaskQueueRequest request, CallContext context) {
+    return switch (context.getHeaders().clientName()) {
       case "temporal-java", "temporal-go", "" -> "";
-      default -> request.getWorkerInstanceKey() + "/" + request.getIdentity();
+      default ->
+          request.getWorkerInstanceKey().isEmpty()
+              ? context.getClientAddress() + "/" + request.getIdentity()
+              : request.getWorkerInstanceKey();
     };
   }
 

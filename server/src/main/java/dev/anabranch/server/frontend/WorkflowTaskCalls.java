@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.protocol.frontend.QueryToken;
 import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.server.matching.CacheEvictions;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.matching.StartedTasks;
@@ -64,7 +65,10 @@ final class WorkflowTaskCalls {
 
   private CompletableFuture<RespondWorkflowTaskFailedResponse> failTask(
       RespondWorkflowTaskFailedRequest request, CallContext context) {
-    if (matcher.confirmEviction(request.getTaskToken())) {
+    String token = request.getTaskToken().toStringUtf8();
+    if (CacheEvictions.isEvictionToken(token)) {
+      String namespaceId = router.resolveWorkflow(request.getNamespace(), token).namespaceId();
+      matcher.getEvictions().confirmEviction(namespaceId, token);
       return completedFuture(RespondWorkflowTaskFailedResponse.getDefaultInstance());
     }
     WorkflowKey key = resolveKey(request.getNamespace(), request.getTaskToken());

@@ -1,105 +1,109 @@
 package dev.anabranch.server.matching;
 
-import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.matching.EvictionConfirmation;
 import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskHint;
 import io.micrometer.core.instrument.Counter;
-import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.SequencedMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 
 /**
  * Makes a worker drop a cached run, and then starts the run's task for that same worker. The leader
  * asks for this by returning an eviction task instead of starting the real one. Thread-safe.
  *
- * <p>The worker confirms by failing the eviction task. Older SDKs send nothing if they had not
- * cached the run, and a confirmation can reach another node, so the wait has a timeout. Silence can
- * also mean that the task was lost on its way, so only repeated silence counts as an eviction.
+ * <p>Safety: a worker gets a stamp only by a call that carries the token of an eviction task, and
+ * it makes that call only when the run has left its cache (see {@link EvictionTaskKind}). Without
+ * the stamp the leader starts nothing, so a lost task or confirmation only causes another eviction.
  */
-final class CacheEvictions {
-  private static final ByteString TOKEN_PREFIX = ByteString.copyFromUtf8("evict/");
+public final class CacheEvictions {
+  private static final String TOKEN_PREFIX = "cache-eviction/";
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration POLL_CHECK_INTERVAL = Duration.ofMillis(20);
   private static final int MAX_POLL_CHECK_COUNT = 25;
-  private static final int MAX_UNCONFIRMED_ATTEMPTS = 3;
-
-  /** A forgotten stamp costs one more eviction. */
-  private static final int MAX_STAMP_COUNT = 20_000;
 
   private final MatchingContext context;
   private final BiConsumer<PollClaim, TaskHint> taskStarter;
-  private final Map<ByteString, Eviction> unconfirmedEvictions = new ConcurrentHashMap<>();
-  private final SequencedMap<CachedWorkflow, Stamp> stamps = new LinkedHashMap<>();
+  private final EvictionLedger ledger = new EvictionLedger();
   private final Counter evictionCount;
+  private final Counter timeoutCount;
 
   CacheEvictions(MatchingContext context, BiConsumer<PollClaim, TaskHint> taskStarter) {
     this.context = context;
     this.taskStarter = taskStarter;
     this.evictionCount =
         context.runtime().getMeterRegistry().counter("anabranch.matching.evictions");
+    this.timeoutCount =
+        context.runtime().getMeterRegistry().counter("anabranch.matching.eviction.timeouts");
+    context
+        .transport()
+        .subscribe(
+            MatchingMethods.CONFIRM_EVICTION,
+            (source, confirmation) -> receiveConfirmation(confirmation));
   }
 
-  /** Returns the stamp of the worker's last eviction of {@code workflowId}, or the empty string. */
-  String getStamp(Poller poller, String workflowId) {
-    if (poller.getCacheKey().isEmpty()) {
-      return "";
-    }
-    synchronized (stamps) {
-      Stamp stamp = stamps.get(new CachedWorkflow(poller.getCacheKey(), workflowId));
-      return stamp != null && stamp.remainingAttempts() <= 0 ? stamp.value() : "";
-    }
-  }
-
-  void beginEviction(PollClaim claim, TaskHint hint, StartedTask evictionTask) {
-    ByteString token = TOKEN_PREFIX.concat(claim.getPoller().getClaimIdBytes());
-    // Concatenated protobuf messages parse as their merge.
-    ByteString tokenField =
-        PollWorkflowTaskQueueResponse.newBuilder().setTaskToken(token).build().toByteString();
-    StartedTask.Builder task =
-        evictionTask.toBuilder().setResponse(tokenField.concat(evictionTask.getResponse()));
-    unconfirmedEvictions.put(token, new Eviction(claim, hint, evictionTask.getEvictionStamp()));
-    if (claim.offerTask(task.build())) {
-      evictionCount.increment();
-      getLoop(claim).schedule(CONFIRMATION_TIMEOUT, () -> finishAttempt(token, false));
-    } else {
-      unconfirmedEvictions.remove(token);
-    }
-  }
-
-  /** Returns false if {@code token} does not belong to an eviction task. */
-  boolean confirmEviction(ByteString token) {
-    finishAttempt(token, true);
+  /** Returns whether a task token or workflow ID has the form of an eviction task's token. */
+  public static boolean isEvictionToken(String token) {
     return token.startsWith(TOKEN_PREFIX);
   }
 
-  /** Offers the task again. The leader repeats the eviction unless the stamp is now final. */
-  private void finishAttempt(ByteString token, boolean isConfirmed) {
-    Eviction eviction = unconfirmedEvictions.remove(token);
+  /** Passes a worker's reply to the node that sent the eviction task, which the token names. */
+  public void confirmEviction(String namespaceId, String token) {
+    var confirmation =
+        EvictionConfirmation.newBuilder().setNamespaceId(namespaceId).setToken(token).build();
+    for (NodeId node : context.topology().getLiveNodes()) {
+      if (token.startsWith(getTokenPrefix(node))) {
+        context.transport().send(node, MatchingMethods.CONFIRM_EVICTION, confirmation);
+      }
+    }
+  }
+
+  /** Returns the stamp of the worker's last eviction of the workflow, or the empty string. */
+  String getStamp(Poller poller, TaskHint hint) {
+    return poller.getCacheKey().isEmpty()
+        ? ""
+        : ledger.getConfirmedStamp(CachedWorkflow.fromPoller(poller, hint));
+  }
+
+  void beginEviction(PollClaim claim, TaskHint hint, StartedTask template) {
+    Poller poller = claim.getPoller();
+    String token = getTokenPrefix(context.topology().getLocalNode()) + poller.getClaimId();
+    EvictionTaskKind kind = ledger.selectKind(CachedWorkflow.fromPoller(poller, hint));
+    Eviction eviction = new Eviction(token, kind, claim, hint, template.getEvictionStamp());
+    ledger.addEviction(eviction);
+    StartedTask task =
+        template.toBuilder().setResponse(kind.buildResponse(template.getResponse(), token)).build();
+    if (claim.offerTask(task)) {
+      evictionCount.increment();
+      getLoop(claim).schedule(CONFIRMATION_TIMEOUT, () -> handleTimeout(eviction));
+    }
+  }
+
+  private static String getTokenPrefix(NodeId node) {
+    return TOKEN_PREFIX + node + "/";
+  }
+
+  private void receiveConfirmation(EvictionConfirmation confirmation) {
+    Eviction eviction =
+        ledger.confirmEviction(confirmation.getNamespaceId(), confirmation.getToken());
     if (eviction == null) {
       return;
     }
-    var workflow =
-        new CachedWorkflow(
-            eviction.claim().getPoller().getCacheKey(), eviction.hint().getWorkflowId());
-    synchronized (stamps) {
-      Stamp previous = stamps.get(workflow);
-      int remainingAttempts =
-          previous != null && previous.value().equals(eviction.stamp())
-              ? previous.remainingAttempts()
-              : MAX_UNCONFIRMED_ATTEMPTS;
-      stamps.putLast(
-          workflow, new Stamp(eviction.stamp(), isConfirmed ? 0 : remainingAttempts - 1));
-      if (stamps.size() > MAX_STAMP_COUNT) {
-        stamps.pollFirstEntry();
-      }
+    switch (eviction.kind()) {
+      case EMPTY_HISTORY -> startTask(eviction, 1);
+      // The failure of the history request evicts the run too, so it should precede the real task.
+      case HISTORY_GAP -> scheduleStart(eviction, 1);
     }
-    startTask(eviction, 1);
+  }
+
+  /** Without a stamp, the leader answers the start with another eviction task. */
+  private void handleTimeout(Eviction eviction) {
+    if (ledger.isLastUnconfirmed(eviction)) {
+      timeoutCount.increment();
+      startTask(eviction, 1);
+    }
   }
 
   /** If the worker does not poll again, the leader's next offer finds another worker. */
@@ -108,18 +112,15 @@ final class CacheEvictions {
     if (nextClaim != null) {
       taskStarter.accept(nextClaim, eviction.hint());
     } else if (checkCount < MAX_POLL_CHECK_COUNT) {
-      getLoop(eviction.claim())
-          .schedule(POLL_CHECK_INTERVAL, () -> startTask(eviction, checkCount + 1));
+      scheduleStart(eviction, checkCount + 1);
     }
+  }
+
+  private void scheduleStart(Eviction eviction, int checkCount) {
+    getLoop(eviction.claim()).schedule(POLL_CHECK_INTERVAL, () -> startTask(eviction, checkCount));
   }
 
   private EventLoop getLoop(PollClaim claim) {
     return context.getLoop(claim.getPoll().getRequest().queue());
   }
-
-  private record Eviction(PollClaim claim, TaskHint hint, String stamp) {}
-
-  private record Stamp(String value, int remainingAttempts) {}
-
-  private record CachedWorkflow(String cacheKey, String workflowId) {}
 }

@@ -60,7 +60,7 @@ final class LeaderClient {
   }
 
   void startTask(PollClaim claim, TaskHint hint) {
-    String stamp = evictions.getStamp(claim.getPoller(), hint.getWorkflowId());
+    String stamp = evictions.getStamp(claim.getPoller(), hint);
     Poller poller = claim.getPoller().toBuilder().setEvictionStamp(stamp).build();
     var request = StartTaskRequest.newBuilder().setPoller(poller).setHint(hint).build();
     WorkflowKey workflow =

@@ -1,6 +1,5 @@
 package dev.anabranch.server.matching;
 
-import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.NodeRuntime;
@@ -79,9 +78,8 @@ public final class Matcher {
     leaderClient.releaseTask(namespaceId, task);
   }
 
-  /** Takes a worker's report on a task. Returns false unless it was an eviction task. */
-  public boolean confirmEviction(ByteString taskToken) {
-    return leaderClient.getEvictions().confirmEviction(taskToken);
+  public CacheEvictions getEvictions() {
+    return leaderClient.getEvictions();
   }
 
   /** Returns an ID, unique in the deployment, under which tasks can be started. */

@@ -8,6 +8,7 @@ import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.matching.AnnounceTasksResponse;
 import dev.anabranch.protocol.matching.AssignTasksResponse;
+import dev.anabranch.protocol.matching.EvictionConfirmation;
 import dev.anabranch.protocol.matching.FetchTasksRequest;
 import dev.anabranch.protocol.matching.FindTaskRequest;
 import dev.anabranch.protocol.matching.QueueDescription;
@@ -32,6 +33,8 @@ public final class MatchingMethods {
 
   static final PeerMessageType<TaskOffer> OFFER_TASKS =
       new PeerMessageType<>("matching.offer", TrafficClass.DATA, TaskOffer.parser());
+  static final PeerMessageType<EvictionConfirmation> CONFIRM_EVICTION =
+      new PeerMessageType<>("matching.evicted", TrafficClass.DATA, EvictionConfirmation.parser());
   static final PeerMethod<FetchTasksRequest, TaskBatch> FETCH_TASKS =
       createMethod("fetch", FetchTasksRequest.parser(), TaskBatch.parser());
   static final PeerMethod<TaskBatch, AssignTasksResponse> ASSIGN_TASKS =

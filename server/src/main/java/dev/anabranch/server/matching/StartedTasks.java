@@ -24,7 +24,7 @@ public final class StartedTasks {
     return createTask(claimId, kind, response.getTaskToken(), response);
   }
 
-  /** {@code response} has no token: the node of the poll adds its own. */
+  /** {@code response} has no token and no events: the node of the poll adds them. */
   public static StartedTask forEviction(
       String claimId, String stamp, PollWorkflowTaskQueueResponse response) {
     return createTask(claimId, TaskKind.TASK_KIND_EVICTION, ByteString.EMPTY, response).toBuilder()

@@ -164,10 +164,10 @@ final class PendingQuery {
       return completedFuture(StartedTasks.NONE);
     }
     boolean isSticky = QueryTasks.isStickyWorker(update.getDecision(), run, poller);
-    StartedTask evictionTask =
-        isSticky ? null : cachePolicy.findEvictionTask(poller, update.getDecision(), run);
+    CompletableFuture<StartedTask> evictionTask =
+        isSticky ? null : cachePolicy.findEvictionTask(poller, update, run);
     if (evictionTask != null) {
-      return completedFuture(evictionTask);
+      return evictionTask;
     }
     phase = Phase.DISPATCHED;
     intervalCount = 0;

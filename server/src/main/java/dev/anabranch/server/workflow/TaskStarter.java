@@ -187,10 +187,10 @@ final class TaskStarter {
       return update.getCommit().thenApply(snapshot -> activity);
     }
     boolean isSticky = task.stickyQueue().equals(poller.getQueue().getName());
-    StartedTask evictionTask =
-        isSticky ? null : cachePolicy.findEvictionTask(poller, decision, decision.getRun());
+    CompletableFuture<StartedTask> evictionTask =
+        isSticky ? null : cachePolicy.findEvictionTask(poller, update, decision.getRun());
     return evictionTask != null
-        ? completedFuture(evictionTask)
+        ? evictionTask
         : wrapWorkflowTask(
             claimId, startWorkflowTask(update, poller.getIdentity(), claimId, isSticky));
   }

@@ -11,9 +11,11 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.partition.WorkflowUpdate;
 import io.temporal.api.history.v1.History;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +26,10 @@ import org.jspecify.annotations.Nullable;
  * branches. A site cannot know what a worker saw at another site, so every run that predates a
  * failover with possible loss is suspect.
  *
- * <p>One eviction per worker, run and failover version is enough: while a site writes under one
- * version it only extends the history that it has handed out, and no other site hands out tasks. A
- * sticky task needs none, because its worker completed the previous task under the same version.
+ * <p>A confirmed eviction holds while the site's failover version and the version of the workflow's
+ * tip stay the same: no other site hands out tasks, and the branch is only extended. The tip's
+ * version matters because a query writes nothing, so a late tail can still replace its branch. A
+ * sticky task needs no eviction, because its worker completed the previous task under this version.
  */
 final class WorkerCachePolicy {
   private final NamespaceDirectory directory;
@@ -36,11 +39,14 @@ final class WorkerCachePolicy {
   }
 
   /** Returns the eviction task that must precede a full history of {@code run}, if one must. */
-  @Nullable StartedTask findEvictionTask(Poller poller, Decision decision, RunState run) {
+  @Nullable CompletableFuture<StartedTask> findEvictionTask(
+      Poller poller, WorkflowUpdate update, RunState run) {
     if (poller.getCacheKey().isEmpty()) {
       return null;
     }
-    String stamp = run.getRunId() + "@" + decision.getFailoverVersion();
+    Decision decision = update.getDecision();
+    long tipVersion = decision.getState().getTipId().getFailoverVersion();
+    String stamp = run.getRunId() + "@" + decision.getFailoverVersion() + "/" + tipVersion;
     NamespaceRecord namespace = directory.findById(decision.getContext().namespaceId());
     List<FailoverRecord> failovers = namespace == null ? List.of() : namespace.getFailoversList();
     if (stamp.equals(poller.getEvictionStamp())
@@ -48,8 +54,6 @@ final class WorkerCachePolicy {
             failovers, getEarliestVersion(run, failovers), decision.getFailoverVersion())) {
       return null;
     }
-    // Core evicts the run and fails the task when it has neither events nor a query. It does so
-    // before it runs any workflow code.
     PollWorkflowTaskQueueResponse.Builder task =
         PollWorkflowTaskQueueResponse.newBuilder()
             .setWorkflowExecution(Runs.toExecution(decision.getWorkflowId(), run.getRunId()))
@@ -57,7 +61,10 @@ final class WorkerCachePolicy {
             .setWorkflowExecutionTaskQueue(run.getStart().getTaskQueue())
             .setAttempt(1)
             .setHistory(History.getDefaultInstance());
-    return StartedTasks.forEviction(poller.getClaimId(), stamp, task.build());
+    // The stamp must not name a tip that fails to commit.
+    return update
+        .getCommit()
+        .thenApply(snapshot -> StartedTasks.forEviction(poller.getClaimId(), stamp, task.build()));
   }
 
   /**

@@ -69,7 +69,7 @@ final class WorkerPool {
   private void startWorker(SimulatedSite site, String namespace) {
     WorkerOptions options =
         new WorkerOptions(
-            random.nextBoolean() ? WorkerOptions.Sdk.JAVA : WorkerOptions.Sdk.CORE,
+            WeightedChoice.drawUniformly(random, List.of(WorkerOptions.Sdk.values())),
             random.nextInt(1, 3),
             WeightedChoice.drawUniformly(random, List.of(0, 2, 100, 100)),
             random.nextBoolean());

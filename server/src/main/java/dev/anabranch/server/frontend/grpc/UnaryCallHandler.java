@@ -12,6 +12,7 @@ import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import io.grpc.Context;
 import io.grpc.Deadline;
+import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -19,6 +20,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.protobuf.StatusProto;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -69,7 +71,9 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
       ServerCall<RequestFrame, ByteString> call, Metadata metadata) {
     // grpc-java buffers data that nobody has requested, and no tracer sees it.
     call.request(Integer.MAX_VALUE);
-    return new CallListener(call, new CallContext(clock, getTimeout(), parseHeaders(metadata)));
+    SocketAddress clientAddress = call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
+    return new CallListener(
+        call, new CallContext(clock, getTimeout(), parseHeaders(metadata), clientAddress));
   }
 
   private static Duration getTimeout() {

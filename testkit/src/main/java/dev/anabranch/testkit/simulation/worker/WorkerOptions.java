@@ -18,7 +18,9 @@ public record WorkerOptions(Sdk sdk, int pollerCount, int cacheSize, boolean isE
     /** A history from event 1 replaces the cached run. */
     JAVA("temporal-java"),
     /** Keeps the cached run and skips the event IDs that it has seen, as TypeScript's SDK does. */
-    CORE("temporal-typescript");
+    CORE("temporal-typescript"),
+    /** Like {@link #CORE}, but does not report the failure to load a run that it has not cached. */
+    OLD_CORE("temporal-python");
 
     private final String clientName;
 

@@ -101,12 +101,14 @@ final class WorkflowExecutor {
   private void loadRun(PollWorkflowTaskQueueResponse task, Runnable releaseRun) {
     ScriptedRun cachedRun = cachedRuns.remove(getRunId(task));
     List<HistoryEvent> firstPage = task.getHistory().getEventsList();
+    boolean ignoresLoadFailure = cachedRun == null && options.sdk() == WorkerOptions.Sdk.OLD_CORE;
+    Runnable failLoad = ignoresLoadFailure ? releaseRun : () -> failTask(task, releaseRun);
     if (firstPage.isEmpty() && !task.hasQuery()) {
-      failTask(task, releaseRun);
+      failLoad.run();
       return;
     }
     boolean isFullHistory = !firstPage.isEmpty() && firstPage.getFirst().getEventId() == 1;
-    boolean usesCache = !isFullHistory || options.sdk() == WorkerOptions.Sdk.CORE;
+    boolean usesCache = !isFullHistory || options.sdk() != WorkerOptions.Sdk.JAVA;
     ScriptedRun run =
         cachedRun != null && usesCache
             ? cachedRun
@@ -126,7 +128,7 @@ final class WorkflowExecutor {
                 completeTask(task, run, releaseRun);
               }
             },
-            _ -> failTask(task, releaseRun));
+            _ -> failLoad.run());
   }
 
   private CompletableFuture<List<HistoryEvent>> readEvents(
@@ -246,7 +248,7 @@ final class WorkflowExecutor {
               .setErrorMessage(message)
               .build();
       channel.callWithRetries(WorkflowServiceGrpc.getRespondQueryTaskCompletedMethod(), request);
-    } else if (task.getAttempt() <= 1 || options.sdk() == WorkerOptions.Sdk.CORE) {
+    } else if (task.getAttempt() <= 1 || options.sdk() != WorkerOptions.Sdk.JAVA) {
       var request =
           RespondWorkflowTaskFailedRequest.newBuilder()
               .setNamespace(context.getNamespace())

@@ -279,6 +279,30 @@ class TaskCasesTest extends ThreeSiteFixture {
     finishScenario();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"CORE", "OLD_CORE"})
+  void movedWorkersGetNoTaskUntilTheyConfirmAnEviction(WorkerOptions.Sdk sdk) {
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    WorkerOptions options = new WorkerOptions(sdk, 2, 100, false);
+    List<SimulatedWorker> workers = List.of(east.startWorker(options), east.startWorker(options));
+    String stranded = sendSignal(east, "stranded");
+    assertThat(east.getClient().queryWorkflow(WORKFLOW_ID)).isEqualTo(stranded);
+    central.getClient().failOverByForce();
+    String rival = sendSignal(central, "rival");
+    int transitionCount = scenario.getLedger().getTransitionCount();
+
+    central.getBalancer().setResponseLossProbability(1);
+    workers.forEach(worker -> worker.moveToSite(central.getBalancer()));
+    scenario.runFor(Duration.ofSeconds(30));
+    assertThat(central.getCounterTotal("anabranch.matching.evictions")).isGreaterThan(10);
+    assertThat(scenario.getLedger().getTransitionCount()).isEqualTo(transitionCount);
+
+    central.getBalancer().setResponseLossProbability(0);
+    assertThat(central.getClient().queryWorkflow(WORKFLOW_ID)).isEqualTo(rival);
+    finishScenario();
+  }
+
   /** Holds east's replication, saves {@code stepCount} steps there, and returns their results. */
   private List<String> runStrandedSteps(int stepCount) {
     east.holdReplication();

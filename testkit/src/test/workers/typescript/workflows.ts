@@ -1,6 +1,15 @@
-import { condition, defineQuery, defineSignal, proxyLocalActivities, setHandler, workflowInfo } from '@temporalio/workflow';
+import {
+  condition,
+  defineQuery,
+  defineSignal,
+  proxyLocalActivities,
+  setHandler,
+  workflowInfo,
+} from '@temporalio/workflow';
 
-const { printText } = proxyLocalActivities<{ printText(workflowId: string, text: string): Promise<void> }>({
+const { printText } = proxyLocalActivities<{
+  printText(workflowId: string, text: string): Promise<void>;
+}>({
   startToCloseTimeout: '10s',
 });
 
