@@ -2,6 +2,7 @@ package dev.anabranch.cluster.consensus;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.raft.GroupMembers;
 import dev.anabranch.cluster.consensus.raft.RaftContext;
 import dev.anabranch.cluster.consensus.raft.RaftReplica;
@@ -9,6 +10,7 @@ import dev.anabranch.cluster.consensus.raft.ReplicatedLog;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.storage.StorageCorruptionException;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.consensus.EntryId;
 import dev.anabranch.protocol.consensus.HardState;
 import dev.anabranch.protocol.consensus.LogEntry;
@@ -16,6 +18,7 @@ import dev.anabranch.protocol.consensus.RaftMessage;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -219,7 +222,7 @@ final class Replica {
   <T> CompletableFuture<T> runQuery(Function<ReplicaRows, T> query) {
     return CompletableFuture.supplyAsync(
             () -> query.apply(rows), host.runtime().getBackgroundExecutor())
-        .whenCompleteAsync((_, failure) -> haltIfCorrupt(failure), getLoop());
+        .handleAsync(this::finishQuery, getLoop());
   }
 
   /** Ends recovery if the replica counted in run {@code runId} and has lost nothing since. */
@@ -296,9 +299,16 @@ final class Replica {
     }
   }
 
-  private void haltIfCorrupt(@Nullable Throwable failure) {
-    if (failure != null && failure.getCause() instanceof StorageCorruptionException corruption) {
-      host.runtime().halt("the store is corrupt", corruption);
+  private <T> T finishQuery(T result, @Nullable Throwable failure) {
+    if (failure == null) {
+      return result;
     }
+    if (failure.getCause() instanceof StorageCorruptionException corruption) {
+      host.runtime().halt("the store is corrupt", corruption);
+      throw new ApiException(Code.UNAVAILABLE, "this node's store is corrupt");
+    }
+    throw failure instanceof CompletionException wrapped
+        ? wrapped
+        : new CompletionException(failure);
   }
 }

@@ -68,7 +68,7 @@ public final class RocksStore implements KeyValueStore, MeterBinder {
    * then recover as from a lost disk.
    */
   public static RocksStore open(Path path, long memoryBudgetBytes) throws IOException {
-    StoreDirectory directory = new StoreDirectory(path);
+    StoreDirectory directory = new StoreDirectory(path.toAbsolutePath());
     FileDisk.createDirectories(path);
     // By default each process extracts 17 MB to a new temporary file, which SIGKILL leaves behind.
     NativeLibraryLoader.getInstance().loadLibrary(path.toString());
@@ -233,7 +233,7 @@ public final class RocksStore implements KeyValueStore, MeterBinder {
       }
       database.close();
     } catch (RocksDBException exception) {
-      if (!StoreDirectory.isCorruption(exception)) {
+      if (!directory.isCorruption(exception)) {
         throw exception;
       }
     }

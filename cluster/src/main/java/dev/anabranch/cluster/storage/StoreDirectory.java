@@ -5,22 +5,39 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The directory of a {@link RocksStore}, and the marker file that records corruption in it. */
+/**
+ * The absolute directory of a {@link RocksStore}, and the marker file that records corruption in
+ * it.
+ */
 record StoreDirectory(Path path) {
   private static final Logger logger = LoggerFactory.getLogger(StoreDirectory.class);
   private static final String MARKER_FILE_NAME = "CORRUPT";
 
-  /** Returns whether {@code exception} reports a failed checksum or a missing file. */
-  static boolean isCorruption(RocksDBException exception) {
+  /** RocksDB reports these as I/O errors, which only their text tells from others. */
+  private static final Pattern UNREADABLE_FILE =
+      Pattern.compile(
+          "While [^/]*read[^/]*(?<directory>/.*)/(\\d+\\.sst|MANIFEST-\\d+):"
+              + " (No such file or directory|Input/output error)");
+
+  /**
+   * Returns whether {@code exception} reports a failed checksum, or a table or manifest of this
+   * store that is missing or unreadable.
+   */
+  boolean isCorruption(RocksDBException exception) {
     Status status = exception.getStatus();
-    return status != null
-        && (status.getCode() == Status.Code.Corruption
-            || String.valueOf(status.getState()).contains("No such file or directory"));
+    if (status == null) {
+      return false;
+    }
+    Matcher matcher = UNREADABLE_FILE.matcher(String.valueOf(status.getState()));
+    return status.getCode() == Status.Code.Corruption
+        || (matcher.find() && Path.of(matcher.group("directory")).equals(path));
   }
 
   boolean isMarkedCorrupt() {

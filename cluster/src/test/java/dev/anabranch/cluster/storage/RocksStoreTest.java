@@ -97,6 +97,20 @@ final class RocksStoreTest {
   }
 
   @Test
+  void missingDirectoryOutsideTheStoreIsNoCorruption() throws IOException {
+    try (RocksStore store = RocksStore.open(directory, MEMORY_BYTES)) {
+      store.write(writer -> writer.put(KEY, KEY));
+      Path target = directory.resolveSibling("missing").resolve("backup");
+      assertThatThrownBy(() -> store.createCheckpoint(target))
+          .isInstanceOf(UncheckedIOException.class);
+    }
+
+    try (RocksStore store = RocksStore.open(directory, MEMORY_BYTES)) {
+      assertThat(store.get(KEY)).isEqualTo(KEY);
+    }
+  }
+
+  @Test
   void refusesSecondOpenAndUseAfterClose() throws IOException {
     RocksStore store = RocksStore.open(directory, MEMORY_BYTES);
     KeyValueStore.Snapshot snapshot = store.openSnapshot();

@@ -1,6 +1,5 @@
 package dev.anabranch.server.node;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.anabranch.server.config.ConfigException;
 import dev.anabranch.server.config.ConfigFile;
 import dev.anabranch.server.config.NodeConfig;
@@ -8,18 +7,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs a server until the process is terminated. Launchers use {@link #main}, which starts faster
  * than the {@code anabranch server} command and takes the same options.
  */
 public final class ServerMain {
-  private static final Logger LOG = LoggerFactory.getLogger(ServerMain.class);
   private static final List<String> SWITCHES =
       List.of("--restored", "--insecure", "--all-sites-lost");
 
@@ -54,11 +49,7 @@ public final class ServerMain {
       NodeConfig config, ServerOptions options, Consumer<ServerProcess> readinessListener)
       throws IOException {
     ProcessLogging.configureLogging(config);
-    ServerProcess server = ServerProcess.start(config, options);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "shutdown"));
-    server.getReadiness().join();
-    readinessListener.accept(server);
-    Uninterruptibles.awaitUninterruptibly(new CountDownLatch(1));
+    new ServerSupervisor(config, options).runServers(readinessListener);
   }
 
   private static @Nullable Path removePathOption(List<String> arguments, String name) {
@@ -68,14 +59,5 @@ public final class ServerMain {
     }
     arguments.remove(index);
     return Path.of(arguments.remove(index));
-  }
-
-  private static void stopServer(ServerProcess server) {
-    try {
-      server.close();
-      Runtime.getRuntime().halt(0);
-    } catch (IOException e) {
-      LOG.error("The node did not stop cleanly", e);
-    }
   }
 }

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,18 +44,22 @@ import org.slf4j.LoggerFactory;
 public final class ServerProcess implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(ServerProcess.class);
   private static final Duration READINESS_INTERVAL = Duration.ofMillis(50);
-  private static final int HALT_EXIT_CODE = 70;
 
   private final NodeConfig config;
   private final Closer resources;
   private final ThreadedRuntime runtime;
+  private final TcpPeerNetwork network;
   private final Node node;
   private final GrpcListener grpcListener;
   private final HttpListener httpListener;
   private final CompletableFuture<Void> readiness = new CompletableFuture<>();
 
   /** {@code resources} closes in reverse order: sockets, threads, log, store, directory. */
-  private ServerProcess(NodeConfig config, ServerOptions options, Closer resources)
+  private ServerProcess(
+      NodeConfig config,
+      ServerOptions options,
+      BiConsumer<String, Throwable> haltHandler,
+      Closer resources)
       throws IOException {
     this.config = config;
     this.resources = resources;
@@ -69,10 +74,9 @@ public final class ServerProcess implements Closeable {
     store.bindTo(registry);
     Closer nodeFiles = resources.register(Closer.create());
     runtime =
-        ThreadedRuntime.start(
-            createRuntimeSettings(config.resources()), registry, ServerProcess::haltProcess);
+        ThreadedRuntime.start(createRuntimeSettings(config.resources()), registry, haltHandler);
     resources.register(runtime::close);
-    TcpPeerNetwork network =
+    network =
         new TcpPeerNetwork(
             createTcpOptions(config, security),
             getThreadCount(config.resources().networkThreads(), 4, 4),
@@ -101,9 +105,16 @@ public final class ServerProcess implements Closeable {
 
   /** Returns once the node listens. It becomes ready later; see {@link #getReadiness}. */
   public static ServerProcess start(NodeConfig config, ServerOptions options) throws IOException {
+    return start(config, options, ServerSupervisor::haltProcess);
+  }
+
+  /** {@code haltHandler} is called once the node has stopped running tasks after a fatal error. */
+  static ServerProcess start(
+      NodeConfig config, ServerOptions options, BiConsumer<String, Throwable> haltHandler)
+      throws IOException {
     Closer resources = Closer.create();
     try {
-      return new ServerProcess(config, options, resources);
+      return new ServerProcess(config, options, haltHandler, resources);
     } catch (IOException | RuntimeException e) {
       resources.close();
       throw e;
@@ -146,6 +157,12 @@ public final class ServerProcess implements Closeable {
 
     resources.close();
     LOG.info("Node {} has stopped", config.getNodeId());
+  }
+
+  /** Closes a halted node. Peers are disconnected first, so that they elect new leaders at once. */
+  void closeWithoutHandover() throws IOException {
+    network.close();
+    resources.close();
   }
 
   private void checkReadiness() {
@@ -198,11 +215,6 @@ public final class ServerProcess implements Closeable {
     var files = new BackupFiles(FileDisk.openReadOnly(options.backupDirectory()));
     return consensus.withInitialState(
         RestoreSource.openBackup(files, config, options.allSitesLost()));
-  }
-
-  private static void haltProcess(String reason, Throwable cause) {
-    LOG.error("Halting: {}", reason, cause);
-    Runtime.getRuntime().halt(HALT_EXIT_CODE);
   }
 
   private static PrometheusMeterRegistry createMeterRegistry(NodeConfig config) {

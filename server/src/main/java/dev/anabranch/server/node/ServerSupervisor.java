@@ -1,0 +1,139 @@
+package dev.anabranch.server.node;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.anabranch.cluster.storage.StorageCorruptionException;
+import dev.anabranch.cluster.wal.CorruptLogException;
+import dev.anabranch.server.config.NodeConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the {@link ServerProcess} of this JVM, and starts it again after it has met corrupt data.
+ *
+ * <p>A halted node runs no further task. Everything that it holds is closed, as by a crash, and the
+ * next one recovers from the disk alone: it sets the corrupt data aside, and neither votes nor
+ * answers until peers have repaired it. Any other halt ends the JVM, because after a failed sync
+ * only the operator can tell whether the disk works.
+ */
+final class ServerSupervisor {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerSupervisor.class);
+  private static final int HALT_EXIT_CODE = 70;
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A disk that needs more repairs than this within {@link #REPAIR_WINDOW} is failing. */
+  private static final int MAX_REPAIR_COUNT = 3;
+
+  private static final Duration REPAIR_WINDOW = Duration.ofDays(1);
+
+  private final NodeConfig config;
+  private final ServerOptions options;
+  private final Deque<Long> repairNanos = new ArrayDeque<>();
+  private volatile @Nullable ServerProcess runningServer;
+
+  ServerSupervisor(NodeConfig config, ServerOptions options) {
+    this.config = config;
+    this.options = options;
+  }
+
+  /** Does not return. Throws if the node cannot start. */
+  void runServers(Consumer<ServerProcess> readinessListener) throws IOException {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::stopServer, "shutdown"));
+    while (true) {
+      try {
+        runUntilCorruption(readinessListener);
+      } catch (StorageCorruptionException corruption) {
+        LOG.error("The store is corrupt", corruption);
+      }
+      countRepair();
+      LOG.warn("Restarting node {} to repair its data from peers", config.getNodeId());
+    }
+  }
+
+  /** Ends the JVM without shutdown hooks, which would hand over work from untrusted state. */
+  static void haltProcess(String reason, Throwable cause) {
+    LOG.error("Halting: {}", reason, cause);
+    Runtime.getRuntime().halt(HALT_EXIT_CODE);
+  }
+
+  private void runUntilCorruption(Consumer<ServerProcess> readinessListener) throws IOException {
+    CompletableFuture<Void> corruption = new CompletableFuture<>();
+    ServerProcess server =
+        ServerProcess.start(
+            config,
+            options,
+            (reason, cause) -> {
+              if (isCorruption(cause)) {
+                corruption.complete(null);
+              } else {
+                haltProcess(reason, cause);
+              }
+            });
+    runningServer = server;
+    CompletableFuture.anyOf(server.getReadiness(), corruption).join();
+    if (!corruption.isDone()) {
+      readinessListener.accept(server);
+    }
+    corruption.join();
+    runningServer = null;
+    closeHaltedServer(server);
+  }
+
+  private static void closeHaltedServer(ServerProcess server) {
+    FutureTask<Void> closing =
+        new FutureTask<>(
+            () -> {
+              server.closeWithoutHandover();
+              return null;
+            });
+    Thread.ofPlatform().name("close").daemon().start(closing);
+    try {
+      Uninterruptibles.getUninterruptibly(closing, CLOSE_TIMEOUT);
+    } catch (ExecutionException | TimeoutException failure) {
+      haltProcess("cannot close the halted node", failure);
+    }
+  }
+
+  private void countRepair() {
+    long nowNanos = System.nanoTime();
+    repairNanos.removeIf(nanos -> nowNanos - nanos > REPAIR_WINDOW.toNanos());
+    repairNanos.add(nowNanos);
+    if (repairNanos.size() > MAX_REPAIR_COUNT) {
+      String message =
+          "data was corrupt %d times in %d hours"
+              .formatted(repairNanos.size(), REPAIR_WINDOW.toHours());
+      haltProcess("the disk is failing", new StorageCorruptionException(message));
+    }
+  }
+
+  private static boolean isCorruption(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(
+            cause ->
+                cause instanceof StorageCorruptionException
+                    || cause instanceof CorruptLogException);
+  }
+
+  private void stopServer() {
+    ServerProcess server = runningServer;
+    if (server == null) {
+      return;
+    }
+    try {
+      server.close();
+      Runtime.getRuntime().halt(0);
+    } catch (IOException e) {
+      LOG.error("The node did not stop cleanly", e);
+    }
+  }
+}
