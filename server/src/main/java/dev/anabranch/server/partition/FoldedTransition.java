@@ -2,7 +2,7 @@ package dev.anabranch.server.partition;
 
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
-import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.replication.SerializedTransition;
 import java.util.List;
 
 /**
@@ -12,7 +12,7 @@ import java.util.List;
  * @param deletedRuns the final state of each run that it deletes and that was not current
  */
 public record FoldedTransition(
-    Transition transition,
+    SerializedTransition transition,
     WorkflowState state,
     List<RunState> supersededRuns,
     List<RunState> deletedRuns) {}

@@ -11,7 +11,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.replication.SerializedTransition;
 import dev.anabranch.server.replication.WriteGate;
 import dev.anabranch.server.visibility.SearchAttributeTypes;
 import java.util.ArrayList;
@@ -152,7 +152,7 @@ public final class UpdatePipeline {
     Decision decision = update.getDecision();
     CompletableFuture<Void> commit;
     if (decision.hasRecords()) {
-      Transition transition = decision.toTransition();
+      var transition = SerializedTransition.serializeMessage(decision.toTransition());
       List<RunState> supersededRuns = decision.getSupersededRuns();
       gate.appendTransition(namespaceId, transition);
       writer.appendTransition(

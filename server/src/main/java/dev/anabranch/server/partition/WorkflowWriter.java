@@ -15,6 +15,7 @@ import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.StateChange.Cause;
 import dev.anabranch.server.partition.StateChange.RunChange;
+import dev.anabranch.server.replication.SerializedTransition;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -77,10 +78,10 @@ public final class WorkflowWriter {
 
   /** Stages a transition whose parent is the winning tip, and makes its fold the state. */
   public void appendTransition(WorkflowEntry entry, FoldedTransition folded, Cause cause) {
-    Transition transition = folded.transition();
+    Transition transition = folded.transition().message();
     WorkflowState before = entry.getState();
     WorkflowState after = folded.state();
-    writeTransition(entry, transition);
+    writeTransition(entry, folded.transition());
     List<String> deletedRunIds = Transitions.getDeletedRunIds(transition);
     writeRunRecords(
         entry,
@@ -91,7 +92,7 @@ public final class WorkflowWriter {
         cause == Cause.DECISION
             ? entry.getRecentEvents().addTransition(transition, after.getRun())
             : RecentEvents.EMPTY);
-    entry.addFoldedBytes(transition.getSerializedSize());
+    entry.addFoldedBytes(folded.transition().bytes().length);
     writeCheckpointIfDue(entry);
     boolean startsSegment =
         transition.getId().getFailoverVersion() != transition.getParentId().getFailoverVersion();
@@ -107,7 +108,7 @@ public final class WorkflowWriter {
   }
 
   /** Stages a transition of any branch without applying it. */
-  public void storeTransition(WorkflowEntry entry, Transition transition) {
+  public void storeTransition(WorkflowEntry entry, SerializedTransition transition) {
     writeTransition(entry, transition);
     writeHead(entry);
   }
@@ -171,20 +172,21 @@ public final class WorkflowWriter {
     entry.setLastCommit(session.awaitCommit());
   }
 
-  private void writeTransition(WorkflowEntry entry, Transition transition) {
+  private void writeTransition(WorkflowEntry entry, SerializedTransition serialized) {
+    Transition transition = serialized.message();
     entry.setTree(entry.getTree().addTransition(transition.getId(), transition.getParentId()));
     if (entry.getHead().getSealed()) {
       entry.getHead().setSealed(false);
       markHeadChanged(entry);
     }
-    writeTransitionRows(entry, transition);
+    writeTransitionRows(entry, serialized);
   }
 
-  /** Stages the rows of {@code transition}, and leaves the tree as it is. */
-  public void writeTransitionRows(WorkflowEntry entry, Transition transition) {
+  /** Stages the rows of a transition, and leaves the tree as it is. */
+  public void writeTransitionRows(WorkflowEntry entry, SerializedTransition serialized) {
+    Transition transition = serialized.message();
     session.put(
-        WorkflowRows.getTransitionKey(entry.getKey(), transition.getId()),
-        transition.toByteArray());
+        WorkflowRows.getTransitionKey(entry.getKey(), transition.getId()), serialized.bytes());
     if (!entry.isPinned()) {
       entry.getStagedInputs().removeCommittedRows();
     }

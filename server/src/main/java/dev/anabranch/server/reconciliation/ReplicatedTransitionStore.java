@@ -25,6 +25,7 @@ import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowRows;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.WorkflowWriter;
+import dev.anabranch.server.replication.SerializedTransition;
 import dev.anabranch.server.replication.TransitionSink;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +69,9 @@ final class ReplicatedTransitionStore implements TransitionSink {
   }
 
   @Override
-  public StoreResult storeReplicatedTransition(String namespaceId, Transition transition) {
+  public StoreResult storeReplicatedTransition(
+      String namespaceId, SerializedTransition serialized) {
+    Transition transition = serialized.message();
     if (unpacedCost >= CATCH_UP_BATCH_COST) {
       CompletableFuture<Void> permit = store.getPacer().acquirePermit(unpacedCost);
       unpacedCost = 0;
@@ -85,13 +88,13 @@ final class ReplicatedTransitionStore implements TransitionSink {
     }
     StoreResult result =
         transition.getPurgedHistory().isEmpty()
-            ? storeInTree(entry, transition)
+            ? storeInTree(entry, serialized)
             : storePurgeBoundary(entry, transition);
     if (result instanceof StoreResult.Stored) {
       metrics.replicatedTransitions().increment();
       long ageMillis = store.getContext().getWallClockMillis() - transition.getTimestampMillis();
       if (ageMillis > CATCH_UP_AGE_MILLIS) {
-        unpacedCost += BackgroundPacer.getCost(1, transition.getSerializedSize());
+        unpacedCost += BackgroundPacer.getCost(1, serialized.bytes().length);
       }
     }
     return result;
@@ -102,26 +105,28 @@ final class ReplicatedTransitionStore implements TransitionSink {
     return NamespaceExport.readPage(store, namespaceId, cursor);
   }
 
-  private StoreResult storeInTree(WorkflowEntry entry, Transition transition) {
+  private StoreResult storeInTree(WorkflowEntry entry, SerializedTransition serialized) {
+    Transition transition = serialized.message();
     return switch (entry.getTree().getPlacement(transition.getId(), transition.getParentId())) {
       case DUPLICATE -> STORED;
       case MISSING_PARENT -> {
         if (entry.getHead().getTreeInvalid()) {
-          yield storeOutsideTree(entry, transition);
+          yield storeOutsideTree(entry, serialized);
         }
         metrics.missingParents().increment();
         yield new StoreResult.ParentMissing();
       }
-      case INVALID -> storeOutsideTree(entry, transition);
-      case EXTENDS_WINNER -> extendWinner(entry, transition);
-      case REPLACES_WINNER -> replaceWinner(entry, transition);
-      case EXTENDS_LOSER -> extendLoser(entry, transition);
+      case INVALID -> storeOutsideTree(entry, serialized);
+      case EXTENDS_WINNER -> extendWinner(entry, serialized);
+      case REPLACES_WINNER -> replaceWinner(entry, serialized);
+      case EXTENDS_LOSER -> extendLoser(entry, serialized);
     };
   }
 
-  private StoreResult extendWinner(WorkflowEntry entry, Transition transition) {
+  private StoreResult extendWinner(WorkflowEntry entry, SerializedTransition serialized) {
+    Transition transition = serialized.message();
     if (entry.isRebuilding()) {
-      writer.storeTransition(entry, transition);
+      writer.storeTransition(entry, serialized);
       reconciler.trackUnfoldedTransition(entry, transition);
       return STORED;
     }
@@ -142,14 +147,14 @@ final class ReplicatedTransitionStore implements TransitionSink {
       state = TransitionApplier.apply(entry.getState(), transition, supersededRuns::add);
     } catch (RuntimeException e) {
       // The rebuild meets the same failure, reports it and quarantines the workflow.
-      writer.storeTransition(entry, transition);
+      writer.storeTransition(entry, serialized);
       reconciler.requireRebuild(entry);
       return STORED;
     }
     boolean hadSalvageableActivity = entry.hasSalvageableActivity();
     writer.appendTransition(
         entry,
-        new FoldedTransition(transition, state, supersededRuns, deletedRuns),
+        new FoldedTransition(serialized, state, supersededRuns, deletedRuns),
         StateChange.Cause.REPLICATION);
     if (entry.getHead().getReconciling()
         && ((hadSalvageableActivity && !entry.hasSalvageableActivity())
@@ -160,7 +165,8 @@ final class ReplicatedTransitionStore implements TransitionSink {
     return STORED;
   }
 
-  private StoreResult replaceWinner(WorkflowEntry entry, Transition transition) {
+  private StoreResult replaceWinner(WorkflowEntry entry, SerializedTransition serialized) {
+    Transition transition = serialized.message();
     CompletableFuture<LostWork> read =
         readLostWork(entry, transition, entry.getTree().getBranch(transition.getParentId()));
     if (read.state() != CompletableFuture.State.SUCCESS) {
@@ -168,7 +174,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
     }
     preparedReads.removeRead(entry, transition);
     TransitionId oldTipId = entry.getTree().getWinningTipId();
-    writer.storeTransition(entry, transition);
+    writer.storeTransition(entry, serialized);
     switchBranch(entry, oldTipId, read.resultNow());
     return STORED;
   }
@@ -204,16 +210,19 @@ final class ReplicatedTransitionStore implements TransitionSink {
         .forEach(
             input -> writer.writeInputOccurrence(entry, input.getInputId(), input.getOccurrence()));
     writer.writeCheckpoint(entry.getKey(), purged.getState());
-    writer.writeTransitionRows(entry, transition.toBuilder().clearPurgedHistory().build());
+    writer.writeTransitionRows(
+        entry,
+        SerializedTransition.serializeMessage(transition.toBuilder().clearPurgedHistory().build()));
     writer.requestPurge(entry.getKey(), id);
     switchBranch(entry, oldTipId, read.resultNow());
     return STORED;
   }
 
-  private StoreResult extendLoser(WorkflowEntry entry, Transition transition) {
+  private StoreResult extendLoser(WorkflowEntry entry, SerializedTransition serialized) {
+    Transition transition = serialized.message();
     LostWork work = new LostWork();
     work.addTransition(transition);
-    writer.storeTransition(entry, transition);
+    writer.storeTransition(entry, serialized);
     storeLostWork(entry, work);
     rollbackLog.recordStrandedTransition(entry, transition);
     if (!work.getInputs().isEmpty() || !work.getSteps().isEmpty()) {
@@ -226,8 +235,9 @@ final class ReplicatedTransitionStore implements TransitionSink {
     return STORED;
   }
 
-  private StoreResult storeOutsideTree(WorkflowEntry entry, Transition transition) {
-    writer.writeTransitionRows(entry, transition);
+  private StoreResult storeOutsideTree(WorkflowEntry entry, SerializedTransition serialized) {
+    Transition transition = serialized.message();
+    writer.writeTransitionRows(entry, serialized);
     if (!entry.getHead().getTreeInvalid()) {
       entry.getHead().setTreeInvalid(true);
       reconciler.quarantineWorkflow(

@@ -1,5 +1,6 @@
 package dev.anabranch.server.replication;
 
+import com.google.common.collect.Lists;
 import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -93,7 +94,8 @@ final class LogReceiver {
       return;
     }
     received.isParsed = true;
-    sink.prefetchWorkflows(log.getNamespaceId(), received.transitions);
+    sink.prefetchWorkflows(
+        log.getNamespaceId(), Lists.transform(received.transitions, SerializedTransition::message));
   }
 
   private void storeEntry(ReceivedSegment received, int index) {
@@ -102,9 +104,9 @@ final class LogReceiver {
       log.appendActivation(entry);
       return;
     }
-    Transition transition = received.getTransition(index);
+    SerializedTransition transition = received.getTransition(index);
     switch (sink.storeReplicatedTransition(log.getNamespaceId(), transition)) {
-      case TransitionSink.StoreResult.Stored _ -> log.appendTransition(entry, transition);
+      case TransitionSink.StoreResult.Stored _ -> log.appendTransition(entry, transition.message());
       case TransitionSink.StoreResult.ParentMissing _ -> finishSegment(received, true);
       case TransitionSink.StoreResult.Deferred(CompletableFuture<?> ready) -> {
         isDeferred = true;
@@ -133,13 +135,13 @@ final class LogReceiver {
   }
 
   /** The first entry of a log is its activation, and every other one is a transition. */
-  private List<Transition> parseTransitions(LogSegment segment) {
-    List<Transition> transitions = new ArrayList<>(segment.getEntriesCount());
+  private List<SerializedTransition> parseTransitions(LogSegment segment) {
+    List<SerializedTransition> transitions = new ArrayList<>(segment.getEntriesCount());
     long sequence = OriginLog.getFirstSequence(segment);
     for (LogEntry entry : segment.getEntriesList()) {
       if (sequence > 1 || !entry.hasActivation()) {
-        Transition transition =
-            MessageCodec.parseMessage(Transition.parser(), entry.getTransition());
+        byte[] bytes = entry.getTransition().toByteArray();
+        Transition transition = MessageCodec.parseMessage(Transition.parser(), bytes);
         TransitionId id = transition.getId();
         if (sequence <= 1
             || id.getFailoverVersion() != log.getVersion()
@@ -148,7 +150,7 @@ final class LogReceiver {
               "entry %d of version %d has another ID or kind"
                   .formatted(sequence, log.getVersion()));
         }
-        transitions.add(transition);
+        transitions.add(new SerializedTransition(transition, bytes));
       }
       sequence++;
     }
@@ -159,7 +161,7 @@ final class LogReceiver {
   private static final class ReceivedSegment {
     private final LogSegment segment;
     private final CompletableFuture<ShipResponse.Builder> outcome = new CompletableFuture<>();
-    private List<Transition> transitions = List.of();
+    private List<SerializedTransition> transitions = List.of();
     private boolean isParsed;
 
     ReceivedSegment(LogSegment segment) {
@@ -170,7 +172,7 @@ final class LogReceiver {
       return OriginLog.getFirstSequence(segment);
     }
 
-    Transition getTransition(int entryIndex) {
+    SerializedTransition getTransition(int entryIndex) {
       int activationCount = segment.getEntriesCount() - transitions.size();
       return transitions.get(entryIndex - activationCount);
     }

@@ -2,6 +2,7 @@ package dev.anabranch.server.replication;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -9,7 +10,6 @@ import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.LogEntry;
-import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.failover.Authority;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import java.time.Duration;
@@ -76,8 +76,8 @@ final class PartitionWriteGate implements WriteGate {
   }
 
   @Override
-  public void appendTransition(String namespaceId, Transition transition) {
-    TransitionId id = transition.getId();
+  public void appendTransition(String namespaceId, SerializedTransition transition) {
+    TransitionId id = transition.message().getId();
     OriginLog log = logs.findLatestLog(namespaceId);
     checkState(
         log != null
@@ -88,9 +88,9 @@ final class PartitionWriteGate implements WriteGate {
     LogEntry entry =
         LogEntry.newBuilder()
             .setTimestampMillis(log.getNextTimestampMillis())
-            .setTransition(transition.toByteString())
+            .setTransition(UnsafeByteOperations.unsafeWrap(transition.bytes()))
             .build();
-    log.appendTransition(entry, transition);
+    log.appendTransition(entry, transition.message());
   }
 
   @Override

@@ -50,7 +50,8 @@ final class SeedReceiver {
       int startIndex, String namespaceId, SeedPage page, CompletableFuture<Void> stored) {
     for (int index = startIndex; index < page.getTransitionsCount(); index++) {
       Transition transition = page.getTransitions(index);
-      switch (sink.storeReplicatedTransition(namespaceId, transition)) {
+      switch (sink.storeReplicatedTransition(
+          namespaceId, SerializedTransition.serializeMessage(transition))) {
         case TransitionSink.StoreResult.Stored _ -> {}
         case TransitionSink.StoreResult.ParentMissing _ -> {
           stored.completeExceptionally(

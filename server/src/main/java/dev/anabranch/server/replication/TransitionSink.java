@@ -18,7 +18,7 @@ public interface TransitionSink {
    * it commits atomically with its log entry. Any other result stages nothing of it. A transition
    * that the tree already has counts as stored.
    */
-  StoreResult storeReplicatedTransition(String namespaceId, Transition transition);
+  StoreResult storeReplicatedTransition(String namespaceId, SerializedTransition transition);
 
   /**
    * Reads the next page, of about a megabyte, of all committed transitions of a namespace, losing

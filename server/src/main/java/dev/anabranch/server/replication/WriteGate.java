@@ -1,7 +1,6 @@
 package dev.anabranch.server.replication;
 
 import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.protocol.transition.Transition;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -30,7 +29,7 @@ public interface WriteGate {
   TransitionId getNextTransitionId(String namespaceId);
 
   /** Stages {@code transition} in the origin log. It is shipped once it has committed. */
-  void appendTransition(String namespaceId, Transition transition);
+  void appendTransition(String namespaceId, SerializedTransition transition);
 
   /** Throws {@code UNAVAILABLE} unless the site still has the lease for {@code failoverVersion}. */
   void requireLease(String namespaceId, long failoverVersion);
