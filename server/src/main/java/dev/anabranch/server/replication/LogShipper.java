@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class LogShipper {
   /** Trades lag for fewer calls and commits at the standby. */
-  private static final Duration BATCH_INTERVAL = Duration.ofMillis(50);
+  private static final long BATCH_INTERVAL_MILLIS = 50;
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
@@ -115,6 +115,15 @@ final class LogShipper {
     pipeline.sendNextSegment();
   }
 
+  /**
+   * Batches leave at multiples of the interval on the wall clock. Those of all partitions then
+   * arrive together, and share the standby's wake-ups, Raft frames and log syncs.
+   */
+  private Duration getDelayUntilNextBatch() {
+    long elapsedMillis = Math.floorMod(session.getWallClockMillis(), BATCH_INTERVAL_MILLIS);
+    return Duration.ofMillis(BATCH_INTERVAL_MILLIS - elapsedMillis);
+  }
+
   /** The calls in flight since the last failure. A replaced pipeline sends nothing more. */
   private final class Pipeline {
     private long sentSequence;
@@ -173,7 +182,7 @@ final class LogShipper {
           session.callPeer(peer.getSite(), ReplicationMethods.SHIP, request, CALL_TIMEOUT),
           response -> handleResponse(response, lastSequence, segmentBytes),
           this::handleFailure);
-      pauseShipping(segmentBytes >= SEGMENT_BYTES ? Duration.ZERO : BATCH_INTERVAL);
+      pauseShipping(segmentBytes >= SEGMENT_BYTES ? Duration.ZERO : getDelayUntilNextBatch());
     }
 
     private void handleResponse(ShipResponse response, long lastSequence, int segmentBytes) {
