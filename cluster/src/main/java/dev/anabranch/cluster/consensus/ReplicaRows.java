@@ -64,7 +64,7 @@ final class ReplicaRows {
 
   /** Adds the effects of the next committed {@code entries} to {@code batch}. */
   void applyEntries(List<LogEntry> entries, KeyValueWriter batch) {
-    var rows = new MergingWriter(keySpace.createWriter(batch));
+    KeyValueWriter rows = keySpace.createWriter(batch);
     AppliedState.Builder next = applied.toBuilder();
     for (LogEntry entry : entries) {
       verify(
@@ -79,7 +79,7 @@ final class ReplicaRows {
       }
       next.setTerm(entry.getTerm()).setIndex(entry.getIndex());
     }
-    rows.flushWrites();
+
     saveApplied(next.build(), batch);
   }
 

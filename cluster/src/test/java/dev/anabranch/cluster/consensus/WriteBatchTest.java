@@ -45,7 +45,7 @@ class WriteBatchTest {
   }
 
   @Property(tries = 300)
-  void encodedAndMergedWritesLeaveSameRowsAsDirectOnes(@ForAll long seed) {
+  void encodedWritesLeaveSameRowsAsDirectOnes(@ForAll long seed) {
     var expected = new Rows();
     var actual = new Rows();
     var batch = new WriteBatch();
@@ -54,9 +54,7 @@ class WriteBatchTest {
     writeRandomly(seed + 1, expected);
     writeRandomly(seed + 1, batch);
 
-    var merger = new MergingWriter(actual);
-    WriteBatch.replayWrites(batch.drainEncoded(), merger);
-    merger.flushWrites();
+    WriteBatch.replayWrites(batch.drainEncoded(), actual);
 
     assertThat(actual).isEqualTo(expected);
   }

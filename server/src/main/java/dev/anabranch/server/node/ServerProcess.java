@@ -4,7 +4,9 @@ import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import dev.anabranch.cluster.consensus.ConsensusOptions;
 import dev.anabranch.cluster.runtime.ThreadedRuntime;
+import dev.anabranch.cluster.storage.BufferedStore;
 import dev.anabranch.cluster.storage.FileDisk;
+import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.storage.RocksStore;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.tcp.TcpOptions;
@@ -67,11 +69,12 @@ public final class ServerProcess implements Closeable {
         resources.register(NodeSecurity.loadSecurity(config, options.insecure()));
     resources.register(DataDirectory.openDirectory(config));
     PrometheusMeterRegistry registry = createMeterRegistry(config);
-    RocksStore store =
+    RocksStore rocksStore =
         RocksStore.open(
             config.dataDirectory().resolve("store"), config.resources().storeMemory().bytes());
+    KeyValueStore store = new BufferedStore(rocksStore);
     resources.register(store::close);
-    store.bindTo(registry);
+    rocksStore.bindTo(registry);
     Closer nodeFiles = resources.register(Closer.create());
     runtime =
         ThreadedRuntime.start(createRuntimeSettings(config.resources()), registry, haltHandler);

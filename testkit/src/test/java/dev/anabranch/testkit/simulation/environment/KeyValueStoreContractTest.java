@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.anabranch.cluster.storage.BufferedStore;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.storage.KeyValueWriter;
@@ -23,12 +24,18 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** The virtual store must behave like RocksDB. The model holds keys and values in hexadecimal. */
-@ParameterizedClass(name = "isVirtual={0}")
-@ValueSource(booleans = {false, true})
+/** Every store must behave like RocksDB. The model holds keys and values in hexadecimal. */
+@ParameterizedClass
+@EnumSource
 final class KeyValueStoreContractTest {
+  enum StoreKind {
+    ROCKS,
+    BUFFERED,
+    VIRTUAL
+  }
+
   private static final HexFormat HEX = HexFormat.of();
   private static final List<String> KEY_BYTES = List.of("00", "01", "7f", "80", "ff");
 
@@ -36,17 +43,22 @@ final class KeyValueStoreContractTest {
   private final NavigableMap<String, String> model = new TreeMap<>();
   private final VirtualProcess process =
       new VirtualEnvironment(1).getMachine(new NodeId("east", "east-1")).startProcess();
-  private final boolean isVirtual;
+  private final StoreKind kind;
   @TempDir private Path directory;
   private KeyValueStore store;
 
-  KeyValueStoreContractTest(boolean isVirtual) {
-    this.isVirtual = isVirtual;
+  KeyValueStoreContractTest(StoreKind kind) {
+    this.kind = kind;
   }
 
   @BeforeEach
   void openStore() throws IOException {
-    store = isVirtual ? process.getStore() : RocksStore.open(directory, 8 << 20);
+    store =
+        switch (kind) {
+          case ROCKS -> RocksStore.open(directory, 8 << 20);
+          case BUFFERED -> new BufferedStore(RocksStore.open(directory, 8 << 20));
+          case VIRTUAL -> process.getStore();
+        };
   }
 
   @AfterEach
@@ -62,6 +74,16 @@ final class KeyValueStoreContractTest {
         store.flush();
       }
       assertReadsMatch(store, model);
+    }
+  }
+
+  @Test
+  void matchesSortedMapAfterSeveralBatchesWithoutReads() {
+    for (int batchIndex = 1; batchIndex <= 2_000; batchIndex++) {
+      store.write(this::addRandomWrites);
+      if (batchIndex % 10 == 0) {
+        assertReadsMatch(store, model);
+      }
     }
   }
 

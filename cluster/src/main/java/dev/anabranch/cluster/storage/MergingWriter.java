@@ -1,6 +1,5 @@
-package dev.anabranch.cluster.consensus;
+package dev.anabranch.cluster.storage;
 
-import dev.anabranch.cluster.storage.KeyValueWriter;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
