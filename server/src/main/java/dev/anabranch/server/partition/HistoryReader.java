@@ -56,18 +56,18 @@ public final class HistoryReader {
       long firstEventId,
       long lastEventId,
       List<HistoryEvent> transientEvents) {
-    List<HistoryEvent> recent = snapshot.recentEvents();
-    long firstRecentId = recent.isEmpty() ? Long.MAX_VALUE : recent.getFirst().getEventId();
+    RunState run = snapshot.state().getRun();
+    List<ByteString> recent = snapshot.recentEvents();
+    long firstRecentId = run.getNextEventId() - recent.size();
     if (firstEventId > lastEventId) {
       return completedFuture(createLastPage(List.of(), transientEvents));
     }
-    if (firstRecentId <= firstEventId && lastEventId <= recent.getLast().getEventId()) {
-      List<HistoryEvent> events =
+    if (firstRecentId <= firstEventId && lastEventId < run.getNextEventId()) {
+      List<ByteString> events =
           recent.subList(
               (int) (firstEventId - firstRecentId), (int) (lastEventId - firstRecentId) + 1);
       return completedFuture(createLastPage(events, transientEvents));
     }
-    RunState run = snapshot.state().getRun();
     HistoryPageToken.Builder token =
         HistoryTokens.createToken(run.getRunId(), false)
             .setPinnedId(snapshot.state().getTipId())
@@ -215,7 +215,7 @@ public final class HistoryReader {
       WorkflowSnapshot snapshot, RunRecord record, HistoryPageToken token, int pageSize) {
     RunState run = record.getRun();
     if (record.getFate() == RunFate.RUN_FATE_LOST) {
-      return completedFuture(createLastPage(LostRuns.getEvents(run).reversed(), List.of()));
+      return completedFuture(createLastPage(List.of(), LostRuns.getEvents(run).reversed()));
     }
     HistoryPageToken position =
         token.hasPositionId()
@@ -260,11 +260,8 @@ public final class HistoryReader {
     return new HistoryPage(scan.buildHistory(List.of()), nextToken.toByteString());
   }
 
-  private static HistoryPage createLastPage(
-      List<HistoryEvent> events, List<HistoryEvent> transientEvents) {
-    return new HistoryPage(
-        History.newBuilder().addAllEvents(events).addAllEvents(transientEvents).build(),
-        ByteString.EMPTY);
+  private static HistoryPage createLastPage(List<ByteString> events, List<HistoryEvent> suffix) {
+    return new HistoryPage(HistoryPage.buildHistory(events, suffix), ByteString.EMPTY);
   }
 
   /** Only the worker of a started sticky task lacks the full history, and so has to fetch it. */
@@ -321,13 +318,13 @@ public final class HistoryReader {
       if (isCloseEventOnly) {
         return completedFuture(
             run.hasCloseEvent()
-                ? createLastPage(List.of(run.getCloseEvent()), List.of())
+                ? createLastPage(List.of(), List.of(run.getCloseEvent()))
                 : new HistoryPage(
                     History.getDefaultInstance(),
                     followsRun ? token.toByteString() : ByteString.EMPTY));
       }
       if (record.getFate() == RunFate.RUN_FATE_LOST) {
-        return completedFuture(createLastPage(LostRuns.getEvents(run), List.of()));
+        return completedFuture(createLastPage(List.of(), LostRuns.getEvents(run)));
       }
       List<HistoryEvent> transientEvents =
           includesTransientEvents && !token.hasPositionId()

@@ -1,7 +1,6 @@
 package dev.anabranch.server.partition;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnknownFieldSet;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -61,23 +60,12 @@ final class HistoryScan {
         .toList();
   }
 
-  /**
-   * Returns the events, then {@code suffix}. A forward scan leaves them unparsed, as unknown fields
-   * with the number of {@code events}: the result is equal on the wire, but its getters see none.
-   */
+  /** Returns the events, then {@code suffix}. A forward scan leaves them unparsed. */
   History buildHistory(List<HistoryEvent> suffix) {
     if (step < 0) {
       return History.newBuilder().addAllEvents(parseEvents()).addAllEvents(suffix).build();
     }
-    UnknownFieldSet.Field.Builder field = UnknownFieldSet.Field.newBuilder();
-    events.forEach(field::addLengthDelimited);
-    suffix.forEach(event -> field.addLengthDelimited(event.toByteString()));
-    return History.newBuilder()
-        .setUnknownFields(
-            UnknownFieldSet.newBuilder()
-                .addField(History.EVENTS_FIELD_NUMBER, field.build())
-                .build())
-        .build();
+    return HistoryPage.buildHistory(events, suffix);
   }
 
   boolean hasMore() {

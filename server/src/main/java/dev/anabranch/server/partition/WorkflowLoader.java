@@ -1,11 +1,13 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.TransitionRange;
 import dev.anabranch.engine.state.TransitionApplier;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.replication.SerializedTransition;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +34,7 @@ public final class WorkflowLoader {
       TransitionRange unfolded =
           new TransitionRange(
               tipId.getFailoverVersion(), tipId.getOriginSequence() + 1, Long.MAX_VALUE);
-      rows.scanTransitions(List.of(unfolded), transition -> foldTransition(entry, transition));
+      rows.scanTransitionRows(List.of(unfolded), false, row -> foldTransition(entry, row));
     }
     if (!entry.getTree().getLosingBranches().isEmpty()) {
       rows.readSalvageableSteps().forEach(entry::addSalvageableStep);
@@ -40,15 +42,20 @@ public final class WorkflowLoader {
     return entry;
   }
 
-  private static boolean foldTransition(WorkflowEntry entry, Transition transition) {
+  private static boolean foldTransition(WorkflowEntry entry, byte[] row) {
+    Transition transition = StoredRows.parseRow(Transition.parser(), row);
     entry.setTree(entry.getTree().addTransition(transition.getId(), transition.getParentId()));
     if (entry.isRebuilding()) {
       return true;
     }
     try {
       WorkflowState state = TransitionApplier.apply(entry.getState(), transition);
-      entry.setState(state, entry.getRecentEvents().addTransition(transition, state.getRun()));
-      entry.addFoldedBytes(transition.getSerializedSize());
+      entry.setState(
+          state,
+          entry
+              .getRecentEvents()
+              .addTransition(new SerializedTransition(transition, row), state.getRun()));
+      entry.addFoldedBytes(row.length);
     } catch (RuntimeException e) {
       // The rebuild meets the same failure and quarantines the workflow.
       LOG.error("Cannot apply a stored transition of workflow {}", entry.getKey(), e);

@@ -1,16 +1,16 @@
 package dev.anabranch.server.partition;
 
+import com.google.protobuf.ByteString;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.WorkflowState;
-import io.temporal.api.history.v1.HistoryEvent;
 import java.util.List;
 
 /**
  * One workflow at one moment. Immutable.
  *
- * @param recentEvents the last events of the current run, as many as are in memory
+ * @param recentEvents the last events of the current run, serialized, as many as are in memory
  * @param purgeBoundaryId the first stored transition of the branch, or {@code NONE} if all are
  * @param quarantineReason empty unless the workflow is quarantined; {@code state} is then stale
  */
@@ -18,7 +18,7 @@ public record WorkflowSnapshot(
     WorkflowKey key,
     WorkflowState state,
     HistoryTree tree,
-    List<HistoryEvent> recentEvents,
+    List<ByteString> recentEvents,
     TransitionId purgeBoundaryId,
     String quarantineReason) {
 

@@ -90,7 +90,7 @@ public final class WorkflowWriter {
     entry.setState(
         after,
         cause == Cause.DECISION
-            ? entry.getRecentEvents().addTransition(transition, after.getRun())
+            ? entry.getRecentEvents().addTransition(folded.transition(), after.getRun())
             : RecentEvents.EMPTY);
     entry.addFoldedBytes(folded.transition().bytes().length);
     writeCheckpointIfDue(entry);
