@@ -2,13 +2,14 @@ package dev.anabranch.cluster.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
@@ -34,17 +35,19 @@ final class RocksTuning implements AutoCloseable {
   private static final int MAX_MEMTABLE_COUNT = 4;
   private static final int BLOCK_BYTES = 16 * 1024;
   private static final int BLOOM_BITS_PER_KEY = 10;
-  private static final int LEVEL_0_COMPACTION_FILE_COUNT = 4;
+  private static final int LEVEL_0_COMPACTION_FILE_COUNT = 12;
+  private static final int BASE_LEVEL_MEMTABLE_COUNT = 8;
+  private static final int LEVEL_SIZE_MULTIPLIER = 4;
+  private static final int LEVEL_COUNT = 7;
 
   private final Cache blockCache;
-  private final CompressionOptions bottomCompression =
-      new CompressionOptions().setEnabled(true).setLevel(1);
+
   private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
 
-  // Timer and backlog rows are queues: compact a file in which 8,192 consecutive rows hold 4,096
-  // tombstones, before scans have to skip them.
+  // Timer and backlog rows are queues: compact a file that is half tombstones, before scans have
+  // to skip them. A window of consecutive rows would select every flushed file.
   private final TablePropertiesCollectorFactory deletionCollector =
-      TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(8192, 4096, 0.5);
+      TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(0, 0, 0.5);
 
   private final Options options = createOptionsWithInsertHints();
 
@@ -80,7 +83,7 @@ final class RocksTuning implements AutoCloseable {
     options.close();
     deletionCollector.close();
     bloomFilter.close();
-    bottomCompression.close();
+
     blockCache.close();
   }
 
@@ -126,19 +129,30 @@ final class RocksTuning implements AutoCloseable {
         .setBytesPerSync(MEBIBYTE);
   }
 
+  /** Histories are written once, so these favor few rewrites. See journal/compaction.md. */
   private void configureCompaction(long memtableBytes) {
     options
-        .setCompressionType(CompressionType.LZ4_COMPRESSION)
-        .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
-        .setBottommostCompressionOptions(bottomCompression)
+        .setNumLevels(LEVEL_COUNT)
+        .setCompressionPerLevel(listCompressionTypes())
         .setLevelCompactionDynamicLevelBytes(true)
         .setLevel0FileNumCompactionTrigger(LEVEL_0_COMPACTION_FILE_COUNT)
         // A write stall blocks an event loop, so it is the last resort.
         .setLevel0SlowdownWritesTrigger(48)
         .setLevel0StopWritesTrigger(96)
-        .setMaxBytesForLevelBase(
-            Math.max(64 * MEBIBYTE, LEVEL_0_COMPACTION_FILE_COUNT * memtableBytes))
+        .setMaxBytesForLevelBase(Math.max(64 * MEBIBYTE, BASE_LEVEL_MEMTABLE_COUNT * memtableBytes))
+        .setMaxBytesForLevelMultiplier(LEVEL_SIZE_MULTIPLIER)
         .setMaxBackgroundJobs(memtableBytes < MAX_MEMTABLE_BYTES / 2 ? 2 : 4)
         .setTablePropertiesCollectorFactory(List.of(deletionCollector));
+  }
+
+  /**
+   * RocksDB counts the levels that are in use. Zstandard, which doubles the cost of a compaction,
+   * therefore applies only once a store is large enough to use them all.
+   */
+  private static List<CompressionType> listCompressionTypes() {
+    List<CompressionType> types =
+        new ArrayList<>(Collections.nCopies(LEVEL_COUNT - 1, CompressionType.LZ4_COMPRESSION));
+    types.add(CompressionType.ZSTD_COMPRESSION);
+    return types;
   }
 }
