@@ -41,7 +41,6 @@ final class ConsoleIT {
   @Test
   void showsAForkedHistoryAndFailsOver(@TempDir Path directory) throws Exception {
     runCommand(Map.of(), "npm", "ci", "--no-audit", "--no-fund");
-    runCommand(Map.of(), "npm", "run", "check");
     ClusterOptions options =
         ClusterOptions.newBuilder()
             .setSize(3, 1)

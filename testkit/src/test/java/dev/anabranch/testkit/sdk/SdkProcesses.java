@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Installs and runs programs in other languages, with one log file for each. Thread-safe. */
@@ -18,8 +19,22 @@ final class SdkProcesses implements AutoCloseable {
     this.outputDirectory = outputDirectory;
   }
 
-  /** A command and its working directory. */
-  record Program(Path directory, List<String> command) {}
+  /** A command with its working directory and additional environment variables. */
+  record Program(Path directory, List<String> command, Map<String, String> environment) {
+    Program(Path directory, List<String> command) {
+      this(directory, command, Map.of());
+    }
+
+    Program withVariable(String name, String value) {
+      return new Program(directory, command, Map.of(name, value));
+    }
+  }
+
+  Program buildGo(Path project) throws IOException {
+    String binary = outputDirectory.resolve("go-program").toString();
+    runProgram("go-build", new Program(project, List.of("go", "build", "-o", binary)));
+    return new Program(project, List.of(binary));
+  }
 
   /** Installs the dependencies of the project that contains {@code script}. */
   Program installTypeScript(Path script) throws IOException {
@@ -47,8 +62,10 @@ final class SdkProcesses implements AutoCloseable {
   Process startProgram(String logName, Program program, String... arguments) throws IOException {
     List<String> command = new ArrayList<>(program.command());
     command.addAll(List.of(arguments));
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().putAll(program.environment());
     Process process =
-        new ProcessBuilder(command)
+        builder
             .directory(program.directory().toFile())
             .redirectErrorStream(true)
             .redirectOutput(getLogFile(logName).toFile())
