@@ -11,7 +11,9 @@ import dev.anabranch.testkit.check.Scenario;
 import dev.anabranch.testkit.check.scenario.FailoverScenario;
 import dev.anabranch.testkit.check.scenario.NodeFault;
 import dev.anabranch.testkit.check.scenario.NodeFaultScenario;
+import dev.anabranch.testkit.check.scenario.OverloadScenario;
 import dev.anabranch.testkit.check.scenario.ResizeScenario;
+import dev.anabranch.testkit.check.scenario.SoakScenario;
 import dev.anabranch.testkit.check.scenario.StrandedStormScenario;
 import dev.anabranch.testkit.check.workload.Deployment;
 import dev.anabranch.testkit.client.ProgressLog;
@@ -41,6 +43,7 @@ import picocli.CommandLine.Option;
       "Examples:",
       "  anabranch check --scenario failover --seed 7",
       "  anabranch check --scenario stranded-storm --scale 1",
+      "  anabranch check --scenario soak --duration 1h",
       "  anabranch check --scenario external --duration 5m \\",
       "      --site east=e1:7233,e2:7233 --site central=c1:7233 --site west=w1:7233"
     })
@@ -54,6 +57,8 @@ public final class CheckCommand implements Callable<Integer> {
     NODE_FAULTS,
     SINGLE_SITE,
     RESIZE,
+    OVERLOAD,
+    SOAK,
     EXTERNAL;
 
     @Override
@@ -114,7 +119,7 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(
       names = "--site",
       paramLabel = "NAME=ADDRESS[,ADDRESS]",
-      description = "external: a site and its client addresses.")
+      description = "external, overload: a site and its client addresses.")
   private Map<String, String> sites = new LinkedHashMap<>();
 
   @Option(names = "--namespace", paramLabel = "NAME", description = "external: default 'default'.")
@@ -124,7 +129,7 @@ public final class CheckCommand implements Callable<Integer> {
       names = "--duration",
       paramLabel = "DURATION",
       defaultValue = "1m",
-      description = "external: the time for your faults. Default: ${DEFAULT-VALUE}.")
+      description = "external, overload, soak: the time with faults. Default: ${DEFAULT-VALUE}.")
   private Duration duration;
 
   @Option(
@@ -134,14 +139,20 @@ public final class CheckCommand implements Callable<Integer> {
       description = "external: the largest clock error of a server. Default: ${DEFAULT-VALUE}.")
   private Duration clockTolerance;
 
+  @Option(
+      names = "--pollers",
+      paramLabel = "N",
+      description = "overload: concurrent polls per node and task kind. Default: ${DEFAULT-VALUE}.")
+  private int pollerCount = 128;
+
   @Mixin private OutputOptions output;
 
   @Override
   public Integer call() throws IOException {
     checkArgument(workflowCount > 0, "--load is %s, expected at least 1", workflowCount);
     checkArgument(
-        sites.isEmpty() != (scenario == ScenarioName.EXTERNAL),
-        "--site is required for the scenario external, and not allowed for the others");
+        scenario == ScenarioName.OVERLOAD || sites.isEmpty() != (scenario == ScenarioName.EXTERNAL),
+        "--site is required for the scenario external, optional for overload, and not allowed for the others");
     checkArgument(
         nodesPerSite == DEFAULT_NODES_PER_SITE
             || scenario == ScenarioName.FAILOVER
@@ -169,13 +180,22 @@ public final class CheckCommand implements Callable<Integer> {
       case NODE_FAULTS -> checkLocally(checker, new NodeFaultScenario(3, faults));
       case SINGLE_SITE -> checkLocally(checker, new NodeFaultScenario(1, faults));
       case RESIZE -> checkLocally(checker, new ResizeScenario());
-      case EXTERNAL -> {
-        Map<String, List<String>> addresses = new LinkedHashMap<>();
-        sites.forEach((site, text) -> addresses.put(site, Splitter.on(',').splitToList(text)));
-        yield checker.checkDeployment(
-            new Deployment(namespace, addresses), duration, clockTolerance);
+      case SOAK -> checkLocally(checker, new SoakScenario(duration));
+      case OVERLOAD -> {
+        OverloadScenario overload = new OverloadScenario(duration, pollerCount);
+        yield sites.isEmpty()
+            ? checkLocally(checker, overload)
+            : checker.runCheck(
+                overload.getName(), parseDeployment(), clockTolerance, overload::applyLoad);
       }
+      case EXTERNAL -> checker.checkDeployment(parseDeployment(), duration, clockTolerance);
     };
+  }
+
+  private Deployment parseDeployment() {
+    Map<String, List<String>> addresses = new LinkedHashMap<>();
+    sites.forEach((site, text) -> addresses.put(site, Splitter.on(',').splitToList(text)));
+    return new Deployment(namespace, addresses);
   }
 
   private CheckReport checkLocally(Checker checker, Scenario localScenario) throws IOException {

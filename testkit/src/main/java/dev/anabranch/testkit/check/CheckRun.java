@@ -13,8 +13,11 @@ import dev.anabranch.testkit.client.ProgressLog;
 import dev.anabranch.testkit.cluster.Polling;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -29,6 +32,7 @@ public final class CheckRun {
     void run() throws IOException;
   }
 
+  private final Instant startTime = Instant.now();
   private final Deployment deployment;
   private final CheckWorkload workload;
   private final ProgressLog log;
@@ -36,6 +40,7 @@ public final class CheckRun {
   private final DeploymentReports reports;
   private final List<Isolation> isolations = new ArrayList<>();
   private final List<Measurement> measurements = new ArrayList<>();
+  private final Map<String, Long> counts = new LinkedHashMap<>();
   private final List<String> errors = new ArrayList<>();
 
   CheckRun(Deployment deployment, CheckWorkload workload, long seed, ProgressLog log) {
@@ -124,6 +129,11 @@ public final class CheckRun {
     measurements.add(new Measurement(name, value, unit));
   }
 
+  /** Adds to the evidence of what the run exercised. */
+  public void addCount(String name, long count) {
+    counts.merge(name, count, Long::sum);
+  }
+
   public void addIsolation(Isolation isolation) {
     isolations.add(isolation);
   }
@@ -131,6 +141,19 @@ public final class CheckRun {
   /** Makes the check fail. */
   public void addError(String description) {
     errors.add(description);
+  }
+
+  /** Creates a second namespace and fails it over, which only a local cluster permits. */
+  void startExpiringWorkflows() throws IOException {
+    workload.startExpiringWorkflows(waitForActiveSite(), WAIT_TIMEOUT);
+  }
+
+  Instant getStartTime() {
+    return startTime;
+  }
+
+  Map<String, Long> getCounts() {
+    return counts;
   }
 
   List<Isolation> getIsolations() {

@@ -1,11 +1,9 @@
 package dev.anabranch.testkit.check;
 
-import com.google.common.collect.ImmutableListMultimap;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.testkit.check.CheckReport.Verdict;
 import dev.anabranch.testkit.check.record.CheckRecord;
 import dev.anabranch.testkit.check.record.PublishedReports;
-import dev.anabranch.testkit.check.record.PublishedReports.SiteRollback;
 import dev.anabranch.testkit.check.record.TextPayloads;
 import dev.anabranch.testkit.check.rule.Promise;
 import dev.anabranch.testkit.check.workload.CheckWorkload;
@@ -20,6 +18,7 @@ import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,11 +54,17 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
             site.name(), scenario.usesBalancers() ? List.of(site.address()) : nodeAddresses);
       }
       Deployment deployment = new Deployment(LocalCluster.NAMESPACE, addressesBySite);
-      return runCheck(
-          scenario.getName(),
-          deployment,
-          LOCAL_CLOCK_TOLERANCE,
-          run -> scenario.injectFaults(cluster, run));
+      FaultPhase faults =
+          run -> {
+            run.startExpiringWorkflows();
+            scenario.injectFaults(cluster, run);
+          };
+      return scenario.runRounds(
+          cluster,
+          roundIndex ->
+              new Checker(seed + ((long) roundIndex << Integer.SIZE), workflowCount, directory, log)
+                  .runCheck(scenario.getName(), deployment, LOCAL_CLOCK_TOLERANCE, faults),
+          log);
     }
   }
 
@@ -76,11 +81,13 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
         });
   }
 
-  private interface FaultPhase {
+  /** What happens to the deployment while the workload runs. */
+  public interface FaultPhase {
     void injectFaults(CheckRun run) throws IOException;
   }
 
-  private CheckReport runCheck(
+  /** Checks a running deployment through {@code faults}. */
+  public CheckReport runCheck(
       String name, Deployment deployment, Duration clockTolerance, FaultPhase faults)
       throws IOException {
     try (CheckWorkload workload = new CheckWorkload(deployment, workflowCount, seed)) {
@@ -109,12 +116,15 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
         .forEachEntry((error, count) -> run.addError(count + " x " + error));
     String activeSite = run.waitForActiveSite();
     run.getReports().waitUntilReconciled();
-    workload.finishLongLivedWorkflows(activeSite);
+    workload.finishWorkflows(activeSite);
     // A run that stays open is not an error here, because ConvergenceRule reports it.
     long deadlineNanos = System.nanoTime() + COMPLETION_TIMEOUT.toNanos();
-    while (!workload.findOpenWorkflows(activeSite).isEmpty() && System.nanoTime() < deadlineNanos) {
+    List<String> openIds = workload.findOpenWorkflows(activeSite);
+    while (!openIds.isEmpty() && System.nanoTime() < deadlineNanos) {
       Polling.sleepFor(Duration.ofMillis(500));
+      openIds = workload.findOpenWorkflows(activeSite);
     }
+    run.addCount("stuck workflows", openIds.size());
     run.getReports().waitUntilReconciled();
   }
 
@@ -124,14 +134,8 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
     workload.findDivergentDeletedIds().forEach(id -> run.addError(id + " differs between sites"));
     var finalRuns = workload.readFinalRuns();
     DeploymentReports reports = run.getReports();
-    ImmutableListMultimap.Builder<String, SiteRollback> rollbacks = ImmutableListMultimap.builder();
-    for (String site : reports.sites()) {
-      reports
-          .listRollbacks(site)
-          .forEach(
-              rollback ->
-                  rollbacks.put(rollback.getWorkflowId(), new SiteRollback(site, rollback)));
-    }
+    Instant startTime = run.getStartTime().minus(clockTolerance);
+    var rollbacks = PublishedReports.readRollbacks(reports, startTime);
     String activeSite = run.waitForActiveSite();
     Set<String> lateSignals =
         reports.listLateSignals(activeSite).stream()
@@ -153,7 +157,8 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
         workload.getObservations(),
         run.getIsolations(),
         finalRuns,
-        new PublishedReports(namespace, rollbacks.build(), lateSignals),
+        new PublishedReports(namespace, rollbacks, lateSignals),
+        workload.collectRetentionRecord(startTime),
         clockTolerance);
   }
 
@@ -165,14 +170,10 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
       List<String> examples = violations.stream().limit(MAX_EXAMPLE_COUNT).toList();
       verdicts.add(new Verdict(promise, violations.size(), examples));
     }
+    Map<String, Long> counts = RecordSummary.countEvidence(record, run.getStartTime());
+    counts.putAll(run.getCounts());
     CheckReport report =
-        new CheckReport(
-            name,
-            seed,
-            verdicts,
-            run.getErrors(),
-            RecordSummary.countEvidence(record),
-            run.getMeasurements());
+        new CheckReport(name, seed, verdicts, run.getErrors(), counts, run.getMeasurements());
     if (!report.hasPassed()) {
       RecordSummary.writeRecord(record, directory.resolve("record.txt"));
     }

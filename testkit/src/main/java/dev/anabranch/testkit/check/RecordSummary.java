@@ -1,7 +1,9 @@
 package dev.anabranch.testkit.check;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.TextFormat;
+import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.testkit.check.record.CheckRecord;
@@ -9,10 +11,12 @@ import dev.anabranch.testkit.check.record.FinalRun;
 import dev.anabranch.testkit.check.record.Observation;
 import dev.anabranch.testkit.check.record.PublishedReports.SiteRollback;
 import dev.anabranch.testkit.client.RollbackTotals;
+import io.temporal.api.enums.v1.EventType;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -22,12 +26,15 @@ import java.util.Map;
 final class RecordSummary {
   private RecordSummary() {}
 
-  static Map<String, Long> countEvidence(CheckRecord record) {
+  static Map<String, Long> countEvidence(CheckRecord record, Instant startTime) {
     Map<String, Long> counts = new LinkedHashMap<>();
     counts.put(
         "failovers",
         record.reports().namespace().getNamespace().getFailoversList().stream()
             .filter(failover -> failover.getState() == FailoverState.FAILOVER_STATE_COMPLETED)
+            .filter(
+                failover ->
+                    Timestamps.toMillis(failover.getStartTime()) >= startTime.toEpochMilli())
             .count());
     counts.put("saved steps", (long) record.getObservations(Observation.SavedStep.class).size());
     for (Observation.Write write : record.getObservations(Observation.Write.class)) {
@@ -36,6 +43,18 @@ final class RecordSummary {
     counts.put(
         "history reads", (long) record.getObservations(Observation.HistoryView.class).size());
     counts.put("runs", (long) record.getFinalRuns().size());
+    counts.put(
+        "children started",
+        countEvents(record, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED));
+    counts.put(
+        "children completed",
+        countEvents(record, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED));
+    counts.put(
+        "scheduled runs", record.getFinalRuns().stream().filter(FinalRun::isScheduled).count());
+    counts.put("expired runs", (long) record.retention().closeMillisByRunId().size());
+    counts.put(
+        "forked expiring workflows",
+        (long) record.retention().rollbacksByWorkflowId().keySet().size());
     // After convergence every site has recorded every loss, so one site's records suffice.
     String site = record.reports().namespace().getSite();
     List<RollbackRecord> rollbacks =
@@ -60,14 +79,31 @@ final class RecordSummary {
       output.println("Namespace " + formatMessage(record.reports().namespace()));
       record.isolations().forEach(output::println);
       record.observations().forEach(output::println);
-      for (SiteRollback reported : record.reports().rollbacksByWorkflowId().values()) {
+      for (SiteRollback reported :
+          Iterables.concat(
+              record.reports().rollbacksByWorkflowId().values(),
+              record.retention().rollbacksByWorkflowId().values())) {
         output.println("Rollback " + reported.site() + " " + formatMessage(reported.rollback()));
       }
+      record.retention().views().forEach(output::println);
+      record
+          .retention()
+          .closeMillisByRunId()
+          .forEach(
+              (runId, millis) ->
+                  output.println("Termination " + runId + " " + Instant.ofEpochMilli(millis)));
       for (FinalRun run : record.getFinalRuns()) {
         String prefix = "FinalEvent " + run.workflowId() + " " + run.runId() + " ";
         run.events().forEach(event -> output.println(prefix + formatMessage(event)));
       }
     }
+  }
+
+  private static long countEvents(CheckRecord record, EventType type) {
+    return record.getFinalRuns().stream()
+        .flatMap(run -> run.events().stream())
+        .filter(event -> event.getEventType() == type)
+        .count();
   }
 
   private static String formatMessage(MessageOrBuilder message) {

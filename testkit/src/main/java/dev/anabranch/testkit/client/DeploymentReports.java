@@ -98,6 +98,10 @@ public record DeploymentReports(
   }
 
   public List<RollbackRecord> listRollbacks(String site) {
+    return listRollbacks(site, _ -> true);
+  }
+
+  public List<RollbackRecord> listRollbacks(String site, Predicate<RollbackRecord> filter) {
     SiteClient client = clientOfSite.apply(site);
     List<RollbackRecord> rollbacks = new ArrayList<>();
     ListRollbacksRequest.Builder request =
@@ -105,7 +109,7 @@ public record DeploymentReports(
     while (true) {
       ListRollbacksResponse page =
           callWithRetries(() -> client.getAdminService().listRollbacks(request.build()));
-      rollbacks.addAll(page.getRollbacksList());
+      page.getRollbacksList().stream().filter(filter).forEach(rollbacks::add);
       if (!page.getHasMore()) {
         return rollbacks;
       }

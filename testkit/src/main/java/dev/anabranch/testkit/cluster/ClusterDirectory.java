@@ -47,6 +47,14 @@ final class ClusterDirectory {
     return root.resolve(node.name()).resolve("data");
   }
 
+  Path getDiskEmulatorLibrary() {
+    return root.resolve("disk_emulator.so");
+  }
+
+  DiskEmulator getDiskEmulator(LocalNode node) {
+    return new DiskEmulator(getDiskEmulatorLibrary(), getDataDirectory(node));
+  }
+
   boolean hasState() {
     return Files.exists(getStateFile());
   }

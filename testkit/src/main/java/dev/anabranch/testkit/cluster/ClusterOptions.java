@@ -18,6 +18,7 @@ import java.util.TreeMap;
  * @param shortestLink the link between the first two sites
  * @param maxRoundTripMicros the round trip between the first and the third site
  * @param relayNodeLinks whether the emulator also relays inside a site, which node cuts require
+ * @param emulateDisks whether each node runs with a {@link DiskEmulator}
  * @param settings values for each node's configuration file, by dotted key
  */
 public record ClusterOptions(
@@ -28,6 +29,7 @@ public record ClusterOptions(
     LinkProfile shortestLink,
     long maxRoundTripMicros,
     boolean relayNodeLinks,
+    boolean emulateDisks,
     List<String> jvmOptions,
     Map<String, String> settings) {
   public static final List<String> SITE_NAMES = List.of("east", "central", "west");
@@ -66,6 +68,7 @@ public record ClusterOptions(
     private Duration minRoundTrip = Duration.ZERO;
     private Duration maxRoundTrip = Duration.ZERO;
     private boolean relayNodeLinks;
+    private boolean emulateDisks;
     private final List<String> jvmOptions = new ArrayList<>();
     private final Map<String, String> settings = new TreeMap<>();
 
@@ -110,6 +113,18 @@ public record ClusterOptions(
     }
 
     @CanIgnoreReturnValue
+    public Builder setEmulateDisks(boolean enabled) {
+      emulateDisks = enabled;
+      return this;
+    }
+
+    @CanIgnoreReturnValue
+    public Builder addDefaultSetting(String key, String value) {
+      settings.putIfAbsent(key, value);
+      return this;
+    }
+
+    @CanIgnoreReturnValue
     public Builder addJvmOptions(List<String> options) {
       jvmOptions.addAll(options);
       return this;
@@ -130,6 +145,7 @@ public record ClusterOptions(
           link.withRoundTripMicros(minRoundTrip.toNanos() / 1000),
           maxRoundTrip.toNanos() / 1000,
           relayNodeLinks,
+          emulateDisks,
           List.copyOf(jvmOptions),
           new TreeMap<>(settings));
     }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -64,6 +65,9 @@ public final class LocalCluster implements AutoCloseable {
     checkArgument(!directory.hasState(), "%s already holds a cluster", root);
     ClusterState state = ClusterState.create(options);
     checkPortsFree(state);
+    if (options.emulateDisks()) {
+      DiskEmulator.compileLibrary(directory.getDiskEmulatorLibrary());
+    }
     NodeConfigWriter.writeConfigFiles(directory, state);
     directory.writeState(state);
     LocalCluster cluster = new LocalCluster(directory);
@@ -122,7 +126,11 @@ public final class LocalCluster implements AutoCloseable {
       if (!process.isRunning()) {
         List<String> arguments = new ArrayList<>(List.of(serverArguments));
         arguments.addAll(List.of("--config", directory.getConfigFile(node).toString()));
-        process.start(jvmOptions, NODE_MAIN_CLASS, arguments);
+        Map<String, String> environment =
+            state.options().emulateDisks()
+                ? directory.getDiskEmulator(node).prepareStart()
+                : Map.of();
+        process.start(jvmOptions, NODE_MAIN_CLASS, arguments, environment);
       }
     }
   }
@@ -253,6 +261,16 @@ public final class LocalCluster implements AutoCloseable {
 
   public Path getDataDirectory(String node) throws IOException {
     return directory.getDataDirectory(directory.readState().resolveTarget(node).getFirst());
+  }
+
+  public DiskEmulator getDiskEmulator(String node) throws IOException {
+    ClusterState state = directory.readState();
+    checkArgument(state.options().emulateDisks(), "the cluster was created without emulateDisks");
+    return directory.getDiskEmulator(state.resolveTarget(node).getFirst());
+  }
+
+  public ManagedProcess getProcess(String node) throws IOException {
+    return directory.getNodeProcess(directory.readState().resolveTarget(node).getFirst());
   }
 
   /** Kills every process. The data stays. */

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -34,6 +35,16 @@ public final class ManagedProcess {
   /** Starts {@code mainClass} with the class path and the JDK of this process. */
   public void start(List<String> jvmOptions, String mainClass, List<String> arguments)
       throws IOException {
+    start(jvmOptions, mainClass, arguments, Map.of());
+  }
+
+  /** Also adds {@code environment} to the variables of this process. */
+  void start(
+      List<String> jvmOptions,
+      String mainClass,
+      List<String> arguments,
+      Map<String, String> environment)
+      throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(getMarker());
@@ -46,6 +57,7 @@ public final class ManagedProcess {
         new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(getLogFile().toFile()));
+    builder.environment().putAll(environment);
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     Process process = builder.start();
     process.getOutputStream().close();

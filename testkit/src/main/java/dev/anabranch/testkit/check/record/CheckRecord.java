@@ -17,6 +17,7 @@ public record CheckRecord(
     List<Isolation> isolations,
     ImmutableListMultimap<String, FinalRun> finalRunsBySite,
     PublishedReports reports,
+    RetentionRecord retention,
     Duration clockTolerance) {
 
   public <T extends Observation> List<T> getObservations(Class<T> type) {

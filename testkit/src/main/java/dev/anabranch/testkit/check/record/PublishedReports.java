@@ -3,6 +3,8 @@ package dev.anabranch.testkit.check.record;
 import com.google.common.collect.ImmutableListMultimap;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.testkit.client.DeploymentReports;
+import java.time.Instant;
 import java.util.Set;
 
 /**
@@ -19,4 +21,19 @@ public record PublishedReports(
 
   /** A rollback record, and the site that reported it. */
   public record SiteRollback(String site, RollbackRecord rollback) {}
+
+  /** Returns the records that all sites have written since {@code startTime}, by workflow ID. */
+  public static ImmutableListMultimap<String, SiteRollback> readRollbacks(
+      DeploymentReports reports, Instant startTime) {
+    ImmutableListMultimap.Builder<String, SiteRollback> rollbacks = ImmutableListMultimap.builder();
+    for (String site : reports.sites()) {
+      reports
+          .listRollbacks(
+              site, rollback -> rollback.getRecordTime().getSeconds() >= startTime.getEpochSecond())
+          .forEach(
+              rollback ->
+                  rollbacks.put(rollback.getWorkflowId(), new SiteRollback(site, rollback)));
+    }
+    return rollbacks.build();
+  }
 }

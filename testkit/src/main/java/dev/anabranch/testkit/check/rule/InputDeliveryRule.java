@@ -18,7 +18,6 @@ import java.util.Set;
 /**
  * Each acknowledged signal or update is in the final histories, or is reported as a late signal,
  * and none is there twice. The run of each acknowledged start exists or is reported as rolled back.
- * No scheduled time starts two runs.
  */
 final class InputDeliveryRule implements Rule {
   @Override
@@ -37,13 +36,6 @@ final class InputDeliveryRule implements Rule {
     for (Multiset.Entry<String> delivery : deliveries.entrySet()) {
       if (delivery.getCount() > 1) {
         violations.add(delivery.getElement() + " was delivered " + delivery.getCount() + " times");
-      }
-    }
-    Set<String> scheduledIds = new HashSet<>();
-    for (FinalRun run : record.getFinalRuns()) {
-      if (run.workflowId().contains(FinalRun.SCHEDULED_ID_MARKER)
-          && !scheduledIds.add(run.workflowId())) {
-        violations.add("the schedule started " + run.workflowId() + " twice");
       }
     }
     for (Write write : record.getObservations(Write.class)) {

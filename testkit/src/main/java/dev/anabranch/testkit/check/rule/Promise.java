@@ -14,7 +14,10 @@ public enum Promise {
   LOSING_BRANCH("4  Tasks of a losing branch are never dispatched", LosingBranchRule::new),
   ACTIVE_SITE("5  Only a confirmed active site accepts writes", ActiveSiteRule::new),
   CONVERGENCE("   All sites end with the same closed runs", ConvergenceRule::new),
-  WORKFLOW_STATE("   Workers and timers follow the winning history", WorkflowStateRule::new);
+  WORKFLOW_STATE("   Workers and timers follow the winning history", WorkflowStateRule::new),
+  RELATED_RUNS("   Children and resets agree with their origins", RelatedRunsRule::new),
+  SCHEDULE("   A schedule starts each time once", ScheduleRule::new),
+  RETENTION("   Runs expire on time and stay deleted", RetentionRule::new);
 
   private final String statement;
 

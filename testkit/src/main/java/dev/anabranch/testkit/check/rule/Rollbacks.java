@@ -1,11 +1,13 @@
 package dev.anabranch.testkit.check.rule;
 
+import com.google.common.math.LongMath;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.reconciliation.RollbackKind;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.testkit.check.record.CheckRecord;
 import dev.anabranch.testkit.check.record.Observation.StepDispatch;
 import dev.anabranch.testkit.check.record.PublishedReports.SiteRollback;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Queries over the published rollback records. */
@@ -16,15 +18,21 @@ final class Rollbacks {
   static Stream<RollbackRecord> findSwitches(
       CheckRecord record, String site, String workflowId, long fromMillis, long toMillis) {
     long toleranceMillis = record.clockTolerance().toMillis();
-    return record.getRollbacks(workflowId).stream()
+    long endMillis = LongMath.saturatedAdd(toMillis, toleranceMillis);
+    return findSwitches(
+        record.getRollbacks(workflowId), site, fromMillis - toleranceMillis, endMillis);
+  }
+
+  static Stream<RollbackRecord> findSwitches(
+      List<SiteRollback> rollbacks, String site, long fromMillis, long toMillis) {
+    return rollbacks.stream()
         .filter(reported -> reported.site().equals(site))
         .map(SiteRollback::rollback)
         .filter(rollback -> rollback.getKind() == RollbackKind.ROLLBACK_KIND_BRANCH_SWITCH)
         .filter(
             rollback -> {
               long recordMillis = Timestamps.toMillis(rollback.getRecordTime());
-              return recordMillis + toleranceMillis >= fromMillis
-                  && recordMillis - toleranceMillis <= toMillis;
+              return fromMillis <= recordMillis && recordMillis <= toMillis;
             });
   }
 

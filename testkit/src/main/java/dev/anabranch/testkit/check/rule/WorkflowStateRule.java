@@ -19,8 +19,8 @@ import java.util.Set;
  * Each final history is one that the checked workflow can produce. Event IDs have no gaps, and
  * neither workflow time nor failover version decreases. Each step's input matches the results and
  * signals before it, which a worker with another branch in its cache would get wrong. Each result
- * comes from an execution with that input. Each step, timer and child ends at most once, and no
- * timer fires early.
+ * comes from an execution with that input. Each step, timer, child and update ends at most once, no
+ * timer fires early, and each update returns its own ID.
  */
 final class WorkflowStateRule implements Rule {
   @Override
@@ -45,6 +45,7 @@ final class WorkflowStateRule implements Rule {
     private final Map<Long, Long> dueMillisByTimerEventId = new HashMap<>();
     private final Map<Long, String> inputsByPendingEventId = new HashMap<>();
     private final Set<Long> pendingChildEventIds = new HashSet<>();
+    private final Set<String> pendingUpdateIds = new HashSet<>();
     private HistoryEvent previous = HistoryEvent.getDefaultInstance();
     private String previousResult = "";
     private long workflowTimeMillis;
@@ -100,6 +101,15 @@ final class WorkflowStateRule implements Rule {
         case EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED ->
             pendingChildEventIds.remove(
                 event.getChildWorkflowExecutionCompletedEventAttributes().getInitiatedEventId());
+        case EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED ->
+            pendingUpdateIds.add(
+                event.getWorkflowExecutionUpdateAcceptedEventAttributes().getProtocolInstanceId());
+        case EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_COMPLETED -> {
+          var completed = event.getWorkflowExecutionUpdateCompletedEventAttributes();
+          String updateId = completed.getMeta().getUpdateId();
+          yield pendingUpdateIds.remove(updateId)
+              && TextPayloads.decodeText(completed.getOutcome().getSuccess()).equals(updateId);
+        }
         case EVENT_TYPE_WORKFLOW_TASK_FAILED ->
             event.getWorkflowTaskFailedEventAttributes().getCause()
                 != WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_NON_DETERMINISTIC_ERROR;

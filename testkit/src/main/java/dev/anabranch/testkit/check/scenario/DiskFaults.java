@@ -1,5 +1,6 @@
 package dev.anabranch.testkit.check.scenario;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -54,6 +55,16 @@ final class DiskFaults {
       file.write(~original);
     }
     return corruptedFile;
+  }
+
+  static List<ByteString> readLogFiles(Path dataDirectory) throws IOException {
+    List<ByteString> contents = new ArrayList<>();
+    for (Path file : listFiles(dataDirectory)) {
+      if (isLogFile(file)) {
+        contents.add(ByteString.copyFrom(Files.readAllBytes(file)));
+      }
+    }
+    return contents;
   }
 
   private static boolean isLogFile(Path file) {

@@ -1,5 +1,7 @@
 package dev.anabranch.testkit.check.scenario;
 
+import java.util.EnumSet;
+
 /** The faults of nodes inside the active site. */
 public enum NodeFault {
   KILL,
@@ -23,5 +25,24 @@ public enum NodeFault {
    */
   LOST_MAJORITY_DISK,
   /** SIGKILL of all nodes at once, and an immediate restart. */
-  SITE_CRASH
+  SITE_CRASH,
+  /** Each sync takes up to half a second, and then the disk stalls. */
+  SLOW_DISK,
+  /** Writes fail with ENOSPC. The node may stop, and is restarted once before it has space. */
+  FULL_DISK,
+  /** Syncs fail with EIO, and the writes that they cover are lost. The node must stop. */
+  FAILED_SYNC,
+  /** One node, or two at once, lose all or some sectors of their unsynced writes. */
+  POWER_CUT,
+  /** The same for all nodes at once. */
+  SITE_POWER_CUT;
+
+  boolean needsDiskEmulator() {
+    return EnumSet.of(SLOW_DISK, FULL_DISK, FAILED_SYNC, POWER_CUT, SITE_POWER_CUT).contains(this);
+  }
+
+  /** Returns whether the fault ends the process of every node of its site. */
+  boolean restartsAllNodes() {
+    return this == LOST_MAJORITY_DISK || this == SITE_CRASH || this == SITE_POWER_CUT;
+  }
 }

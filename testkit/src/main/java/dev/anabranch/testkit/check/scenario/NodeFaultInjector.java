@@ -8,19 +8,36 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /** Carries out a {@link NodeFault} at a site of three nodes, and ends it. */
 record NodeFaultInjector(LocalCluster cluster, CheckRun run, String site) {
   /** Longer than an election, so that the other nodes take over during the fault. */
-  private static final int OUTAGE_MILLIS = 4_000;
+  static final int OUTAGE_MILLIS = 4_000;
 
-  void injectFault(NodeFault fault) throws IOException {
+  private static final Set<NodeFault> PROCESS_PRESERVING_FAULTS =
+      EnumSet.of(NodeFault.PAUSE, NodeFault.ISOLATION, NodeFault.ONE_WAY_CUT, NodeFault.SLOW_DISK);
+
+  /** Returns the site's nodes in a seeded order. */
+  List<String> shuffleNodes() {
     List<String> nodes = new ArrayList<>(List.of(site + "-1", site + "-2", site + "-3"));
     Collections.shuffle(nodes, run.getRandom());
+    return nodes;
+  }
+
+  /**
+   * Applies {@code fault} to as many of {@code nodes} as it needs, in that order, and returns when
+   * the site is ready. A node that stops although the fault does not stop it is not restarted, and
+   * fails the check.
+   */
+  void injectFault(NodeFault fault, List<String> nodes) throws IOException {
     String node = nodes.getFirst();
-    run.getLog().printLine("%s at %s", fault, fault == NodeFault.SITE_CRASH ? site : node);
+    run.getLog().printLine("%s at %s", fault, fault.restartsAllNodes() ? site : node);
+    run.addCount("node faults", 1);
+    EmulatedDiskFaults disks = new EmulatedDiskFaults(cluster, run);
     switch (fault) {
       case KILL -> measureOutage(fault, () -> cluster.kill(node));
       case RESTART -> run.measureWritePause("node restart", () -> cluster.stop(node));
@@ -44,10 +61,18 @@ record NodeFaultInjector(LocalCluster cluster, CheckRun run, String site) {
       }
       case LOST_MAJORITY_DISK -> loseMajorityDisk(node, nodes.get(1), nodes.get(2));
       case SITE_CRASH -> cluster.kill(site);
+      case SLOW_DISK -> run.measureWritePause("slow disk", () -> disks.slowDownDisk(node));
+      case FULL_DISK -> disks.fillDisk(node);
+      case FAILED_SYNC -> disks.failSyncs(node);
+      case POWER_CUT -> disks.cutPower(nodes.subList(0, 1 + run.getRandom().nextInt(2)));
+      case SITE_POWER_CUT -> disks.cutPower(nodes);
     }
     cluster.heal();
     cluster.resume(site);
-    cluster.start(site);
+    if (!PROCESS_PRESERVING_FAULTS.contains(fault)) {
+      cluster.start(fault.restartsAllNodes() ? site : node);
+    }
+    cluster.waitUntilReady(site);
   }
 
   private void measureOutage(NodeFault fault, CheckRun.Action injection) throws IOException {

@@ -12,7 +12,8 @@ import java.util.List;
 
 /**
  * Each of {@code faults} once, in a seeded order. With three sites, a random {@link SiteFault}
- * follows one of them. With one site nothing can roll back, so every loss is a violation.
+ * follows one of them, and a failover with a node down at each site follows another. With one site
+ * nothing can roll back, so every loss is a violation.
  */
 public record NodeFaultScenario(int siteCount, List<NodeFault> faults) implements Scenario {
   @Override
@@ -26,6 +27,9 @@ public record NodeFaultScenario(int siteCount, List<NodeFault> faults) implement
         .setSize(siteCount, 3)
         .setRoundTrips(Duration.ofMillis(40), Duration.ofMillis(150))
         .setRelayNodeLinks(true)
+        .setEmulateDisks(faults.stream().anyMatch(NodeFault::needsDiskEmulator))
+        // The smallest size, so that faults meet checkpoints and the reuse of segments.
+        .addDefaultSetting("resources.log-segment-size", "1MiB")
         .addJvmOptions(ClusterOptions.SHORT_RUN_JVM_OPTIONS);
   }
 
@@ -34,15 +38,42 @@ public record NodeFaultScenario(int siteCount, List<NodeFault> faults) implement
     List<NodeFault> sequence = new ArrayList<>(faults);
     Collections.shuffle(sequence, run.getRandom());
     NodeFault beforeSiteFault = run.pickRandom(sequence);
+    NodeFault beforeDegradedFailover = run.pickRandom(sequence);
     for (NodeFault fault : sequence) {
-      String site = run.waitForActiveSite();
-      new NodeFaultInjector(cluster, run, site).injectFault(fault);
-      cluster.waitUntilReady(site);
+      NodeFaultInjector injector = new NodeFaultInjector(cluster, run, run.waitForActiveSite());
+      injector.injectFault(fault, injector.shuffleNodes());
+      if (siteCount > 1 && fault == beforeDegradedFailover) {
+        failOverWithNodesDown(cluster, run);
+      }
       if (siteCount > 1 && fault == beforeSiteFault) {
         new SiteFaultInjector(cluster, run)
             .injectFault(run.pickRandom(List.of(SiteFault.values())));
       }
       run.runWorkloadFor(1_000);
+    }
+    for (String site : run.getDeployment().getSites()) {
+      cluster.waitUntilReady(site);
+    }
+  }
+
+  private static void failOverWithNodesDown(LocalCluster cluster, CheckRun run) throws IOException {
+    List<String> nodes =
+        run.getDeployment().getSites().stream()
+            .map(site -> new NodeFaultInjector(cluster, run, site).shuffleNodes().getFirst())
+            .toList();
+    run.getLog().printLine("KILL at %s", nodes);
+    for (String node : nodes) {
+      cluster.kill(node);
+    }
+    new SiteFaultInjector(cluster, run)
+        .injectFault(
+            run.pickRandom(
+                List.of(SiteFault.GRACEFUL_FAILOVER, SiteFault.REPEATED_FORCED_FAILOVER)));
+    for (String node : nodes) {
+      cluster.start(node);
+    }
+    for (String node : nodes) {
+      cluster.waitUntilReady(node);
     }
   }
 }

@@ -11,5 +11,17 @@ enum SiteFault {
   /** SIGSTOP of the site until another one is active, then SIGCONT. */
   PAUSE,
   /** Two forced failovers with all replication held: A to B, then back to A or on to C. */
-  REPEATED_FORCED_FAILOVER
+  REPEATED_FORCED_FAILOVER,
+  /**
+   * SIGKILL of the site while only one other site receives its replication. It stays down until the
+   * survivors have converged (R6).
+   */
+  KILL_WITH_UNEQUAL_LAG,
+  /** A forced failover after which workers present task tokens of the losing branch (R4). */
+  FORCED_FAILOVER_WITH_STALE_TOKENS;
+
+  /** Returns whether the fault ends the process of every node of the site. */
+  boolean restartsAllNodes() {
+    return this == KILL || this == KILL_WITH_UNEQUAL_LAG;
+  }
 }

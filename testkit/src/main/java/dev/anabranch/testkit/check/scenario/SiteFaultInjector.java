@@ -2,11 +2,15 @@ package dev.anabranch.testkit.check.scenario;
 
 import dev.anabranch.testkit.check.CheckRun;
 import dev.anabranch.testkit.check.record.Isolation;
+import dev.anabranch.testkit.client.DeploymentReports;
 import dev.anabranch.testkit.cluster.LocalCluster;
 import dev.anabranch.testkit.link.LinkFault;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /** Carries out a {@link SiteFault}, and ends it once another site has taken over. */
 record SiteFaultInjector(LocalCluster cluster, CheckRun run) {
@@ -21,6 +25,8 @@ record SiteFaultInjector(LocalCluster cluster, CheckRun run) {
       case ISOLATION -> isolateSite(activeSite);
       case PAUSE -> pauseSite(activeSite);
       case REPEATED_FORCED_FAILOVER -> forceTwoFailovers(activeSite);
+      case KILL_WITH_UNEQUAL_LAG -> killSiteWithUnequalLag(activeSite);
+      case FORCED_FAILOVER_WITH_STALE_TOKENS -> presentStaleTokens(activeSite);
     }
   }
 
@@ -53,6 +59,43 @@ record SiteFaultInjector(LocalCluster cluster, CheckRun run) {
     cluster.heal();
     cluster.start(site);
     cluster.waitUntilReady(site);
+  }
+
+  private void killSiteWithUnequalLag(String site) throws IOException {
+    List<String> survivors = new ArrayList<>(run.getOtherSites(site));
+    Collections.shuffle(survivors, run.getRandom());
+    String informedSite = survivors.getFirst();
+    String laggingSite = survivors.getLast();
+    cluster.addFaults(
+        new LinkFault(LinkFault.Kind.HELD_REPLICATION, site, laggingSite),
+        new LinkFault(LinkFault.Kind.HELD_REPLICATION, informedSite, laggingSite));
+    run.runWorkloadFor(1_500);
+    ScriptedWorkflow workflow = ScriptedWorkflow.startWorkflow(run, site);
+    workflow.waitUntilStored(informedSite);
+    cluster.kill(site);
+    // The held data of a closed connection is discarded, so only a relay can supply it now.
+    cluster.heal();
+    run.getLog().printLine("%s has taken over", run.getReports().waitForActiveSite(survivors));
+    workflow.waitUntilStored(laggingSite);
+    new DeploymentReports(survivors, run.getClients()::pickClient, run.getReports().timeout())
+        .waitUntilReplicated();
+    run.addCount("starts relayed for a dead site", 1);
+    cluster.start(site);
+    cluster.waitUntilReady(site);
+  }
+
+  private void presentStaleTokens(String site) throws IOException {
+    String newSite = run.pickRandom(run.getOtherSites(site));
+    StaleTokenProbe probe = new StaleTokenProbe(run, site, newSite);
+    cluster.holdReplication(LinkFault.OTHERS);
+    probe.startLosingTasks();
+    run.failOver(newSite, true);
+    probe.startWinningTasks();
+    probe.presentLosingTokens();
+    cluster.heal();
+    run.getReports().waitUntilReplicated();
+    probe.presentLosingTokens();
+    probe.completeWinningTasks();
   }
 
   private void isolateSite(String site) throws IOException {

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multiset;
 import dev.anabranch.testkit.check.record.FinalRun;
 import dev.anabranch.testkit.check.record.Observation;
+import dev.anabranch.testkit.check.record.RetentionRecord;
 import dev.anabranch.testkit.check.record.StepText;
 import dev.anabranch.testkit.check.workload.CheckedWorkflow.Parameters;
 import dev.anabranch.testkit.client.Parallel;
@@ -19,6 +20,7 @@ import io.temporal.worker.WorkerFactoryOptions;
 import io.temporal.worker.WorkerOptions;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +30,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs SDK workers and clients at every site, and records their calls. */
 public final class CheckWorkload implements AutoCloseable {
@@ -51,9 +54,14 @@ public final class CheckWorkload implements AutoCloseable {
   private final CheckSchedule schedule;
   private final DeletedWorkflows deletedWorkflows;
   private final ClientTraffic traffic;
+  private final Deployment deployment;
+  private final long seed;
+  private @Nullable ExpiringWorkflows expiringWorkflows;
 
   /** Each of the {@code workflowCount} long-lived workflows runs about one step per second. */
   public CheckWorkload(Deployment deployment, int workflowCount, long seed) {
+    this.deployment = deployment;
+    this.seed = seed;
     String prefix = "check-" + UUID.randomUUID().toString().substring(0, 6);
     clients =
         new SiteConnections(
@@ -112,11 +120,25 @@ public final class CheckWorkload implements AutoCloseable {
     traffic.start(longLivedIds.size());
   }
 
+  public void startExpiringWorkflows(String activeSite, Duration timeout) throws IOException {
+    expiringWorkflows = new ExpiringWorkflows(deployment, timeout);
+    expiringWorkflows.start(activeSite, seed);
+  }
+
+  public RetentionRecord collectRetentionRecord(Instant startTime) throws IOException {
+    return expiringWorkflows == null
+        ? RetentionRecord.EMPTY
+        : expiringWorkflows.collectRecord(startTime);
+  }
+
   public void stopTraffic() {
     traffic.close();
   }
 
-  public void finishLongLivedWorkflows(String activeSite) throws IOException {
+  public void finishWorkflows(String activeSite) throws IOException {
+    if (expiringWorkflows != null) {
+      expiringWorkflows.closeRuns();
+    }
     schedule.pauseSchedule();
     Parallel.runForEach(
         longLivedIds,
@@ -163,6 +185,9 @@ public final class CheckWorkload implements AutoCloseable {
   @Override
   public void close() {
     traffic.close();
+    if (expiringWorkflows != null) {
+      expiringWorkflows.close();
+    }
     workers.forEach(WorkerFactory::shutdownNow);
     workerConnections.close();
     clients.close();

@@ -2,6 +2,7 @@ package dev.anabranch.testkit.check.workload;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import dev.anabranch.testkit.check.record.TextPayloads;
 import dev.anabranch.testkit.check.workload.CheckedWorkflow.Parameters;
 import dev.anabranch.testkit.client.SiteClient;
 import dev.anabranch.testkit.client.Zipf;
@@ -152,7 +153,16 @@ final class ClientTraffic implements AutoCloseable {
   private void sendUpdate(String site, SiteClient client, String workflowId, String inputId) {
     WorkflowExecution run = createExecution(workflowId, describeRun(client, workflowId, ""));
     var request = requests.createUpdate(run, inputId);
-    sendWrite(site, service -> service.updateWorkflowExecution(request));
+    sendWrite(
+        site,
+        service -> {
+          var outcome = service.updateWorkflowExecution(request).getOutcome();
+          if (outcome.hasSuccess()
+              && !TextPayloads.decodeText(outcome.getSuccess()).equals(inputId)) {
+            unexpectedErrors.add(
+                "update " + inputId + " returned " + TextPayloads.decodeText(outcome.getSuccess()));
+          }
+        });
   }
 
   /** A second reset of the same ID could rightly discard the inputs of the first reset's run. */

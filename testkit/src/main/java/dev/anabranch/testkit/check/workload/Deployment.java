@@ -2,6 +2,7 @@ package dev.anabranch.testkit.check.workload;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The sites that a check calls.
@@ -11,5 +12,9 @@ import java.util.Map;
 public record Deployment(String namespace, Map<String, List<String>> addressesBySite) {
   public List<String> getSites() {
     return List.copyOf(addressesBySite.keySet());
+  }
+
+  public List<String> getAddresses(String site) {
+    return Objects.requireNonNull(addressesBySite.get(site), site);
   }
 }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Connections to every address of a deployment. */
 public final class SiteConnections implements AutoCloseable {
@@ -64,9 +65,14 @@ public final class SiteConnections implements AutoCloseable {
   }
 
   /** Like {@link #callSite}, but returns empty for NOT_FOUND. */
-  <T> Optional<T> findAtSite(String site, Function<SiteClient, T> call) {
+  public <T> Optional<T> findAtSite(String site, Function<SiteClient, T> call) {
+    return callUnlessNotFound(() -> callSite(site, call));
+  }
+
+  /** Returns empty for NOT_FOUND. */
+  static <T> Optional<T> callUnlessNotFound(Supplier<T> call) {
     try {
-      return Optional.of(callSite(site, call));
+      return Optional.of(call.get());
     } catch (StatusRuntimeException failure) {
       if (failure.getStatus().getCode() == Status.Code.NOT_FOUND) {
         return Optional.empty();

@@ -212,6 +212,21 @@ class PromiseTest {
   }
 
   @Test
+  void detectsUpdateWithResultOfAnotherUpdate() {
+    record
+        .addFinalEvent(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)
+        .getWorkflowExecutionUpdateAcceptedEventAttributesBuilder()
+        .setProtocolInstanceId("update");
+    var completed =
+        record
+            .addFinalEvent(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_COMPLETED)
+            .getWorkflowExecutionUpdateCompletedEventAttributesBuilder();
+    completed.getMetaBuilder().setUpdateId("update");
+    completed.getOutcomeBuilder().setSuccess(TextPayloads.encodeValue("another update"));
+    assertViolated(Promise.WORKFLOW_STATE);
+  }
+
+  @Test
   void detectsEarlyTimer() {
     record
         .addFinalEvent(EventType.EVENT_TYPE_TIMER_STARTED)

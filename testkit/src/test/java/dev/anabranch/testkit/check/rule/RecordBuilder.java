@@ -30,6 +30,7 @@ import dev.anabranch.testkit.check.record.Observation.Write;
 import dev.anabranch.testkit.check.record.Observation.WriteKind;
 import dev.anabranch.testkit.check.record.PublishedReports;
 import dev.anabranch.testkit.check.record.PublishedReports.SiteRollback;
+import dev.anabranch.testkit.check.record.RetentionRecord;
 import dev.anabranch.testkit.check.record.StepText;
 import dev.anabranch.testkit.check.record.TextPayloads;
 import io.temporal.api.enums.v1.EventType;
@@ -153,6 +154,7 @@ final class RecordBuilder {
             namespace.build(),
             ImmutableListMultimap.of(WORKFLOW_ID, new SiteRollback("east", rollback.build())),
             lateSignals),
+        RetentionRecord.EMPTY,
         Duration.ZERO);
   }
 
