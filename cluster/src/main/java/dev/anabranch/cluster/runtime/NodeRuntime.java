@@ -29,6 +29,9 @@ public interface NodeRuntime {
 
   MeterRegistry getMeterRegistry();
 
+  /** Returns the recent busy share, from 0 to 1, of the processors or of the busiest thread. */
+  double getUtilization();
+
   /** Stops the node at once, as in a crash, after a failure that makes its state unreliable. */
   void halt(String reason, Throwable cause);
 }

@@ -34,6 +34,8 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   private final RandomGenerator random = () -> ThreadLocalRandom.current().nextLong();
   private final List<ThreadedEventLoop> loops = new CopyOnWriteArrayList<>();
   private final AtomicBoolean isHalted = new AtomicBoolean();
+  private final SystemUtilization utilization =
+      new SystemUtilization(task -> getBackgroundExecutor().execute(task));
   private final MeterRegistry meterRegistry;
   private final BiConsumer<String, Throwable> haltHandler;
   private final ThreadPoolExecutor backgroundPool;
@@ -115,6 +117,11 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   @Override
   public MeterRegistry getMeterRegistry() {
     return meterRegistry;
+  }
+
+  @Override
+  public double getUtilization() {
+    return utilization.getUtilization();
   }
 
   @Override

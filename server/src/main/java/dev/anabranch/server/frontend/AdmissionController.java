@@ -4,6 +4,7 @@ import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.matching.ResourceErrors;
+import dev.anabranch.server.matching.StandingQueueDetector;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import io.temporal.api.enums.v1.ResourceExhaustedCause;
@@ -12,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 
 /**
@@ -30,8 +32,12 @@ final class AdmissionController {
   /** Workflows share counters by hash, which bounds the memory and needs no removal. */
   private static final int WORKFLOW_COUNTER_COUNT = 16_384;
 
+  /** A majority, so that the partitions of one dead node do not stop all starts. */
+  private static final int MAX_SLOW_RESULT_PERCENT = 50;
+
   private final NodeClock clock;
-  private final OverloadDetector overloadDetector;
+  private final BooleanSupplier hasOverloadBacklog;
+  private final StandingQueueDetector taskResultDetector;
   private final AtomicInteger callCount = new AtomicInteger();
   private final AtomicInteger longPollCount = new AtomicInteger();
   private final AtomicLong requestBytes = new AtomicLong();
@@ -39,9 +45,11 @@ final class AdmissionController {
       new AtomicIntegerArray(WORKFLOW_COUNTER_COUNT);
   private final Map<String, NamespaceLimits> limitsByNamespace = new ConcurrentHashMap<>();
 
-  AdmissionController(NodeClock clock) {
+  AdmissionController(NodeClock clock, BooleanSupplier hasOverloadBacklog) {
+    this.hasOverloadBacklog = hasOverloadBacklog;
     this.clock = clock;
-    this.overloadDetector = new OverloadDetector(clock.getMonotonicNanos());
+    this.taskResultDetector =
+        new StandingQueueDetector(MAX_SLOW_RESULT_PERCENT, clock.getMonotonicNanos());
   }
 
   /**
@@ -84,17 +92,13 @@ final class AdmissionController {
   /** Reports an attempt that the local site has served. */
   void recordLatency(WorkflowMethod<?, ?> method, long latencyNanos) {
     if (CallPriority.forMethod(method) == CallPriority.TASK_RESULT) {
-      overloadDetector.recordLatency(latencyNanos, clock.getMonotonicNanos());
+      taskResultDetector.recordLatency(latencyNanos, clock.getMonotonicNanos());
     }
   }
 
   private void checkCapacity(CallPriority priority, NamespaceLimits limits, int workflowIndex) {
-    if (priority == CallPriority.START
-        && overloadDetector.isOverloaded(clock.getMonotonicNanos())) {
-      throw Errors.createResourceExhausted(
-          ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_SYSTEM_OVERLOADED,
-          "New workflows are refused while most task results take over %d ms to store"
-              .formatted(OverloadDetector.SLOW_LATENCY.toMillis()));
+    if (priority == CallPriority.START) {
+      checkOverload();
     }
     long freeCount = Math.max(0, priority.getShare(MAX_CALL_COUNT) - callCount.get());
     ResourceErrors.requireBelowLimit(
@@ -105,5 +109,21 @@ final class AdmissionController {
           workflowCallCounts.get(workflowIndex),
           MAX_CALLS_PER_WORKFLOW);
     }
+  }
+
+  /** Workers with few polls keep task results fast, and move the site's queue into the backlog. */
+  private void checkOverload() {
+    String condition;
+    if (taskResultDetector.hasStandingQueue(clock.getMonotonicNanos())) {
+      condition = "most task results take over %d ms to store";
+    } else if (hasOverloadBacklog.getAsBoolean()) {
+      condition = "tasks wait over %d ms for saturated nodes";
+    } else {
+      return;
+    }
+    throw Errors.createResourceExhausted(
+        ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_SYSTEM_OVERLOADED,
+        "New workflows are refused while "
+            + condition.formatted(StandingQueueDetector.SLOW_LATENCY.toMillis()));
   }
 }

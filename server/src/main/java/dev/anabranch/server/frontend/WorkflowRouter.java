@@ -70,7 +70,7 @@ public final class WorkflowRouter {
     this.directory = directory;
     this.siteSelector = new SiteSelector(topology.getLocalNode().site(), directory, authority);
     this.matcher = matcher;
-    this.admission = new AdmissionController(runtime.getClock());
+    this.admission = new AdmissionController(runtime.getClock(), matcher::hasOverloadBacklog);
   }
 
   /** Validates the names that a request gives for its workflow, and returns the workflow's key. */

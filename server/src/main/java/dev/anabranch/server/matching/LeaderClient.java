@@ -62,7 +62,12 @@ final class LeaderClient {
   void startTask(PollClaim claim, TaskHint hint) {
     String stamp = evictions.getStamp(claim.getPoller(), hint);
     Poller poller = claim.getPoller().toBuilder().setEvictionStamp(stamp).build();
-    var request = StartTaskRequest.newBuilder().setPoller(poller).setHint(hint).build();
+    var request =
+        StartTaskRequest.newBuilder()
+            .setPoller(poller)
+            .setHint(hint)
+            .setIsSenderSaturated(context.isSaturated())
+            .build();
     WorkflowKey workflow =
         new WorkflowKey(poller.getQueue().getNamespaceId(), hint.getWorkflowId());
     callLeader(workflow, MatchingMethods.START_TASK, request)

@@ -9,6 +9,7 @@ import dev.anabranch.protocol.matching.AnnounceTasksResponse;
 import dev.anabranch.protocol.matching.AssignTasksResponse;
 import dev.anabranch.protocol.matching.QueueDescription;
 import dev.anabranch.protocol.matching.QueueId;
+import dev.anabranch.protocol.matching.StartTaskRequest;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskBatch;
 import dev.anabranch.protocol.matching.TaskHint;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +28,15 @@ public final class Matcher {
   private static final int MAX_POLL_COUNT = 250_000;
   private static final int MAX_QUEUE_COUNT = 250_000;
 
+  /**
+   * Less than half, because one node's workers can have the whole backlog in their sticky queues.
+   */
+  private static final int MAX_DELAYED_TASK_PERCENT = 10;
+
   private final MatchingContext context;
   private final LeaderClient leaderClient;
   private final Rendezvous rendezvous;
+  private final StandingQueueDetector backlogDetector;
   private final Map<QueueKey, PollQueue> queues = new ConcurrentHashMap<>();
   private final AtomicInteger pollCount = new AtomicInteger();
   private final AtomicInteger offeredTaskCount = new AtomicInteger();
@@ -42,6 +50,7 @@ public final class Matcher {
     RendezvousSelector selector = new RendezvousSelector(topology, transport, runtime.getClock());
     context = new MatchingContext(runtime, topology, transport, authority, selector);
     leaderClient = new LeaderClient(context, router);
+    backlogDetector = new StandingQueueDetector(MAX_DELAYED_TASK_PERCENT, context.getNowNanos());
     rendezvous = new Rendezvous(context);
     transport.register(MatchingMethods.ASSIGN_TASKS, this::assignTasks);
     transport.register(MatchingMethods.ANNOUNCE_TASKS, this::receiveAnnouncement);
@@ -66,6 +75,25 @@ public final class Matcher {
   public @Nullable PollClaim reservePoll(QueueKey key) {
     PollQueue queue = queues.get(key);
     return queue == null ? null : queue.reservePoll();
+  }
+
+  /**
+   * Records how long a task of a partition that this node leads has waited in its backlog. The wait
+   * counts only if this node or the poll's is saturated. Otherwise its queue has too few workers.
+   */
+  public void recordBacklogWait(StartTaskRequest request) {
+    long waitMillis =
+        context.runtime().getClock().getWallClockMillis() - request.getHint().getReadyTimeMillis();
+    boolean isSaturated = context.isSaturated() || request.getIsSenderSaturated();
+    backlogDetector.recordLatency(
+        isSaturated ? TimeUnit.MILLISECONDS.toNanos(waitMillis) : 0, context.getNowNanos());
+  }
+
+  /**
+   * Returns whether saturated nodes keep tasks waiting. Each leader sees a sample of all queues.
+   */
+  public boolean hasOverloadBacklog() {
+    return backlogDetector.hasStandingQueue(context.getNowNanos());
   }
 
   /** Offers one task that has no backlog row. The caller repeats the offer while the task waits. */

@@ -17,6 +17,8 @@ record MatchingContext(
     Transport transport,
     NamespaceAuthority authority,
     RendezvousSelector selector) {
+  private static final double SATURATED_UTILIZATION = 0.85;
+
   /** Returns whether this node holds the lease under which {@code task} was started (R1). */
   boolean holdsLease(String namespaceId, StartedTask task) {
     return authority.getAuthority(namespaceId) instanceof Authority.Active active
@@ -25,6 +27,10 @@ record MatchingContext(
                     .getStartTransitionId()
                     .getFailoverVersion()
                 == active.version());
+  }
+
+  boolean isSaturated() {
+    return runtime.getUtilization() >= SATURATED_UTILIZATION;
   }
 
   long getNowNanos() {

@@ -8,7 +8,11 @@ import dev.anabranch.server.partition.Partition;
 
 /** The services that serve one partition's workflow calls during one leader session. */
 record WorkflowLeader(
-    Partition partition, TaskBacklog backlog, TaskStarter taskStarter, QueryRegistry queries)
+    Partition partition,
+    Matcher matcher,
+    TaskBacklog backlog,
+    TaskStarter taskStarter,
+    QueryRegistry queries)
     implements GroupLeader {
 
   static WorkflowLeader attachTo(
@@ -19,7 +23,7 @@ record WorkflowLeader(
     TaskStarter taskStarter = new TaskStarter(partition, matcher, queries, cachePolicy);
     partition.addStateListener(backlog);
     partition.addDecisionHook(taskStarter::startTasksForLocalPolls);
-    return new WorkflowLeader(partition, backlog, taskStarter, queries);
+    return new WorkflowLeader(partition, matcher, backlog, taskStarter, queries);
   }
 
   @Override

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.matching.StandingQueueDetector;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import java.time.Duration;
@@ -20,7 +21,9 @@ class AdmissionControllerTest {
   private static final NamespaceRecord FREIGHT = createNamespace("freight").build();
 
   private final ManualClock clock = new ManualClock();
-  private final AdmissionController admission = new AdmissionController(clock);
+  private boolean hasOverloadBacklog;
+  private final AdmissionController admission =
+      new AdmissionController(clock, () -> hasOverloadBacklog);
   private final List<Runnable> callsInProgress = new ArrayList<>();
 
   @Test
@@ -75,6 +78,17 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void refusesStartsWhileOverloadCausesBacklog() {
+    hasOverloadBacklog = true;
+    assertThatThrownBy(() -> admitCall(FREIGHT, "second", START))
+        .hasMessageContaining("saturated nodes");
+    admitCall(FREIGHT, "first", SIGNAL);
+
+    hasOverloadBacklog = false;
+    admitCall(FREIGHT, "second", START);
+  }
+
+  @Test
   void appliesTheStartRateOfTheNamespace() {
     NamespaceRecord.Builder builder = createNamespace("limited");
     builder.getSettingsBuilder().putData(NamespaceLimits.START_RATE_KEY, "10");
@@ -87,12 +101,12 @@ class AdmissionControllerTest {
   }
 
   private void recordInterval(int slowPercent) {
-    long slowNanos = OverloadDetector.SLOW_LATENCY.toNanos() + 1;
-    for (int index = 0; index < OverloadDetector.MIN_SAMPLE_COUNT; index++) {
+    long slowNanos = StandingQueueDetector.SLOW_LATENCY.toNanos() + 1;
+    for (int index = 0; index < StandingQueueDetector.MIN_SAMPLE_COUNT; index++) {
       long latencyNanos = index % 100 < slowPercent ? slowNanos : 0;
       admission.recordLatency(COMPLETE_ACTIVITY, latencyNanos);
     }
-    clock.advanceTime(OverloadDetector.INTERVAL);
+    clock.advanceTime(StandingQueueDetector.INTERVAL);
   }
 
   private int admitUntilRefused(NamespaceRecord namespace, WorkflowMethod<?, ?> method) {

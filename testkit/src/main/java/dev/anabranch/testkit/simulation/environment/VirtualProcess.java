@@ -117,6 +117,12 @@ public final class VirtualProcess implements NodeRuntime {
     return createQueue(name, SERIAL_DELAY);
   }
 
+  /** Tasks take no virtual time. */
+  @Override
+  public double getUtilization() {
+    return 0;
+  }
+
   @Override
   public MeterRegistry getMeterRegistry() {
     return meterRegistry;
