@@ -72,7 +72,7 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "N",
       description =
           "Steps per workflow (warm: up to 400, fanout: 200, long-history: 6500) or workflows"
-              + " (cold: 10000, signals: 1000, timers: 10000).")
+              + " (cold: 10000, signals: 1000, timers: 10000), or signals (burst: 10000).")
   private int size;
 
   @Option(

@@ -99,6 +99,7 @@ class LocalClusterIT {
     "signals, 10, sdk",
     "timers, 10, sdk",
     "cold, 10, protocol",
+    "burst, 50, protocol",
     "fanout, 20, protocol",
     "long-history, 60, protocol"
   })

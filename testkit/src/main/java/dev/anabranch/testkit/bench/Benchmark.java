@@ -23,6 +23,7 @@ public final class Benchmark {
   /** Holds a woken workflow until its step completes, but rarely until its next signal. */
   private static final int COLD_CACHE_SIZE = 200;
 
+  private static final int BURST_NEIGHBOR_STEP_COUNT = 16;
   private static final int MAX_RAMP_UP_SECONDS = 30;
   private static final double RAMPED_UP_SHARE = 0.9;
 
@@ -120,6 +121,7 @@ public final class Benchmark {
     int size = options.getSizeOrDefault();
     return switch (options.workload()) {
       case WARM -> measurePhases(StartWorkload.createWarm(client, size));
+      case BURST -> measurePhases(StartWorkload.createWarm(client, BURST_NEIGHBOR_STEP_COUNT));
       case FANOUT -> measurePhases(StartWorkload.createFanout(client, size));
       case LONG_HISTORY -> measurePhases(StartWorkload.createLongHistory(client, size));
       case COLD -> measureCold(size);
@@ -186,21 +188,30 @@ public final class Benchmark {
         load.startClosedLoop(options.concurrency());
       } else {
         progress.accept("Open loop at " + Math.round(rate) + " steps/s");
-        load.startOpenLoop(rate);
+        load.startOpenLoop(rate, warmUp.dividedBy(2));
       }
       Polling.sleepFor(warmUp);
       waitForRampUp(rate);
       List<BenchReport.Phase> phases = new ArrayList<>();
-      while (phases.size() < options.phasesPerRate()) {
-        long endNanos = System.nanoTime() + options.duration().toNanos();
-        BenchReport.Phase phase = meter.measurePhase(rate, () -> System.nanoTime() - endNanos >= 0);
+      for (int index = 0; index < options.phasesPerRate(); index++) {
+        phases.addAll(measureInterval(rate));
+        BenchReport.Phase last = phases.getLast();
         progress.accept(
-            Math.round(phase.stepsPerSecond())
+            Math.round(last.stepsPerSecond())
                 + " steps/s, "
-                + phase.stepLatency().formatPercentiles());
-        phases.add(phase);
+                + last.stepLatency().formatPercentiles());
       }
       return phases;
+    }
+  }
+
+  private List<BenchReport.Phase> measureInterval(double rate) throws IOException {
+    if (options.workload() != WorkloadKind.BURST) {
+      return List.of(meter.measurePhase(rate, options.duration()));
+    }
+    try (SiteClient site = new SiteClient(options.addresses().getFirst(), options.namespace())) {
+      return new SignalBurst(site, client, meter)
+          .measureBurst(options.getSizeOrDefault(), rate, options.duration());
     }
   }
 

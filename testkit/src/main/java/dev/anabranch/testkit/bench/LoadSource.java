@@ -1,5 +1,6 @@
 package dev.anabranch.testkit.bench;
 
+import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -35,10 +36,13 @@ final class LoadSource implements AutoCloseable {
     }
   }
 
-  /** Starts operations at equal intervals, whether or not earlier ones have finished. */
-  void startOpenLoop(double stepsPerSecond) {
+  /**
+   * Starts operations at equal intervals, whether or not earlier ones have finished. The rate first
+   * rises linearly for {@code rampTime}, so that code that is not yet compiled builds no backlog.
+   */
+  void startOpenLoop(double stepsPerSecond, Duration rampTime) {
     double intervalMicros = 1e6 * workload.getStepsPerOperation() / stepsPerSecond;
-    scheduler.execute(() -> scheduleOperations(intervalMicros));
+    scheduler.execute(() -> scheduleOperations(intervalMicros, rampTime.toNanos() / 1e3));
   }
 
   /** Stops issuing operations and waits for those in progress, which end at their next step. */
@@ -52,12 +56,17 @@ final class LoadSource implements AutoCloseable {
     ledger.setEndingSequences(false);
   }
 
-  private void scheduleOperations(double intervalMicros) {
+  private void scheduleOperations(double intervalMicros, double rampMicros) {
     Semaphore permits = new Semaphore(MAX_OPEN_LOOP_OPERATIONS);
     long startMicros = StepLedger.getWallTimeMicros();
     long operationIndex = 0;
     while (!stopped) {
-      long intendedMicros = startMicros + (long) (operationIndex * intervalMicros);
+      double workMicros = operationIndex * intervalMicros;
+      double offsetMicros =
+          workMicros < rampMicros / 2
+              ? Math.sqrt(2 * workMicros * rampMicros)
+              : workMicros + rampMicros / 2;
+      long intendedMicros = startMicros + (long) offsetMicros;
       long remainingMicros = intendedMicros - StepLedger.getWallTimeMicros();
       if (remainingMicros > 0) {
         LockSupport.parkNanos(remainingMicros * 1000);

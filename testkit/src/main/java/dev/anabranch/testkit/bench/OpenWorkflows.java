@@ -42,31 +42,43 @@ final class OpenWorkflows {
   }
 
   private static void createWorkflow(SiteClient client, String taskQueue, String workflowId) {
+    startAndCompleteFirstTask(
+        client,
+        createStart(workflowId, "OpenShipment", taskQueue),
+        RespondWorkflowTaskCompletedRequest.newBuilder().addCommands(START_TIMER));
+  }
+
+  static StartWorkflowExecutionRequest.Builder createStart(
+      String workflowId, String workflowType, String taskQueue) {
+    return StartWorkflowExecutionRequest.newBuilder()
+        .setWorkflowId(workflowId)
+        .setRequestId(workflowId)
+        .setWorkflowType(WorkflowType.newBuilder().setName(workflowType))
+        .setTaskQueue(TaskQueue.newBuilder().setName(taskQueue));
+  }
+
+  /** Needs no worker. It adds the namespace and the task token to the requests. */
+  static void startAndCompleteFirstTask(
+      SiteClient client,
+      StartWorkflowExecutionRequest.Builder startBuilder,
+      RespondWorkflowTaskCompletedRequest.Builder completionBuilder) {
     StartWorkflowExecutionRequest start =
-        StartWorkflowExecutionRequest.newBuilder()
-            .setNamespace(client.getNamespace())
-            .setWorkflowId(workflowId)
-            .setRequestId(workflowId)
-            .setWorkflowType(WorkflowType.newBuilder().setName("OpenShipment"))
-            .setTaskQueue(TaskQueue.newBuilder().setName(taskQueue))
-            .setRequestEagerExecution(true)
-            .build();
+        startBuilder.setNamespace(client.getNamespace()).setRequestEagerExecution(true).build();
     StartWorkflowExecutionResponse started =
         CallRetries.callWithRetries(
-            () -> client.getWorkflowService().startWorkflowExecution(start));
+            () -> client.getUncompressedService().startWorkflowExecution(start));
     if (!started.hasEagerWorkflowTask()) {
       // The response to the first attempt was lost. The workflow is open, with a pending task.
       return;
     }
     RespondWorkflowTaskCompletedRequest completion =
-        RespondWorkflowTaskCompletedRequest.newBuilder()
+        completionBuilder
             .setNamespace(client.getNamespace())
             .setTaskToken(started.getEagerWorkflowTask().getTaskToken())
-            .addCommands(START_TIMER)
             .build();
     try {
       CallRetries.callWithRetries(
-          () -> client.getWorkflowService().respondWorkflowTaskCompleted(completion));
+          () -> client.getUncompressedService().respondWorkflowTaskCompleted(completion));
     } catch (StatusRuntimeException exception) {
       // NOT_FOUND: an earlier attempt succeeded, or the task timed out. The workflow is open.
       if (exception.getStatus().getCode() != Status.Code.NOT_FOUND) {

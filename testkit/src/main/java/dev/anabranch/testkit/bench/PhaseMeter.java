@@ -39,6 +39,12 @@ final class PhaseMeter {
     pidsByGroup.values().forEach(PhaseMeter::readCpuNanos);
   }
 
+  BenchReport.Phase measurePhase(double offeredStepsPerSecond, Duration duration)
+      throws IOException {
+    long endNanos = System.nanoTime() + duration.toNanos();
+    return measurePhase(offeredStepsPerSecond, () -> System.nanoTime() - endNanos >= 0);
+  }
+
   /** Measures from now until {@code isOver} returns true. */
   BenchReport.Phase measurePhase(double offeredStepsPerSecond, BooleanSupplier isOver)
       throws IOException {

@@ -51,7 +51,7 @@ final class ProtocolWorker implements BenchWorker {
   private final AtomicInteger excessHitCount = new AtomicInteger();
 
   private final TaskQueue normalQueue;
-  private final TaskQueue stickyQueue;
+  private final StickyExecutionAttributes stickiness;
   private final Map<String, ScriptReplayer> replayersByRunId;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -69,18 +69,13 @@ final class ProtocolWorker implements BenchWorker {
     this.client = client;
     this.ledger = ledger;
     this.service = service;
-    identity = settings.taskQueue() + "-worker-" + workerIndex;
+    stickiness = createStickiness(settings.taskQueue(), workerIndex);
+    identity = stickiness.getWorkerTaskQueue().getName();
     forcesCacheMisses = settings.forcesCacheMisses();
     normalQueue =
         TaskQueue.newBuilder()
             .setName(settings.taskQueue())
             .setKind(TaskQueueKind.TASK_QUEUE_KIND_NORMAL)
-            .build();
-    stickyQueue =
-        TaskQueue.newBuilder()
-            .setName(identity)
-            .setKind(TaskQueueKind.TASK_QUEUE_KIND_STICKY)
-            .setNormalName(settings.taskQueue())
             .build();
     replayersByRunId =
         CacheBuilder.newBuilder()
@@ -88,10 +83,21 @@ final class ProtocolWorker implements BenchWorker {
             .<String, ScriptReplayer>build()
             .asMap();
     for (int index = 0; index < Math.max(2, settings.pollerCount()); index++) {
-      TaskQueue workflowQueue = index % 2 == 0 ? stickyQueue : normalQueue;
+      TaskQueue workflowQueue = index % 2 == 0 ? stickiness.getWorkerTaskQueue() : normalQueue;
       startPoller(() -> pollWorkflowTask(workflowQueue));
       startPoller(this::pollActivityTask);
     }
+  }
+
+  static StickyExecutionAttributes createStickiness(String taskQueue, int workerIndex) {
+    return StickyExecutionAttributes.newBuilder()
+        .setWorkerTaskQueue(
+            TaskQueue.newBuilder()
+                .setName(taskQueue + "-worker-" + workerIndex)
+                .setKind(TaskQueueKind.TASK_QUEUE_KIND_STICKY)
+                .setNormalName(taskQueue))
+        .setScheduleToStartTimeout(Durations.fromSeconds(STICKY_TIMEOUT_SECONDS))
+        .build();
   }
 
   @Override
@@ -169,10 +175,7 @@ final class ProtocolWorker implements BenchWorker {
             .setIdentity(identity)
             .setTaskToken(task.getTaskToken())
             .addAllCommands(replayer.runWorkflowTask(events))
-            .setStickyAttributes(
-                StickyExecutionAttributes.newBuilder()
-                    .setWorkerTaskQueue(stickyQueue)
-                    .setScheduleToStartTimeout(Durations.fromSeconds(STICKY_TIMEOUT_SECONDS)))
+            .setStickyAttributes(stickiness)
             .build();
     // Cached before the call, because the next task can overtake the response. If the call fails,
     // the next task carries the whole history, which replaces this entry.

@@ -37,6 +37,7 @@ final class Script {
   record Complete(byte[] result) implements Action {}
 
   private final Plan plan;
+  private boolean markersRequired;
   private int remainingSequentialSteps;
   private int remainingParallelSteps;
   private boolean timerRequired;
@@ -53,6 +54,7 @@ final class Script {
 
   Script(Plan plan) {
     this.plan = plan;
+    markersRequired = plan.markerCount() > 0;
     remainingSequentialSteps = plan.sequentialStepCount();
     remainingParallelSteps = plan.parallelStepCount();
     timerRequired = plan.dueTimeMillis() != 0;
@@ -84,7 +86,10 @@ final class Script {
   }
 
   boolean hasActions() {
-    if (remainingSequentialSteps > 0 || remainingParallelSteps > 0 || timerRequired) {
+    if (markersRequired
+        || remainingSequentialSteps > 0
+        || remainingParallelSteps > 0
+        || timerRequired) {
       return pendingActionCount == 0;
     }
     if (!wakeTimesMicros.isEmpty()) {
@@ -96,11 +101,12 @@ final class Script {
   /** Returns the actions of the workflow task that started at {@code workflowTimeMillis}. */
   List<Action> takeActions(long workflowTimeMillis) {
     List<Action> actions = new ArrayList<>();
+    if (markersRequired) {
+      markersRequired = false;
+      actions.add(new RecordMarkers(plan.markerCount()));
+    }
     if (!hasActions()) {
       return actions;
-    }
-    if (stepCount == 0 && plan.markerCount() > 0) {
-      actions.add(new RecordMarkers(plan.markerCount()));
     }
     if (remainingSequentialSteps > 0) {
       remainingSequentialSteps--;

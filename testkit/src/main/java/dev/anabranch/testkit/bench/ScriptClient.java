@@ -3,6 +3,7 @@ package dev.anabranch.testkit.bench;
 import com.google.common.base.Throwables;
 import dev.anabranch.testkit.client.SiteClient;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.client.WorkflowOptions;
 import io.temporal.client.WorkflowStub;
 import java.util.List;
@@ -51,6 +52,24 @@ final class ScriptClient {
         getClient(plan).getWorkflowClient().newUntypedWorkflowStub(Script.WORKFLOW_TYPE, options);
     stub.start((Object) plan.toBytes());
     recordCall(intendedMicros);
+    return new Started(plan, entry);
+  }
+
+  /**
+   * Starts a workflow that records markers and then waits for signals. Its first task is completed
+   * in the name of the protocol worker of its connection, which halves the calls.
+   */
+  Started startWithMarkers(int markerCount) {
+    StepLedger.Entry entry = ledger.addWorkflow(0);
+    Plan plan = new Plan(entry.workflowIndex, markerCount, 0, 0, 0, true);
+    OpenWorkflows.startAndCompleteFirstTask(
+        getClient(plan),
+        OpenWorkflows.createStart(getWorkflowId(plan), Script.WORKFLOW_TYPE, taskQueue)
+            .setInput(ScriptReplayer.encodePayloads(plan.toBytes())),
+        RespondWorkflowTaskCompletedRequest.newBuilder()
+            .addAllCommands(ScriptReplayer.createMarkers(markerCount))
+            .setStickyAttributes(
+                ProtocolWorker.createStickiness(taskQueue, plan.workflowIndex() % clients.size())));
     return new Started(plan, entry);
   }
 
@@ -148,7 +167,7 @@ final class ScriptClient {
         getFailures());
   }
 
-  private void recordCall(long intendedMicros) {
+  void recordCall(long intendedMicros) {
     callLatencyMicros.recordValue(Math.max(0, StepLedger.getWallTimeMicros() - intendedMicros));
   }
 

@@ -74,10 +74,7 @@ final class ScriptReplayer {
     for (Script.Action action :
         script.takeActions(Timestamps.toMillis(events.getLast().getEventTime()))) {
       switch (action) {
-        case Script.RecordMarkers markers ->
-            Stream.generate(ScriptReplayer::createMarker)
-                .limit(markers.count())
-                .forEach(commands::add);
+        case Script.RecordMarkers markers -> commands.addAll(createMarkers(markers.count()));
         case Script.RunStep step ->
             commands.add(createActivity(step, stepCount++ < MAX_EAGER_ACTIVITY_COUNT));
         case Script.StartTimer timer -> commands.add(createTimer(timer));
@@ -100,6 +97,10 @@ final class ScriptReplayer {
     } else if (event.hasTimerFiredEventAttributes()) {
       script.applyTimerFired();
     }
+  }
+
+  static List<Command> createMarkers(int count) {
+    return Stream.generate(ScriptReplayer::createMarker).limit(count).toList();
   }
 
   private static Command createMarker() {

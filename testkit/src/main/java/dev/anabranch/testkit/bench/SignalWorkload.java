@@ -28,7 +28,9 @@ final class SignalWorkload implements Workload {
   /** Up to 10, and fewer for a busy workflow, whose signals share workflow tasks. */
   private static final int EVENTS_PER_SIGNAL = 9;
 
-  private static final int PREPARATION_CONCURRENCY = 1024;
+  /** Few enough to stay in the caches of three workers. */
+  private static final int PREPARATION_CONCURRENCY = 384;
+
   private static final Duration STEP_WAIT_TIMEOUT = Duration.ofMinutes(10);
 
   private final ScriptClient client;
@@ -80,14 +82,14 @@ final class SignalWorkload implements Workload {
         PREPARATION_CONCURRENCY,
         rank -> {
           int eventCount = ThreadLocalRandom.current().nextInt(maxInitialEventCount + 1);
-          int addedCount = Math.max(EVENTS_PER_STEP, eventCount - START_EVENT_COUNT);
+          int addedCount = Math.max(1, eventCount - START_EVENT_COUNT);
           Slot slot = slots.get(rank);
           if (rank < STEP_HISTORY_WORKFLOW_COUNT) {
-            slot.getOrStartWorkflow(0, Math.ceilDiv(addedCount, EVENTS_PER_STEP));
+            slot.getOrStartWorkflow(Math.ceilDiv(addedCount, EVENTS_PER_STEP));
+            waitForSteps(slot);
           } else {
-            slot.getOrStartWorkflow(addedCount - EVENTS_PER_STEP, 1);
+            slot.startWithMarkersIfEmpty(addedCount);
           }
-          waitForSteps(slot);
         });
   }
 
@@ -97,7 +99,7 @@ final class SignalWorkload implements Workload {
     Reservation reservation = slot.reserveSignal(false);
     sendSignal(reservation, intendedMicros);
     if (reservation.isFinal()) {
-      slot.getOrStartWorkflow(0, 0);
+      slot.getOrStartWorkflow(0);
     }
   }
 
@@ -123,7 +125,7 @@ final class SignalWorkload implements Workload {
 
   private static void waitForSteps(Slot slot) throws IOException {
     Population.Member member = slot.toMember();
-    StepLedger.Entry entry = slot.getOrStartWorkflow(0, 0).entry();
+    StepLedger.Entry entry = slot.getOrStartWorkflow(0).entry();
     Polling.waitUntil(
         member.getStepCount() + " steps of workflow " + entry.workflowIndex,
         STEP_WAIT_TIMEOUT,
@@ -137,14 +139,19 @@ final class SignalWorkload implements Workload {
     private ScriptClient.@Nullable Started workflow;
     private int signalCount;
 
-    synchronized ScriptClient.Started getOrStartWorkflow(int markerCount, int stepCount) {
+    synchronized ScriptClient.Started getOrStartWorkflow(int stepCount) {
       if (workflow == null) {
         workflow =
             client.startWorkflow(
-                index -> new Plan(index, markerCount, stepCount, 0, 0, true),
-                StepLedger.getWallTimeMicros());
+                index -> new Plan(index, 0, stepCount, 0, 0, true), StepLedger.getWallTimeMicros());
       }
       return workflow;
+    }
+
+    synchronized void startWithMarkersIfEmpty(int markerCount) {
+      if (workflow == null) {
+        workflow = client.startWithMarkers(markerCount);
+      }
     }
 
     synchronized void restoreMember(Population.Member member) {
@@ -153,7 +160,7 @@ final class SignalWorkload implements Workload {
     }
 
     synchronized Population.Member toMember() {
-      return new Population.Member(getOrStartWorkflow(0, 0).plan(), signalCount);
+      return new Population.Member(getOrStartWorkflow(0).plan(), signalCount);
     }
 
     synchronized boolean hasSignals() {
@@ -161,7 +168,7 @@ final class SignalWorkload implements Workload {
     }
 
     synchronized Reservation reserveSignal(boolean isFinal) {
-      ScriptClient.Started target = getOrStartWorkflow(0, 0);
+      ScriptClient.Started target = getOrStartWorkflow(0);
       int signalIndex = signalCount++;
       int eventCount =
           target.plan().markerCount()

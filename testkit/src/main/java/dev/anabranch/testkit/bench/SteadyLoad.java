@@ -1,6 +1,7 @@
 package dev.anabranch.testkit.bench;
 
 import dev.anabranch.testkit.client.SiteClient;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -29,7 +30,7 @@ public final class SteadyLoad implements AutoCloseable {
             .toList();
     client = new ScriptClient(sites, ledger, taskQueue);
     load = new LoadSource(StartWorkload.createWarm(client, MAX_STEP_COUNT), client, ledger);
-    load.startOpenLoop(stepsPerSecond);
+    load.startOpenLoop(stepsPerSecond, Duration.ZERO);
   }
 
   /** Returns the step latency since the previous call. */

@@ -13,6 +13,9 @@ public enum WorkloadKind {
   COLD(10_000),
   /** Zipf-distributed signals to as many open workflows as the size, all in the worker's cache. */
   SIGNALS(1_000),
+  /** Bursts of as many signals as the size to one workflow ID, beside warm steps. */
+  BURST(10_000),
+
   /** Workflows that run as many parallel steps as the size. */
   FANOUT(200),
   /** As many workflows as the size, whose timers all fall due within the phase's duration. */

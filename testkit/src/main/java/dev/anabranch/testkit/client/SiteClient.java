@@ -13,6 +13,7 @@ import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlockingStub;
 import io.temporal.client.WorkflowClient;
 import io.temporal.client.WorkflowClientOptions;
@@ -23,7 +24,7 @@ import java.util.List;
 
 /** One Temporal SDK connection to a namespace at a site, which also carries AdminService calls. */
 public final class SiteClient implements AutoCloseable {
-  private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
 
   private final String namespace;
   private final WorkflowServiceStubs service;
@@ -56,14 +57,19 @@ public final class SiteClient implements AutoCloseable {
     return service.blockingStub();
   }
 
+  /** Returns a stub without the SDK's headers and compression, for bulk requests. */
+  public WorkflowServiceBlockingStub getUncompressedService() {
+    return WorkflowServiceGrpc.newBlockingStub(service.getRawChannel())
+        .withDeadlineAfter(CALL_TIMEOUT);
+  }
+
   public AdminServiceBlockingStub getAdminService() {
     return AdminServiceGrpc.newBlockingStub(service.getRawChannel())
-        .withDeadlineAfter(ADMIN_TIMEOUT);
+        .withDeadlineAfter(CALL_TIMEOUT);
   }
 
   public NodeServiceBlockingStub getNodeService() {
-    return NodeServiceGrpc.newBlockingStub(service.getRawChannel())
-        .withDeadlineAfter(ADMIN_TIMEOUT);
+    return NodeServiceGrpc.newBlockingStub(service.getRawChannel()).withDeadlineAfter(CALL_TIMEOUT);
   }
 
   public DescribeNamespaceResponse describeNamespace() {
