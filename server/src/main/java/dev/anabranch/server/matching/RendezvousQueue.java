@@ -46,6 +46,9 @@ final class RendezvousQueue {
   private boolean isRefillScheduled;
   private boolean isAnnouncing;
 
+  /** True from an announcement that found no worker until a fetch or the end of announcements. */
+  private boolean isAbandoned;
+
   RendezvousQueue(MatchingContext context, QueueKey key) {
     this.context = context;
     this.key = key;
@@ -57,11 +60,15 @@ final class RendezvousQueue {
       rendezvousCount = offer.getRendezvousCount();
     }
     addHints(offer.getHintsList());
+    if (isAbandoned && idleNodes.isEmpty()) {
+      redirectStickyTasks();
+    }
     assignTasks();
   }
 
   /** Returns tasks for {@code node}, and lists it as idle if they do not fill its polls. */
   TaskBatch fetchTasks(NodeId node, FetchTasksRequest request) {
+    isAbandoned = false;
     updateRateLimit(request);
     TaskBatch batch = takeBatch(request.getIdlePollCount());
     int unfilledCount = request.getIdlePollCount() - batch.getHintsCount();
@@ -177,6 +184,7 @@ final class RendezvousQueue {
     offerNanosByHint.values().removeIf(offerNanos -> offerNanos - expiryNanos < 0);
     isAnnouncing = !offerNanosByHint.isEmpty();
     if (!isAnnouncing) {
+      isAbandoned = false;
       return;
     }
     CompletableFuture<Boolean> hasPollers = CompletableFuture.completedFuture(false);
@@ -198,7 +206,8 @@ final class RendezvousQueue {
   }
 
   private void finishAnnouncement(boolean hasPollers, Duration interval) {
-    if (!hasPollers) {
+    isAbandoned = !hasPollers;
+    if (isAbandoned) {
       redirectStickyTasks();
     }
     boolean isStalled = !hasPollers && !offerNanosByHint.isEmpty();
