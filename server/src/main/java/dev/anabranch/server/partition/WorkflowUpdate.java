@@ -34,6 +34,11 @@ public final class WorkflowUpdate {
     return decision;
   }
 
+  /** Returns the time from the previous transition to this decision. */
+  public long getIdleMillis() {
+    return decision.getState().getTimestampMillis() - entry.getState().getTimestampMillis();
+  }
+
   /**
    * Returns whether the winning branch had a record of {@code inputId} before this decision. The ID
    * must have been passed to {@link Partition#updateWorkflow}.

@@ -188,6 +188,9 @@ final class ExecutionHandlers {
       LeaderCall call, GetWorkflowExecutionHistoryRequest request) {
     Partition partition = call.getPartition();
     String namespaceId = call.getKey().namespaceId();
+    if (!request.getWaitNewEvent()) {
+      call.getTaskStarter().getMissPredictor().recordHistoryRead(call.getKey());
+    }
     // Only a worker of the active site needs the events of a task that may never be stored.
     boolean includesTransientEvents = partition.getWriteGate().isWritable(namespaceId);
     return partition

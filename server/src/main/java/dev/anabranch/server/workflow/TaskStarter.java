@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts tasks inside decisions and builds what their workers receive. Confined to the partition's
@@ -48,6 +49,7 @@ final class TaskStarter {
   private final Matcher matcher;
   private final QueryRegistry queries;
   private final WorkerCachePolicy cachePolicy;
+  private final StickyMissPredictor missPredictor = new StickyMissPredictor();
 
   TaskStarter(
       Partition partition, Matcher matcher, QueryRegistry queries, WorkerCachePolicy cachePolicy) {
@@ -57,13 +59,17 @@ final class TaskStarter {
     this.cachePolicy = cachePolicy;
   }
 
+  StickyMissPredictor getMissPredictor() {
+    return missPredictor;
+  }
+
   /** Starts the decision's dispatchable tasks for polls that are idle on this node. */
   void startTasksForLocalPolls(WorkflowUpdate update) {
     WorkflowKey key = update.getKey();
     QueueKey exhaustedQueue = null;
     for (DispatchableTask task : listTasks(update)) {
       QueueKey queue = QueueKey.forTask(key.namespaceId(), task);
-      PollClaim claim = queue.equals(exhaustedQueue) ? null : matcher.reservePoll(queue);
+      PollClaim claim = queue.equals(exhaustedQueue) ? null : reservePoll(update, task, queue);
       if (claim == null) {
         exhaustedQueue = queue;
         continue;
@@ -78,6 +84,19 @@ final class TaskStarter {
                 }
               });
     }
+  }
+
+  /** Prefers the normal queue for a run that its sticky worker has probably evicted. */
+  private @Nullable PollClaim reservePoll(
+      WorkflowUpdate update, DispatchableTask task, QueueKey queue) {
+    PollClaim claim = null;
+    if (!task.stickyQueue().isEmpty()) {
+      QueueKey normalQueue = QueueKey.forWorkflowTasks(queue.namespaceId(), task.taskQueue());
+      if (missPredictor.predictMiss(update.getKey(), normalQueue, update.getIdleMillis())) {
+        claim = matcher.reservePoll(normalQueue);
+      }
+    }
+    return claim != null ? claim : matcher.reservePoll(queue);
   }
 
   /** Starts one dispatchable task for each of {@code pollers} whose queue has one. */

@@ -53,6 +53,7 @@ final class WorkflowTaskHandlers {
       WorkflowUpdate update,
       TaskToken token,
       RespondWorkflowTaskCompletedRequest request) {
+    call.getTaskStarter().getMissPredictor().recordTaskCompletion(call.getKey());
     // A worker at another site keeps the run only to finish a local activity.
     boolean keepsRun = !call.isRelayed() || request.getForceCreateNewWorkflowTask();
     WorkflowTaskCompletion completion =

@@ -62,12 +62,25 @@ final class ProtocolWorker {
 
   PollWorkflowTaskQueueResponse pollWorkflowTask(TaskQueue queue) {
     return client.callOnce(
-        WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(),
-        PollWorkflowTaskQueueRequest.newBuilder()
-            .setNamespace(Scenario.NAMESPACE)
-            .setTaskQueue(queue)
-            .setIdentity(identity)
-            .build());
+        WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(), createWorkflowPoll(queue));
+  }
+
+  /** Sends a poll that stays in flight while the test continues. */
+  CompletableFuture<PollWorkflowTaskQueueResponse> startWorkflowPoll(TaskQueue queue) {
+    return client
+        .getChannel()
+        .call(
+            WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(),
+            createWorkflowPoll(queue),
+            POLL_TIMEOUT);
+  }
+
+  private PollWorkflowTaskQueueRequest createWorkflowPoll(TaskQueue queue) {
+    return PollWorkflowTaskQueueRequest.newBuilder()
+        .setNamespace(Scenario.NAMESPACE)
+        .setTaskQueue(queue)
+        .setIdentity(identity)
+        .build();
   }
 
   RespondWorkflowTaskCompletedRequest.Builder createCompletion(PollWorkflowTaskQueueResponse task) {
