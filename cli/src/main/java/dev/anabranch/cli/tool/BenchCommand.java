@@ -155,7 +155,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--shared-queue",
       paramLabel = "NAME",
-      description = "Share this task queue with other bench processes on this machine.")
+      description = "Share this task queue with other bench processes.")
   private @Nullable String sharedQueue;
 
   @Option(

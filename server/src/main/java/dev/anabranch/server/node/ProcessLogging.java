@@ -11,6 +11,7 @@ import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.security.AuditLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /** Sends a server's logs to standard error, as text or as one JSON object per line. */
 final class ProcessLogging {
@@ -40,6 +41,10 @@ final class ProcessLogging {
     context.getLogger(Logger.ROOT_LOGGER_NAME).setLevel(Level.WARN);
     context.getLogger("dev.anabranch").setLevel(Level.valueOf(config.log().level().name()));
     context.getLogger(AuditLog.LOGGER_NAME).setLevel(Level.INFO);
+    // grpc-java uses java.util.logging, and warns with a stack trace when a client disconnects.
+    SLF4JBridgeHandler.removeHandlersForRootLogger();
+    SLF4JBridgeHandler.install();
+    context.getLogger("io.grpc.netty.NettyServerHandler").setLevel(Level.ERROR);
   }
 
   private static Encoder<ILoggingEvent> createTextEncoder() {
