@@ -15,6 +15,7 @@ import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.server.partition.BackgroundPacer;
 import dev.anabranch.server.partition.FoldedTransition;
 import dev.anabranch.server.partition.PartitionMetrics;
@@ -114,6 +115,9 @@ final class ReplicatedTransitionStore implements TransitionSink {
           yield storeOutsideTree(entry, serialized);
         }
         metrics.missingParents().increment();
+        if (transition.getRecordsList().stream().anyMatch(TransitionRecord::hasRunStarted)) {
+          metrics.earlyRuns().increment();
+        }
         yield new StoreResult.ParentMissing();
       }
       case INVALID -> storeOutsideTree(entry, serialized);

@@ -1,5 +1,6 @@
 package dev.anabranch.testkit.simulation;
 
+import com.google.common.collect.ImmutableMap;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.FailoverState;
@@ -20,6 +21,19 @@ import java.util.stream.Collectors;
 
 /** Counts of what simulations have exercised. A zero shows that a check had nothing to check. */
 public final class Coverage {
+  private static final ImmutableMap<String, String> METERS_BY_NAME =
+      ImmutableMap.of(
+          "history.parents-missing", "anabranch.reconciliation.parents.missing",
+          "history.runs-out-of-order", "anabranch.reconciliation.runs.early",
+          "history.rebuilds", "anabranch.reconciliation.rebuilds",
+          "history.purges", "anabranch.retention.purges",
+          "server.cache-misses", "anabranch.partition.loads",
+          "server.tasks-from-backlog", "anabranch.matching.indexed",
+          "server.worker-evictions", "anabranch.matching.evictions",
+          "server.tasks-released", "anabranch.matching.released",
+          "server.namespace-copies", "anabranch.replication.copies",
+          "state-transfers", "anabranch.consensus.transfers");
+
   private final SortedMap<String, Long> counts = new TreeMap<>();
 
   static String formatName(Enum<?> constant) {
@@ -47,14 +61,11 @@ public final class Coverage {
   }
 
   void countMeters(SimulatedSite site) {
-    addCount(
-        "history.parents-missing",
-        site.getCounterTotal("anabranch.reconciliation.parents.missing"));
-    addCount("history.rebuilds", site.getCounterTotal("anabranch.reconciliation.rebuilds"));
-    addCount("state-transfers", site.getCounterTotal("anabranch.consensus.transfers"));
+    METERS_BY_NAME.forEach((name, meter) -> addCount(name, site.getCounterTotal(meter)));
   }
 
-  void countHistory(WorkflowTree tree) {
+  /** Without a delete request, only retention can have deleted a run. */
+  void countHistory(WorkflowTree tree, boolean hasDeleteRequest) {
     List<StoredTransition> losers = tree.getLosingTransitions();
     Set<TransitionId> parentIds =
         tree.getTransitions().stream()
@@ -76,7 +87,10 @@ public final class Coverage {
         "history.updates",
         winners,
         record -> record.getEvent().hasWorkflowExecutionUpdateCompletedEventAttributes());
-    countRecords("history.runs-deleted", winners, TransitionRecord::hasRunDeleted);
+    countRecords(
+        hasDeleteRequest ? "history.runs-deleted" : "history.runs-expired",
+        winners,
+        TransitionRecord::hasRunDeleted);
     addCount("history.scheduled-workflows", tree.getWorkflowId().contains("-schedule-") ? 1 : 0);
     countRecords("history.steps", winners, TransitionRecord::hasStep);
     countRecords("history.steps-salvaged", winners, record -> record.getStep().getSalvaged());

@@ -15,6 +15,9 @@ final class DeploymentGenerator {
   /** Sites of one node are cheap, and exercise the protocols between sites as larger ones do. */
   private static final List<Integer> NODE_COUNTS = List.of(1, 1, 1, 1, 1, 3, 3, 3, 3, 4);
 
+  private static final String LOG_LIMIT_KEY = "replication.log-limit";
+  private static final String SMALL_LOG_LIMIT = "1KiB";
+
   private DeploymentGenerator() {}
 
   static ScenarioOptions generateOptions(RandomGenerator random) {
@@ -25,8 +28,12 @@ final class DeploymentGenerator {
         .withPartition(generatePartitionOptions(random))
         .withConfigValue("membership.dead-node-timeout", random.nextBoolean() ? "8s" : "5m")
         .withConfigValue("reconciliation.rebuild-from-checkpoints", random.nextInt(4) > 0)
-        .withConfigValue("replication.log-limit", random.nextInt(5) == 0 ? "1KiB" : "1GiB")
+        .withConfigValue(LOG_LIMIT_KEY, random.nextInt(5) == 0 ? SMALL_LOG_LIMIT : "1GiB")
         .withSettings(generateSettings(random));
+  }
+
+  static boolean hasSmallLogLimit(ScenarioOptions options) {
+    return SMALL_LOG_LIMIT.equals(options.configValues().get(LOG_LIMIT_KEY));
   }
 
   private static ConsensusOptions generateConsensusOptions(RandomGenerator random) {

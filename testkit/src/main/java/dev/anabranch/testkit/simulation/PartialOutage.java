@@ -29,6 +29,9 @@ final class PartialOutage {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
+  /** After this time the survivors have trimmed what a lost site lacks, so it needs a full copy. */
+  private static final Duration LOG_OVERFLOW_TIME = Duration.ofSeconds(65);
+
   private final Scenario scenario;
   private final Coverage coverage;
   private final SplittableRandom random;
@@ -52,6 +55,10 @@ final class PartialOutage {
       runProbe(namespace, options.settings().getAutomaticFailover());
     }
     awaitExchange();
+    if (survivors.size() < scenario.getSites().size()
+        && DeploymentGenerator.hasSmallLogLimit(options)) {
+      scenario.runFor(LOG_OVERFLOW_TIME);
+    }
     scenario.healFaults();
   }
 
@@ -63,7 +70,7 @@ final class PartialOutage {
     scenario
         .getNetwork()
         .cutRoutes(Route.matchSite(site.getName()).and(Route.matchClass(TrafficClass.REPLICATION)));
-    awaitRecovery();
+    awaitRecovery(List.of());
     // A restart that an earlier fault has scheduled must not end the outage.
     site.isolate();
     site.cutPower();
@@ -72,11 +79,13 @@ final class PartialOutage {
 
   /** One node of each site is lost, in some sites as the only casualty of a power cut. */
   private void loseNodes() {
-    awaitRecovery();
+    List<SimulatedSite> sitesWithPowerCut =
+        survivors.stream().filter(_ -> random.nextInt(3) == 0).toList();
+    awaitRecovery(sitesWithPowerCut);
     for (SimulatedSite site : survivors) {
       List<SimulatedNode> nodes = new ArrayList<>(site.getNodes());
       nodes.remove(random.nextInt(nodes.size())).getMachine().cutPower();
-      if (random.nextInt(3) == 0) {
+      if (sitesWithPowerCut.contains(site)) {
         site.cutPower();
         scenario.getScheduler().schedule(RETRY_INTERVAL, () -> nodes.forEach(SimulatedNode::start));
       }
@@ -84,12 +93,19 @@ final class PartialOutage {
     coverage.addCount("outage.nodes", 1);
   }
 
-  /** A replica that has yet to recover waits for a lost voter by design: its disk could be old. */
-  private void awaitRecovery() {
+  /**
+   * A replica that has yet to recover waits for a lost voter by design: its disk could be old. So
+   * does a site after a power cut, if a stalled disk call has kept its witnesses' notes old.
+   */
+  private void awaitRecovery(List<SimulatedSite> sitesWithPowerCut) {
     scenario.runFor(RETRY_INTERVAL);
     scenario.waitUntil(
         "recovery of all replicas",
-        () -> scenario.getNodes().stream().allMatch(SimulatedNode::hasRecovered));
+        () ->
+            scenario.getNodes().stream().allMatch(SimulatedNode::hasRecovered)
+                && sitesWithPowerCut.stream()
+                    .flatMap(site -> site.getNodes().stream())
+                    .noneMatch(SimulatedNode::hasStalledDiskCall));
     scenario.runFor(DiskFaults.WITNESS_PERIOD);
   }
 

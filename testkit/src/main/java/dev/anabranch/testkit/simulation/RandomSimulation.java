@@ -7,6 +7,7 @@ import dev.anabranch.testkit.simulation.environment.Scheduler;
 import dev.anabranch.testkit.simulation.environment.SimulationFailure;
 import dev.anabranch.testkit.simulation.environment.SimulationLog;
 import dev.anabranch.testkit.simulation.environment.VirtualEnvironment;
+import dev.anabranch.testkit.simulation.invariant.EventCounter;
 import dev.anabranch.testkit.simulation.ledger.RunEvent;
 import dev.anabranch.testkit.simulation.ledger.WorkflowTree;
 import dev.anabranch.testkit.simulation.scenario.Scenario;
@@ -26,6 +27,9 @@ import java.util.concurrent.TimeUnit;
 public final class RandomSimulation {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration SIGNAL_INTERVAL = Duration.ofMillis(500);
+
+  /** A seed with bursts costs several times as much as one without. */
+  private static final int SEEDS_PER_BURST_SEED = 8;
 
   private final VirtualEnvironment environment;
   private final Scheduler scheduler;
@@ -67,6 +71,9 @@ public final class RandomSimulation {
         namespaces.stream().map(namespace -> new Workload(scenario, namespace)).toList();
     FaultSchedule faults = new FaultSchedule(scenario, namespaces, workers, coverage);
     workloads.forEach(Workload::start);
+    if (random.nextInt(SEEDS_PER_BURST_SEED) == 0) {
+      new LoadBursts(scenario, namespaces.getFirst(), workloads.getFirst(), coverage).start();
+    }
     faults.start();
     scenario.runFor(Duration.ofSeconds(random.nextInt(15, 45)));
 
@@ -81,7 +88,11 @@ public final class RandomSimulation {
       scenario.finish();
     } while (!findOpenTrees(scenario).isEmpty());
 
-    scenario.getLedger().getTrees().forEach(coverage::countHistory);
+    EventCounter events = scenario.getEventCounter();
+    events.getCounts().forEachEntry(coverage::addCount);
+    for (WorkflowTree tree : scenario.getLedger().getTrees()) {
+      coverage.countHistory(tree, events.hasDeleteRequest(tree.getWorkflowId()));
+    }
     scenario.getSites().forEach(coverage::countMeters);
     for (String namespace : namespaces) {
       String site = scenario.getSites().getFirst().getName();

@@ -28,6 +28,7 @@ import io.grpc.MethodDescriptor;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.common.v1.RetryPolicy;
 import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.enums.v1.HistoryEventFilterType;
 import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -48,6 +49,9 @@ final class Workload {
 
   /** Outlasts a lease. */
   private static final Duration LONG_ATTEMPT_TIMEOUT = Duration.ofSeconds(15);
+
+  /** A client that follows the next run ID gets close events as they are stored. */
+  private static final CallHeaders HEADERS = new CallHeaders("temporal-java", true, "", true);
 
   private static final int MAX_ATTEMPT_COUNT = 4;
   private static final int SCHEDULE_ACTION_COUNT = 3;
@@ -72,7 +76,9 @@ final class Workload {
     SIGNAL(30, true),
     SIGNAL_WITH_START(8, false),
     READ_HISTORY(10, true),
+    FOLLOW_HISTORY(2, false),
     AWAIT_RESULT(2, false),
+    DESCRIBE(6, false),
     QUERY(6, false),
     QUERY_AROUND_SIGNAL(10, false),
     LIST(4, false),
@@ -103,9 +109,7 @@ final class Workload {
             .toList();
     this.scriptGenerator = new ScriptGenerator(random, workflowIds);
     this.channels =
-        scenario.getSites().stream()
-            .map(site -> site.getBalancer().openChannel(CallHeaders.JAVA_SDK))
-            .toList();
+        scenario.getSites().stream().map(site -> site.getBalancer().openChannel(HEADERS)).toList();
     this.activeChannel = channels.getFirst();
     this.operations =
         new WeightedChoice<>(
@@ -131,6 +135,14 @@ final class Workload {
     isStopped = true;
   }
 
+  boolean isStopped() {
+    return isStopped;
+  }
+
+  String getBusiestWorkflowId() {
+    return workflowIds.getFirst();
+  }
+
   private void runOperation(Operation operation, String workflowId) {
     switch (operation) {
       case START -> sendWrite(getStartWorkflowExecutionMethod(), drawStart(workflowId));
@@ -143,7 +155,14 @@ final class Workload {
               getSignalWithStartWorkflowExecutionMethod(),
               requests.createSignalWithStart(workflowId, drawInput(), drawSignalName()));
       case READ_HISTORY -> readHistory(workflowId, false);
-      case AWAIT_RESULT -> readHistory(workflowId, true);
+      case FOLLOW_HISTORY -> readHistory(workflowId, true);
+      case AWAIT_RESULT -> awaitResult(workflowId);
+      case DESCRIBE ->
+          WeightedChoice.drawUniformly(random, channels)
+              .call(
+                  WorkflowServiceGrpc.getDescribeWorkflowExecutionMethod(),
+                  requests.createDescribe(drawExecution(workflowId)),
+                  ATTEMPT_TIMEOUT);
       case QUERY -> sendQuery(workflowId);
       case QUERY_AROUND_SIGNAL -> queryAroundSignal(workflowId);
       case LIST ->
@@ -203,6 +222,14 @@ final class Workload {
     HistoryPages.readEvents(channels.get(random.nextInt(channels.size())), request.build());
   }
 
+  private void awaitResult(String workflowId) {
+    var request =
+        requests.createHistoryRequest(drawExecution(workflowId)).toBuilder()
+            .setHistoryEventFilterType(HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT)
+            .setWaitNewEvent(true);
+    HistoryPages.readEvents(WeightedChoice.drawUniformly(random, channels), request.build());
+  }
+
   private void resetWorkflow(String workflowId) {
     RunEvent event = drawEvent(workflowId, HistoryEvent::hasWorkflowTaskCompletedEventAttributes);
     if (event != null) {
@@ -213,8 +240,7 @@ final class Workload {
     }
   }
 
-  private <Q extends Message> void sendWrite(
-      MethodDescriptor<Q, ? extends Message> method, Q request) {
+  <Q extends Message> void sendWrite(MethodDescriptor<Q, ? extends Message> method, Q request) {
     sendAttempt(method, request, drawChannel(), MAX_ATTEMPT_COUNT);
   }
 

@@ -2,11 +2,16 @@ package dev.anabranch.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.net.URL;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvFileSource;
 import org.slf4j.event.Level;
 
 /**
@@ -14,23 +19,48 @@ import org.slf4j.event.Level;
  */
 final class RandomSimulationTest {
   private static final int FIXED_SEED_COUNT = 12;
+  private static final int MAX_THREAD_COUNT = 4;
+  private static final List<String> EXPECTED_COUNTS =
+      List.of(
+          "calls.queries",
+          "calls.relayed-reads",
+          "failover.forced",
+          "history.children",
+          "history.forks",
+          "history.inputs-reinjected",
+          "history.rebuilds",
+          "history.resets",
+          "history.runs-expired",
+          "history.scheduled-workflows",
+          "history.signals-late",
+          "history.steps-salvaged",
+          "history.updates",
+          "server.cache-misses",
+          "server.checkpoints",
+          "server.tasks-from-backlog");
 
   @Test
-  void fixedSeedsPassAndExerciseReconciliation() {
+  void fixedSeedsAndEverySeedThatEverFailedPassAndExerciseEachFeature() throws IOException {
+    List<Long> seeds = listSeeds();
     Coverage coverage = new Coverage();
-    for (long seed = 1; seed <= FIXED_SEED_COUNT; seed++) {
-      coverage.addCounts(runSeed(seed).coverage());
-    }
-    assertThat(coverage.getCounts())
-        .extractingByKeys(
-            "failover.forced", "history.forks", "history.inputs-reinjected", "history.rebuilds")
-        .allMatch(count -> count > 0);
-  }
+    List<String> failures = new ArrayList<>();
 
-  @ParameterizedTest
-  @CsvFileSource(resources = "regression-seeds.csv")
-  void regressionSeedPasses(long seed) {
-    runSeed(seed);
+    SeedRunner.runSeeds(
+        0,
+        seeds.size(),
+        Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
+        index -> new RandomSimulation(seeds.get((int) index)).run(),
+        result -> {
+          coverage.addCounts(result.coverage());
+          if (result.failure() != null) {
+            failures.add(result.failure().getMessage());
+          }
+          return true;
+        });
+
+    assertThat(failures).isEmpty();
+    assertThat(Maps.filterValues(coverage.getCounts(), count -> count > 0).keySet())
+        .containsAll(EXPECTED_COUNTS);
   }
 
   @Test
@@ -42,6 +72,17 @@ final class RandomSimulationTest {
         .isEqualTo(runSeed(1).traceHash())
         .isNotEqualTo(runSeed(2).traceHash());
     assertThat(lines).anyMatch(line -> line.matches("[\\d.]+ s \\[east-1 .*\\] .*"));
+  }
+
+  private static List<Long> listSeeds() throws IOException {
+    URL resource = Resources.getResource(RandomSimulationTest.class, "regression-seeds.csv");
+    Stream<Long> regressionSeeds =
+        Resources.readLines(resource, StandardCharsets.UTF_8).stream()
+            .filter(line -> !line.startsWith("#"))
+            .map(Long::valueOf);
+    return Stream.concat(LongStream.rangeClosed(1, FIXED_SEED_COUNT).boxed(), regressionSeeds)
+        .distinct()
+        .toList();
   }
 
   private static SeedResult runSeed(long seed) {

@@ -11,8 +11,6 @@ import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.testkit.simulation.environment.Scheduler;
 import io.grpc.MethodDescriptor;
-import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
-import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -181,15 +179,7 @@ public final class ApiChannel {
     }
 
     private void serveCall(ApiEndpoint target) {
-      // The invariants compare a read with the site that it was sent to, so it must stay there.
-      boolean isRead =
-          request instanceof GetWorkflowExecutionHistoryRequest
-              || request instanceof DescribeWorkflowExecutionRequest;
-      context =
-          new CallContext(
-              target.getProcess().getClock(),
-              timeout,
-              isRead ? headers.withoutRedirection() : headers);
+      context = new CallContext(target.getProcess().getClock(), timeout, headers);
       target
           .getApi()
           .call(method, request, context)

@@ -32,6 +32,7 @@ public final class VirtualDisk {
   private int syncCountUntilPowerCut;
   private boolean isFull;
   private boolean isSyncFailing;
+  private Runnable replacementListener = () -> {};
   private boolean isStoreCorrupt;
   private boolean isCorruptionReported;
 
@@ -101,6 +102,11 @@ public final class VirtualDisk {
     putListener = listener;
   }
 
+  /** Calls {@code listener} whenever the content is wiped or replaced by an image. */
+  public void setReplacementListener(Runnable listener) {
+    replacementListener = listener;
+  }
+
   /** Copies the data directory. The rows of a running process can lack its unflushed batches. */
   public Image copyImage() {
     return new Image(fileTable.copyTable(), chooseRecoveredRows());
@@ -108,6 +114,7 @@ public final class VirtualDisk {
 
   /** Replaces the content. Call it while no process runs. */
   public void restoreImage(Image image) {
+    replacementListener.run();
     fileTable = image.fileTable.copyTable();
     resetRows(image.rows);
     isStoreCorrupt = false;

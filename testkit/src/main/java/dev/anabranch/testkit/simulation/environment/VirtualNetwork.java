@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class VirtualNetwork {
   private final Map<NodeId, Host> hosts = new LinkedHashMap<>();
   private final Map<List<String>, Duration> roundTrips = new HashMap<>();
   private final List<Rule> rules = new ArrayList<>();
+  private BiConsumer<Route, ByteString> frameListener = (_, _) -> {};
   private long frameCount;
 
   VirtualNetwork(Scheduler scheduler) {
@@ -90,6 +92,11 @@ public final class VirtualNetwork {
         }
       }
     }
+  }
+
+  /** Calls {@code listener} with each frame that reaches a running process. */
+  public void setFrameListener(BiConsumer<Route, ByteString> listener) {
+    frameListener = listener;
   }
 
   public void healAll() {
@@ -166,6 +173,7 @@ public final class VirtualNetwork {
     if (frame.content == null) {
       target.reportDisconnect(route.source(), route.trafficClass());
     } else if (target.endpoint != null) {
+      frameListener.accept(route, frame.content);
       target.endpoint.receiveFrame(route, frame.content);
     } else if (target.machine.isPowered()) {
       sendReset(frame.link);

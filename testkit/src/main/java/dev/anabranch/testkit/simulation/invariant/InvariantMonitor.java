@@ -2,9 +2,11 @@ package dev.anabranch.testkit.simulation.invariant;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.VerifyException;
+import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.consensus.ReplicaStatus;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.testkit.simulation.client.CallRecord;
+import dev.anabranch.testkit.simulation.environment.Route;
 import dev.anabranch.testkit.simulation.environment.Scheduler;
 import dev.anabranch.testkit.simulation.ledger.StoredTransition;
 import dev.anabranch.testkit.simulation.ledger.TransitionLedger;
@@ -27,34 +29,44 @@ public final class InvariantMonitor implements WorkerListener {
   private final TransitionLedger ledger;
   private final WinningBranchDispatchInvariant dispatchInvariant;
   private final ElectionSafetyInvariant electionInvariant = new ElectionSafetyInvariant();
+  private final ReplicaAgreementInvariant agreementInvariant = new ReplicaAgreementInvariant();
+  private final boolean hasOneSite;
+  private final RelayLog relays = new RelayLog();
+  private final EventCounter eventCounter = new EventCounter(relays);
   private final List<Invariant> invariants;
   private final List<Runnable> commitListeners = new ArrayList<>();
 
   public InvariantMonitor(Scheduler scheduler, List<String> sites) {
     this.scheduler = scheduler;
+    this.hasOneSite = sites.size() == 1;
     this.ledger = new TransitionLedger(scheduler);
     this.dispatchInvariant = new WinningBranchDispatchInvariant(ledger);
     this.invariants =
         List.of(
             new SavedStepInvariant(ledger),
             new SingleOpenRunInvariant(),
-            new StableHistoryInvariant(ledger),
+            new StableHistoryInvariant(ledger, relays),
             new RollbackReportInvariant(),
             new LagWindowInvariant(),
             new SignalDeliveryInvariant(),
             dispatchInvariant,
-            new SingleActiveSiteInvariant(ledger, sites),
+            new SingleActiveSiteInvariant(ledger, relays, sites),
             new SingleEffectInvariant(),
             new VisibilityInvariant(),
             new WellFormedHistoryInvariant(),
             new StateFoldInvariant(ledger),
             new ExpectedErrorInvariant(),
             new ConvergenceInvariant(),
-            new ReplicaAgreementInvariant());
+            agreementInvariant,
+            eventCounter);
   }
 
   public TransitionLedger getLedger() {
     return ledger;
+  }
+
+  public EventCounter getEventCounter() {
+    return eventCounter;
   }
 
   /** Runs {@code task} outside any node, just after the next transition has committed. */
@@ -78,6 +90,17 @@ public final class InvariantMonitor implements WorkerListener {
     for (Map.Entry<byte[], byte[]> put : puts) {
       checkAll(invariant -> invariant.observeRow(site, put.getKey(), put.getValue()));
     }
+  }
+
+  public void observeFrame(Route route, ByteString frame) {
+    relays.observeFrame(route, frame, scheduler.getNowNanos());
+  }
+
+  /**
+   * Reports that most disks of {@code site} were replaced, so that its Raft logs can start again.
+   */
+  public void observeMajorityLoss(String site) {
+    agreementInvariant.forgetLogs(site, /* includesGlobalGroup= */ hasOneSite);
   }
 
   public void observeStatus(NodeId node, ReplicaStatus status) {

@@ -15,7 +15,6 @@ import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
-import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +28,7 @@ import java.util.TreeMap;
  */
 final class SingleActiveSiteInvariant implements Invariant {
   private final TransitionLedger ledger;
+  private final RelayLog relays;
   private final List<String> sites;
 
   /** For each namespace ID, the first transition of each failover version. */
@@ -39,10 +39,9 @@ final class SingleActiveSiteInvariant implements Invariant {
   private final ListMultimap<String, StoredTransition> transitionsByWrite =
       MultimapBuilder.hashKeys().arrayListValues().build();
 
-  private final Map<String, String> originSitesByRunId = new HashMap<>();
-
-  SingleActiveSiteInvariant(TransitionLedger ledger, List<String> sites) {
+  SingleActiveSiteInvariant(TransitionLedger ledger, RelayLog relays, List<String> sites) {
     this.ledger = ledger;
+    this.relays = relays;
     this.sites = sites;
   }
 
@@ -59,7 +58,7 @@ final class SingleActiveSiteInvariant implements Invariant {
     for (TransitionRecord record : transition.getRecords()) {
       HistoryEvent event = StoredTransition.getRecordedEvent(record);
       if (record.hasRunStarted()) {
-        originSitesByRunId.put(record.getRunStarted().getRunId(), transition.getOriginSite());
+
         transitionsByWrite.put(record.getRunStarted().getRequestId(), transition);
       } else if (record.hasInput()) {
         Payloads input = event.getWorkflowExecutionSignaledEventAttributes().getInput();
@@ -87,25 +86,19 @@ final class SingleActiveSiteInvariant implements Invariant {
               TextPayloads.decodeText(step.getResult());
           default -> "";
         };
-    List<StoredTransition> transitions =
-        write.isEmpty() ? List.of() : transitionsByWrite.get(write);
-    // Any other site that has the write can acknowledge a relayed call as a duplicate.
-    if (!transitions.isEmpty()
-        && !returnsRunOfOtherSite(call)
-        && transitions.stream().allMatch(transition -> isLocalResult(transition, call))) {
-      checkNoSuccessor(transitions.getLast(), call, "acknowledged");
+    if (!write.isEmpty()) {
+      checkAcknowledgement(call, write);
     }
   }
 
-  private boolean isLocalResult(StoredTransition transition, CallRecord call) {
-    return transition.getCommitNanos() >= call.startNanos()
-        && sites.stream().filter(transition::isStoredAt).toList().equals(List.of(call.site()));
-  }
-
-  /** Such a start was relayed, and acknowledges the other site's run. */
-  private boolean returnsRunOfOtherSite(CallRecord call) {
-    return call.response() instanceof StartWorkflowExecutionResponse response
-        && !originSitesByRunId.getOrDefault(response.getRunId(), call.site()).equals(call.site());
+  /** Checks the site that served the call: its own, unless another site answered a relay of it. */
+  private void checkAcknowledgement(CallRecord call, String write) {
+    String site = relays.listAnsweringSites(call).getLast();
+    transitionsByWrite.get(write).reversed().stream()
+        .filter(transition -> transition.getOriginSite().equals(site))
+        .filter(transition -> transition.getCommitNanos() >= call.startNanos())
+        .findFirst()
+        .ifPresent(transition -> checkNoSuccessor(transition, call, "acknowledged"));
   }
 
   private void checkNoSuccessor(StoredTransition transition, CallRecord call, String action) {

@@ -10,7 +10,11 @@ import dev.anabranch.testkit.simulation.ledger.RunEvent;
 import dev.anabranch.testkit.simulation.ledger.StoredTransition;
 import dev.anabranch.testkit.simulation.ledger.TransitionLedger;
 import dev.anabranch.testkit.simulation.ledger.WorkflowTree;
+import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
@@ -22,15 +26,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * The order of events that a site shows never changes, except by a branch switch. Each page of a
  * history is part of a branch that won at the site during the call and continues the previous page.
- * A whole history, or the answer to a query, lacks nothing that had committed before the call.
+ * A whole history, a description or the answer to a query lacks nothing that had committed before
+ * the call. A relayed read is compared with the site that answered it.
  */
 final class StableHistoryInvariant implements Invariant {
   private final TransitionLedger ledger;
+  private final RelayLog relays;
 
   /** The last event of the page that returned each token, by site and token. */
   private final Map<List<Object>, HistoryEvent> lastEventsByToken = new HashMap<>();
@@ -38,8 +45,9 @@ final class StableHistoryInvariant implements Invariant {
   /** When each site last gave a worker a query of each workflow ID. */
   private final Table<String, String, Long> queryDispatchNanos = TreeBasedTable.create();
 
-  StableHistoryInvariant(TransitionLedger ledger) {
+  StableHistoryInvariant(TransitionLedger ledger, RelayLog relays) {
     this.ledger = ledger;
+    this.relays = relays;
   }
 
   @Override
@@ -47,6 +55,9 @@ final class StableHistoryInvariant implements Invariant {
     if (call.request() instanceof GetWorkflowExecutionHistoryRequest request
         && call.response() instanceof GetWorkflowExecutionHistoryResponse page) {
       checkPage(call, request, page);
+    } else if (call.request() instanceof DescribeWorkflowExecutionRequest request
+        && call.response() instanceof DescribeWorkflowExecutionResponse description) {
+      checkDescription(call, request, description.getWorkflowExecutionInfo());
     } else if (call.request() instanceof QueryWorkflowRequest request
         && call.response() instanceof QueryWorkflowResponse answer) {
       checkQueryAnswer(call, request, TextPayloads.decodeText(answer.getQueryResult()));
@@ -76,9 +87,12 @@ final class StableHistoryInvariant implements Invariant {
     WorkflowTree tree = ledger.getTree(request.getExecution().getWorkflowId());
     String runId = request.getExecution().getRunId();
     List<RunEvent> candidateRuns = new ArrayList<>();
-    for (StoredTransition tip : tree.getTipsSince(call.site(), call.startNanos())) {
+    for (StoredTransition tip : listTips(call, tree)) {
       SequencedMap<String, RunEvent> runs = tip.getRuns();
-      if (!runId.isEmpty() && !runs.containsKey(runId) && isLostRun(tree, runId, events)) {
+      // A long poll stays with the run that was current when it began.
+      Predicate<String> isRequestedRun =
+          runId.isEmpty() ? _ -> request.getWaitNewEvent() : runId::equals;
+      if (isLostRun(tree, isRequestedRun.and(id -> !runs.containsKey(id)), events)) {
         return;
       }
       candidateRuns.addAll(runs.values());
@@ -92,13 +106,53 @@ final class StableHistoryInvariant implements Invariant {
         tree.getWorkflowId() + " run " + runId);
   }
 
+  private void checkDescription(
+      CallRecord call, DescribeWorkflowExecutionRequest request, WorkflowExecutionInfo info) {
+    WorkflowTree tree = ledger.getTree(request.getExecution().getWorkflowId());
+    boolean isCurrentRun = request.getExecution().getRunId().isEmpty();
+    verify(
+        listTips(call, tree).stream().anyMatch(tip -> matchesDescription(tip, info, isCurrentRun)),
+        "%s describes run %s of %s as %s with %s events, as no branch that won during the call has it",
+        call.site(),
+        info.getExecution().getRunId(),
+        tree.getWorkflowId(),
+        info.getStatus(),
+        info.getHistoryLength());
+  }
+
+  private static boolean matchesDescription(
+      StoredTransition tip, WorkflowExecutionInfo info, boolean isCurrentRun) {
+    String runId = info.getExecution().getRunId();
+    RunEvent lastEvent = isCurrentRun ? tip.findLastEvent() : tip.getRuns().get(runId);
+    if (lastEvent == null) {
+      return info.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
+    }
+    boolean isRunning =
+        info.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
+    return lastEvent.getRunId().equals(runId)
+        && lastEvent.getEvent().getEventId() == info.getHistoryLength()
+        && lastEvent.closesRun() != isRunning;
+  }
+
+  private List<StoredTransition> listTips(CallRecord call, WorkflowTree tree) {
+    return relays.listAnsweringSites(call).stream()
+        .flatMap(site -> tree.getTipsSince(site, call.startNanos()).stream())
+        .toList();
+  }
+
   /** A run that is not on the winning branch reads as started and then terminated. */
-  private static boolean isLostRun(WorkflowTree tree, String runId, List<HistoryEvent> events) {
+  private static boolean isLostRun(
+      WorkflowTree tree, Predicate<String> isCandidateRunId, List<HistoryEvent> events) {
     return events.size() <= 2
-        && events.getLast().hasWorkflowExecutionTerminatedEventAttributes()
+        && events
+            .getLast()
+            .getWorkflowExecutionTerminatedEventAttributes()
+            .getReason()
+            .startsWith("Rolled back")
         && tree.getTransitions().stream()
             .flatMap(transition -> transition.getEvents().stream())
-            .anyMatch(event -> event.getRunId().equals(runId));
+            .map(RunEvent::getRunId)
+            .anyMatch(isCandidateRunId);
   }
 
   private static boolean containsEvents(RunEvent run, List<HistoryEvent> events, boolean isWhole) {

@@ -4,22 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.VerifyException;
 import com.google.common.collect.Maps;
-import com.google.common.primitives.Bytes;
-import com.google.common.primitives.Ints;
 import com.google.common.primitives.Shorts;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyParser;
-import dev.anabranch.cluster.storage.KeyValueReader;
-import dev.anabranch.protocol.consensus.AppliedState;
 import dev.anabranch.server.partition.PartitionTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /** Locates the rows of partitions in a node's store, where each group has a 16-bit key prefix. */
 public final class PartitionRows {
@@ -46,33 +39,6 @@ public final class PartitionRows {
   /** Returns a parser that is positioned after the table's byte. */
   static KeyParser parseKey(byte[] storeKey) {
     return new KeyParser(Arrays.copyOfRange(storeKey, PREFIX_BYTES + 1, storeKey.length));
-  }
-
-  /** Returns a checksum of the keys and values of a partition. */
-  public static long computeChecksum(KeyValueReader store, int partitionIndex) {
-    byte[] prefix = Shorts.toByteArray((short) (FIRST_PARTITION_PREFIX + partitionIndex));
-    CRC32C checksum = new CRC32C();
-    store.scan(
-        prefix,
-        KeyBuilder.getPrefixEnd(prefix),
-        (key, value) -> {
-          checksum.update(key);
-          checksum.update(value);
-          return true;
-        });
-    return checksum.getValue();
-  }
-
-  /**
-   * Returns the replica's serialized log position, or null if it is absent or still being copied.
-   */
-  public static @Nullable ByteString findAppliedState(KeyValueReader store, int partitionIndex) {
-    byte[] value =
-        store.get(
-            Bytes.concat(
-                new byte[PREFIX_BYTES], Ints.toByteArray(FIRST_PARTITION_PREFIX + partitionIndex)));
-    ByteString state = value == null ? null : ByteString.copyFrom(value);
-    return state == null || parseRow(AppliedState.parser(), state).hasTransfer() ? null : state;
   }
 
   public static <M> M parseRow(Parser<M> parser, ByteString value) {

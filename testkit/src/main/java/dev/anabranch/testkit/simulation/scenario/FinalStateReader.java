@@ -5,7 +5,11 @@ import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
+import dev.anabranch.server.frontend.CallHeaders;
+import dev.anabranch.testkit.simulation.client.ApiChannel;
+import dev.anabranch.testkit.simulation.environment.Scheduler;
 import dev.anabranch.testkit.simulation.invariant.FinalState;
+import dev.anabranch.testkit.simulation.invariant.ReplicaAgreementInvariant;
 import dev.anabranch.testkit.simulation.ledger.RunEvent;
 import dev.anabranch.testkit.simulation.ledger.WorkflowTree;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -28,14 +32,14 @@ final class FinalStateReader {
     return new FinalState(
         trees,
         siteNames.stream()
-            .map(
-                site ->
-                    readSite(scenario.getSite(site), scenario.createClient(site, namespace), trees))
+            .map(site -> readSite(scenario, scenario.getSite(site), namespace, trees))
             .toList());
   }
 
   private static FinalState.SiteState readSite(
-      SimulatedSite site, SiteClient client, List<WorkflowTree> trees) {
+      Scenario scenario, SimulatedSite site, String namespace, List<WorkflowTree> trees) {
+    ApiChannel channel = site.getBalancer().openChannel(CallHeaders.JAVA_SDK.withoutRedirection());
+    SiteClient client = new SiteClient(scenario.getContext(namespace), channel);
     DescribeNamespaceResponse description =
         client.pollUntil(
             "an answer from every partition of " + site.getName(),
@@ -55,10 +59,6 @@ final class FinalStateReader {
         }
       }
     }
-    Map<NodeId, KeyValueReader> stores = new TreeMap<>();
-    site.getNodes().stream()
-        .filter(SimulatedNode::isReady)
-        .forEach(node -> stores.put(node.getNodeId(), node.getMachine().getDisk().getRows()));
     return new FinalState.SiteState(
         site.getName(),
         description,
@@ -66,7 +66,24 @@ final class FinalStateReader {
         descriptions,
         client.listRuns(),
         client.listRollbacks(),
-        stores);
+        awaitSettledStores(scenario, site));
+  }
+
+  /** After a timeout, the invariant of replica agreement names the replica that has not settled. */
+  private static Map<NodeId, KeyValueReader> awaitSettledStores(
+      Scenario scenario, SimulatedSite site) {
+    scenario.tryWaitUntil(
+        Scheduler.DEFAULT_TIMEOUT,
+        () -> ReplicaAgreementInvariant.findUnsettledReplica(getStores(site)).isEmpty());
+    return getStores(site);
+  }
+
+  private static Map<NodeId, KeyValueReader> getStores(SimulatedSite site) {
+    Map<NodeId, KeyValueReader> stores = new TreeMap<>();
+    site.getNodes().stream()
+        .filter(node -> node.getMachine().isRunning())
+        .forEach(node -> stores.put(node.getNodeId(), node.getMachine().getDisk().getRows()));
+    return stores;
   }
 
   private static List<String> getRunIds(WorkflowTree tree) {

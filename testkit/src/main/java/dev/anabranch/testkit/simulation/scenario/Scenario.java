@@ -12,6 +12,7 @@ import dev.anabranch.testkit.simulation.environment.Scheduler;
 import dev.anabranch.testkit.simulation.environment.SimulationFailure;
 import dev.anabranch.testkit.simulation.environment.VirtualEnvironment;
 import dev.anabranch.testkit.simulation.environment.VirtualNetwork;
+import dev.anabranch.testkit.simulation.invariant.EventCounter;
 import dev.anabranch.testkit.simulation.invariant.FinalState;
 import dev.anabranch.testkit.simulation.invariant.InvariantMonitor;
 import dev.anabranch.testkit.simulation.ledger.StoredTransition;
@@ -62,6 +63,7 @@ public final class Scenario {
   private Scenario(ScenarioOptions options, VirtualEnvironment environment) {
     this.environment = environment;
     this.monitor = new InvariantMonitor(environment.getScheduler(), options.sites());
+    environment.getNetwork().setFrameListener(monitor::observeFrame);
     for (String name : options.sites()) {
       sites.put(
           name, new SimulatedSite(name, options, environment, monitor, getContext(NAMESPACE)));
@@ -99,6 +101,10 @@ public final class Scenario {
   /** Returns every committed transition, with its branch and the sites that store it. */
   public TransitionLedger getLedger() {
     return monitor.getLedger();
+  }
+
+  public EventCounter getEventCounter() {
+    return monitor.getEventCounter();
   }
 
   public ScriptRegistry getScripts() {

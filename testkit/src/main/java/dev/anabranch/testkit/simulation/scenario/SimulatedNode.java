@@ -61,18 +61,19 @@ public final class SimulatedNode {
     return machine.isRunning() && node != null && node.isReady();
   }
 
-  /**
-   * Returns whether the node is gone for good, or runs without a recovering replica or a stalled
-   * disk call.
-   */
+  /** Returns whether the node is gone for good, or runs without a recovering replica. */
   public boolean hasRecovered() {
     Node runningNode = findNode();
     return isDecommissioned
         || (runningNode != null
-            && requireNonNull(process).getRemainingBlockedTime().compareTo(MAX_HEALTHY_BLOCKED_TIME)
-                < 0
             && runningNode.getReplicaHost().getStatuses().stream()
                 .noneMatch(ReplicaStatus::recovering));
+  }
+
+  public boolean hasStalledDiskCall() {
+    return machine.isRunning()
+        && requireNonNull(process).getRemainingBlockedTime().compareTo(MAX_HEALTHY_BLOCKED_TIME)
+            >= 0;
   }
 
   /** Starts a process, unless one is running. */

@@ -12,7 +12,9 @@ import dev.anabranch.testkit.simulation.worker.SimulatedWorker;
 import dev.anabranch.testkit.simulation.worker.WorkerContext;
 import dev.anabranch.testkit.simulation.worker.WorkerOptions;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The nodes and workers of one site. */
 public final class SimulatedSite {
@@ -24,6 +26,7 @@ public final class SimulatedSite {
   private final SiteBalancer balancer;
   private final SiteClient client;
   private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final Set<NodeId> nodesWithReplacedDisk = new HashSet<>();
   private int workerCount;
 
   SimulatedSite(
@@ -63,6 +66,7 @@ public final class SimulatedSite {
     VirtualMachine machine =
         environment.getMachine(new NodeId(name, name + "-" + (nodes.size() + 1)));
     machine.getDisk().setPutListener(puts -> monitor.observePuts(name, puts));
+    machine.getDisk().setReplacementListener(() -> recordReplacement(machine.getNodeId()));
     SimulatedNode node = new SimulatedNode(machine, options, balancer);
     nodes.add(node);
     node.start();
@@ -116,5 +120,12 @@ public final class SimulatedSite {
   /** Returns the sum of the counters with {@code counterName} over the site's nodes. */
   public long getCounterTotal(String counterName) {
     return nodes.stream().mapToLong(node -> node.getCounterTotal(counterName)).sum();
+  }
+
+  private void recordReplacement(NodeId node) {
+    nodesWithReplacedDisk.add(node);
+    if (2 * nodesWithReplacedDisk.size() > nodes.size()) {
+      monitor.observeMajorityLoss(name);
+    }
   }
 }
