@@ -13,15 +13,15 @@ cut that one node does not survive, and the two look much alike.
 | --- | --- |
 | A new member ID for each empty disk | Misses old disks, and needs a quorum for the change of members |
 | Always wait for a confirmed leader or for all voters | A power cut with one dead node needs an operator |
-| Witnesses compare boot count and log position | Fails the hard case. The third replica lacks the write because it was cut off, so its note is as old as the copy. |
+| Witnesses compare boot count and log position | Fails the hard case. The third replica lacks the write because it was cut off, so its observation is as old as the copy. |
 
 The result is the second option, with stricter witnesses as the last resort. Every replica starts out
 recovering, so corruption, an empty disk and a copy need no separate protocol.
 
 ## What a witness may conclude
 
-A note proves that a disk is old. It suggests that a disk is current only with evidence that the node
-stopped where the marks did: the witness stopped too, or saw the connection close. Otherwise the note
+An observation proves that a disk is old. It suggests that a disk is current only with evidence that the node
+stopped where the marks did: the witness stopped too, or saw the connection close. Otherwise the observation
 lapses. Without that rule, the cases of `OldDiskTest` with a cut-off third replica lose writes.
 
 Marks advance twice a second even on an idle node. Marks tied to the log position would cost nothing when
@@ -34,16 +34,16 @@ another site can still object, so each node has one where it shares a group.
 ## What the simulator corrected
 
 - Lapsing was too strict. In 2% of the seeds with one node per site and one site lost, a survivor had lost
-  power shortly before, and nobody vouched. Witnesses now tell each other whom they no longer hear. If two
+  power shortly before, and nobody attested. Witnesses now tell each other whom they no longer hear. If two
   lost the node at the same mark while they still heard each other, it did not write on with either.
-- A node whose disk stalled sent no marks, so its notes lapsed. It now repeats its last durable mark.
+- A node whose disk stalled sent no marks, so its observations lapsed. It now repeats its last durable mark.
 - A member that began to copy the state was marked as recovering, which seemed the simple and safe choice.
   It was a liveness bug: admission needs a majority without the member, so with the other follower down
   the group never resumed. Such a member has forgotten no vote. It now keeps voting, as if it had only the
   committed entries, and its acknowledgements count once the copy is durable.
 
-A witness whose own disk was stalled at a power cut has an old note and cannot vouch, so the group waits.
-Letting another site's witness vouch would cover many such cases. It was rejected, because a connection
+A witness whose own disk was stalled at a power cut has an old observation and cannot attest, so the group waits.
+Letting another site's witness attest would cover many such cases. It was rejected, because a connection
 between sites can close while both nodes run.
 
 ## Five voters

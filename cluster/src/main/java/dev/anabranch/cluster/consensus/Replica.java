@@ -263,7 +263,7 @@ final class Replica {
     return isClosed;
   }
 
-  /** Notes durably that the replica counts in this run, so that witnesses can vouch for it. */
+  /** Records durably that the replica counts in this run, so that witnesses can attest it. */
   private void recordAdmission() {
     long runId = host.witness().getRunId();
     if (!replicatedLog.isRecovering() && log.getHardState().getAdmittedRunId() != runId) {

@@ -146,7 +146,7 @@ class OldDiskTest {
   }
 
   @Test
-  void vouchesForNodeWhoseDiskWasStalledAtPowerCut() {
+  void attestsNodeWhoseDiskWasStalledAtPowerCut() {
     cluster.getScheduler().runFor(WITNESS_WINDOW);
     cluster.getMachine(INTACT).cutPower();
     cluster.getMachine(FORGETFUL).getDisk().setSyncLatency(Duration.ofMinutes(10));
@@ -163,7 +163,7 @@ class OldDiskTest {
   }
 
   @Test
-  void neverVouchesForDiskThatWasDeclaredRestored() {
+  void neverAttestsDiskThatWasDeclaredRestored() {
     cluster.getScheduler().runFor(WITNESS_WINDOW);
     NODES.forEach(node -> cluster.getMachine(node).cutPower());
     cluster.startNode(FORGETFUL, SMALL_LOG.withRestored(true));

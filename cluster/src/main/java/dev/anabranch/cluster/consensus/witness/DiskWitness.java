@@ -7,10 +7,10 @@ import dev.anabranch.cluster.transport.PeerMessageType;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.cluster.wal.WriteAheadLog;
+import dev.anabranch.protocol.consensus.DiskClassification;
+import dev.anabranch.protocol.consensus.DiskClassification.Result;
 import dev.anabranch.protocol.consensus.DiskMark;
 import dev.anabranch.protocol.consensus.DiskQuery;
-import dev.anabranch.protocol.consensus.DiskVerdict;
-import dev.anabranch.protocol.consensus.DiskVerdict.Result;
 import dev.anabranch.protocol.consensus.LogRecord;
 import dev.anabranch.protocol.consensus.MarkReport;
 import dev.anabranch.protocol.consensus.WitnessState;
@@ -42,14 +42,15 @@ public final class DiskWitness {
   private static final Duration MARK_INTERVAL = Duration.ofMillis(500);
 
   /** Gives the safer ways of recovery, and witnesses that would object, five seconds. */
-  private static final int VERDICT_DELAY_TICKS = 10;
+  private static final int ATTESTATION_DELAY_TICKS = 10;
 
   private static final PeerMessageType<MarkReport> MARK =
       new PeerMessageType<>("witness.mark", TrafficClass.CONTROL, MarkReport.parser());
   private static final PeerMessageType<DiskQuery> QUERY =
       new PeerMessageType<>("witness.query", TrafficClass.CONTROL, DiskQuery.parser());
-  private static final PeerMessageType<DiskVerdict> VERDICT =
-      new PeerMessageType<>("witness.verdict", TrafficClass.CONTROL, DiskVerdict.parser());
+  // The type name is part of the wire format.
+  private static final PeerMessageType<DiskClassification> CLASSIFICATION =
+      new PeerMessageType<>("witness.verdict", TrafficClass.CONTROL, DiskClassification.parser());
 
   /** The replicas of the node. Its methods run on the control loop. */
   public interface Replicas {
@@ -65,12 +66,12 @@ public final class DiskWitness {
   private final EventLoop loop;
   private final Transport transport;
   private final WriteAheadLog writeAheadLog;
-  private final PeerNotes peerNotes;
+  private final PeerObservations peerObservations;
   private final long runId;
   private final boolean isLogDamaged;
   private final DiskMark recoveredMark;
   private final AtomicBoolean isRunRequested = new AtomicBoolean();
-  private final Set<NodeId> vouchers = new TreeSet<>();
+  private final Set<NodeId> attestingWitnesses = new TreeSet<>();
   private List<NodeId> witnesses = List.of();
   private DiskMark mark;
   private DiskMark durableMark = DiskMark.getDefaultInstance();
@@ -78,7 +79,7 @@ public final class DiskWitness {
   private boolean isSyncRunning;
   private long tickCount;
 
-  /** With {@code isDiskSuspect}, no witness can vouch for the disk, even after another restart. */
+  /** With {@code isDiskSuspect}, no witness can attest the disk, even after another restart. */
   public DiskWitness(
       NodeRuntime runtime,
       Transport transport,
@@ -88,7 +89,7 @@ public final class DiskWitness {
     this.transport = transport;
     this.writeAheadLog = writeAheadLog;
     loop = runtime.getControlLoop();
-    peerNotes = new PeerNotes(recovered.getNotesList());
+    peerObservations = new PeerObservations(recovered.getObservationsList());
     runId = runtime.getRandom().nextLong() | 1;
     isLogDamaged = recovered.getLogDamaged();
     recoveredMark = recovered.getMark();
@@ -112,11 +113,12 @@ public final class DiskWitness {
     transport.subscribe(MARK, (peer, report) -> loop.execute(() -> handleMark(peer, report)));
     transport.subscribe(QUERY, (peer, query) -> loop.execute(() -> handleQuery(peer, query)));
     transport.subscribe(
-        VERDICT, (peer, verdict) -> loop.execute(() -> handleVerdict(peer, verdict)));
+        CLASSIFICATION,
+        (peer, classification) -> loop.execute(() -> handleClassification(peer, classification)));
     transport.addDisconnectListener(
         (peer, trafficClass) -> {
           if (trafficClass == TrafficClass.CONTROL) {
-            loop.execute(() -> peerNotes.recordDisconnect(peer));
+            loop.execute(() -> peerObservations.recordDisconnect(peer));
           }
         });
     loop.execute(() -> handleTick(replicas));
@@ -133,13 +135,13 @@ public final class DiskWitness {
     }
   }
 
-  /** Appends the mark and the notes, which makes their earlier records redundant. */
+  /** Appends the mark and the observations, which makes their earlier records redundant. */
   public void appendState() {
     WitnessState.Builder state =
         WitnessState.newBuilder()
             .setMark(mark)
             .setLogDamaged(isLogDamaged)
-            .addAllNotes(peerNotes.encodeNotes());
+            .addAllObservations(peerObservations.encodeObservations());
     writeAheadLog.append(LogRecord.newBuilder().setWitnessState(state).build());
   }
 
@@ -152,15 +154,15 @@ public final class DiskWitness {
 
   private void handleTick(Replicas replicas) {
     witnesses = WitnessSelection.selectWitnesses(transport.getLocalNode(), replicas.getMembers());
-    peerNotes.handleTick();
+    peerObservations.handleTick();
     if (isSyncRunning) {
-      // A stalled disk must not look like a network cut, which would make the notes lapse.
+      // A stalled disk must not look like a network cut, which would make the observations lapse.
       sendDurableMark();
-    } else if (!witnesses.isEmpty() || !peerNotes.isEmpty()) {
+    } else if (!witnesses.isEmpty() || !peerObservations.isEmpty()) {
       writeMark();
     }
     if (!isDecided) {
-      seekVerdict(replicas);
+      requestClassifications(replicas);
     }
     loop.schedule(MARK_INTERVAL, () -> handleTick(replicas));
   }
@@ -187,46 +189,46 @@ public final class DiskWitness {
       MarkReport report =
           MarkReport.newBuilder()
               .setMark(durableMark)
-              .addAllSilentNodes(peerNotes.encodeSilentNodes())
+              .addAllSilentNodes(peerObservations.encodeSilentNodes())
               .build();
       witnesses.forEach(witness -> transport.send(witness, MARK, report));
     }
   }
 
   private void handleMark(NodeId peer, MarkReport report) {
-    report.getSilentNodesList().forEach(peerNotes::corroborateSilence);
-    if (peerNotes.recordMark(peer, report.getMark())) {
+    report.getSilentNodesList().forEach(peerObservations::corroborateSilence);
+    if (peerObservations.recordMark(peer, report.getMark())) {
       appendState();
       writeAheadLog.sync(() -> {});
     }
   }
 
   private void handleQuery(NodeId peer, DiskQuery query) {
-    DiskVerdict.Builder verdict =
-        DiskVerdict.newBuilder()
+    DiskClassification.Builder classification =
+        DiskClassification.newBuilder()
             .setCurrentRunId(query.getCurrentRunId())
-            .setResult(peerNotes.classifyDisk(peer, query));
-    transport.send(peer, VERDICT, verdict.build());
+            .setResult(peerObservations.classifyDisk(peer, query));
+    transport.send(peer, CLASSIFICATION, classification.build());
   }
 
-  private void handleVerdict(NodeId witness, DiskVerdict verdict) {
-    if (isDecided || verdict.getCurrentRunId() != runId) {
+  private void handleClassification(NodeId witness, DiskClassification classification) {
+    if (isDecided || classification.getCurrentRunId() != runId) {
       return;
     }
-    if (verdict.getResult() == Result.OLD) {
+    if (classification.getResult() == Result.OLD) {
       LOGGER.warn("Witness {} has seen a newer disk of this node. Catching up first", witness);
       isDecided = true;
-    } else if (verdict.getResult() == Result.CURRENT) {
-      vouchers.add(witness);
+    } else if (classification.getResult() == Result.CURRENT) {
+      attestingWitnesses.add(witness);
     }
   }
 
-  private void seekVerdict(Replicas replicas) {
-    if (++tickCount > VERDICT_DELAY_TICKS) {
+  private void requestClassifications(Replicas replicas) {
+    if (++tickCount > ATTESTATION_DELAY_TICKS) {
       if (!replicas.hasRecoveringReplica()) {
         isDecided = true;
-      } else if (isVouchedFor()) {
-        LOGGER.info("Witnesses {} vouch for this node's disk", vouchers);
+      } else if (isAttested()) {
+        LOGGER.info("Witnesses {} attest this node's disk", attestingWitnesses);
         isDecided = true;
         replicas.trustRun(recoveredMark.getRunId());
       }
@@ -237,10 +239,10 @@ public final class DiskWitness {
   }
 
   /** A connection between sites can close while both nodes run, so local witnesses decide. */
-  private boolean isVouchedFor() {
+  private boolean isAttested() {
     return witnesses.stream().anyMatch(this::isLocal)
-        ? vouchers.stream().anyMatch(this::isLocal)
-        : !vouchers.isEmpty();
+        ? attestingWitnesses.stream().anyMatch(this::isLocal)
+        : !attestingWitnesses.isEmpty();
   }
 
   private boolean isLocal(NodeId node) {

@@ -1,5 +1,5 @@
 /**
- * Peers that durably note each other's disks, and vouch that a restarted node's disk is current.
+ * Peers that durably record each other's disks, and attest that a restarted node's disk is current.
  */
 @NullMarked
 package dev.anabranch.cluster.consensus.witness;
