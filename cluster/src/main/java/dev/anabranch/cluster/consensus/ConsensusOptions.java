@@ -20,9 +20,17 @@ public record ConsensusOptions(
   public static final ConsensusOptions DEFAULT =
       new ConsensusOptions(64 << 20, 4L << 30, 64L << 20, false);
 
+  private static final int MAX_ENTRY_BYTES = 4 << 20;
+  private static final int MIN_ENTRIES_PER_SEGMENT = 16;
+
   public ConsensusOptions(
       int segmentBytes, long retainedLogBytes, long transferBytesPerSecond, boolean restored) {
     this(segmentBytes, retainedLogBytes, transferBytesPerSecond, restored, null);
+  }
+
+  /** Returns the most bytes of writes in one log entry, which bounds the delay of a heartbeat. */
+  int getMaxEntryBytes() {
+    return Math.min(MAX_ENTRY_BYTES, segmentBytes / MIN_ENTRIES_PER_SEGMENT);
   }
 
   public ConsensusOptions withRestored(boolean isRestored) {

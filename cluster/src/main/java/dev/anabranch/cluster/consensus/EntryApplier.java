@@ -21,6 +21,7 @@ final class EntryApplier {
   private final ReplicaRows rows;
   private final Runnable cycleRequester;
 
+  private final EntryAssembler assembler = new EntryAssembler();
   private List<LogEntry> batchEntries = List.of();
   private int pauseCount;
   private boolean isDeferralExpired;
@@ -53,7 +54,7 @@ final class EntryApplier {
    *     left
    */
   boolean collectEntries(long commitIndex, boolean isFollowing, BooleanSupplier followerBudget) {
-    long firstIndex = rows.getApplied().getIndex() + 1;
+    long firstIndex = rows.getApplied().getIndex() + getFragmentCount() + 1;
     long pendingCount = commitIndex - firstIndex + 1;
     if (pendingCount <= 0 || pauseCount > 0 || (isFollowing && canDefer(firstIndex))) {
       return false;
@@ -68,8 +69,14 @@ final class EntryApplier {
     } else if (!entries.isEmpty()) {
       cycleRequester.run();
     }
-    batchEntries = entries.subList(0, (int) Math.min(entries.size(), pendingCount));
+    batchEntries =
+        assembler.assembleEntries(entries.subList(0, (int) Math.min(entries.size(), pendingCount)));
     return !batchEntries.isEmpty();
+  }
+
+  /** Returns how many committed entries wait for the end of their batch. */
+  int getFragmentCount() {
+    return assembler.getFragmentCount(rows.getApplied().getIndex());
   }
 
   void applyEntries(KeyValueWriter batch) {

@@ -145,7 +145,9 @@ final class Replica {
   /** Follows the write of the applier's entries to the store. */
   void reportApplied() {
     sessions.handleApplied(getAppliedIndex());
-    transfer.advanceTransfer(replicatedLog.getLeader(), replicatedLog.getCommitIndex());
+    // The end of a batch may commit only once this replica's copy is complete.
+    long applicableIndex = replicatedLog.getCommitIndex() - applier.getFragmentCount();
+    transfer.advanceTransfer(replicatedLog.getLeader(), applicableIndex);
   }
 
   /** Ends a cycle. Returns whether it has appended records that need a sync. */
@@ -210,6 +212,10 @@ final class Replica {
     requestCycle();
   }
 
+  int getMaxEntryBytes() {
+    return host.options().getMaxEntryBytes();
+  }
+
   EntryApplier getApplier() {
     return applier;
   }
@@ -225,9 +231,11 @@ final class Replica {
         .handleAsync(this::finishQuery, getLoop());
   }
 
-  /** Ends recovery if the replica counted in run {@code runId} and has lost nothing since. */
+  /**
+   * Ends recovery if the replica could vote safely in run {@code runId} and has lost nothing since.
+   */
   void trustRun(long runId) {
-    if (log.getHardState().getAdmittedRunId() == runId && transfer.isComplete()) {
+    if (log.getHardState().getAdmittedRunId() == runId) {
       replicatedLog.finishRecovery();
       requestCycle();
     }
@@ -263,10 +271,12 @@ final class Replica {
     return isClosed;
   }
 
-  /** Records durably that the replica counts in this run, so that witnesses can attest it. */
+  /**
+   * Records durably that the replica can vote safely in this run, so that witnesses can attest it.
+   */
   private void recordAdmission() {
     long runId = host.witness().getRunId();
-    if (!replicatedLog.isRecovering() && log.getHardState().getAdmittedRunId() != runId) {
+    if (replicatedLog.isVoteSafe() && log.getHardState().getAdmittedRunId() != runId) {
       host.witness().startRun();
       log.saveHardState(log.getHardState().toBuilder().setAdmittedRunId(runId).build());
     }

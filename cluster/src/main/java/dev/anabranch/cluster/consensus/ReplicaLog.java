@@ -75,7 +75,13 @@ final class ReplicaLog implements RaftStorage {
 
   @Override
   public EntryId getVoteFloor() {
-    return hardState.getVoteFloor();
+    return EntryIds.getMax(hardState.getVoteFloor(), hardState.getAdmissionFloor());
+  }
+
+  @Override
+  public void saveAdmissionFloor(EntryId committed) {
+    EntryId floor = EntryIds.getMax(hardState.getAdmissionFloor(), committed);
+    saveHardState(hardState.toBuilder().setAdmissionFloor(floor).build());
   }
 
   @Override
@@ -142,7 +148,7 @@ final class ReplicaLog implements RaftStorage {
 
   /** Appends the hard state, with a vote floor of at least the {@code committed} entry. */
   void raiseVoteFloor(EntryId committed) {
-    EntryId voteFloor = EntryIds.getMax(getVoteFloor(), committed);
+    EntryId voteFloor = EntryIds.getMax(hardState.getVoteFloor(), committed);
     saveHardState(hardState.toBuilder().setVoteFloor(voteFloor).build());
   }
 

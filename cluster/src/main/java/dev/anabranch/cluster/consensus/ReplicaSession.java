@@ -2,6 +2,7 @@ package dev.anabranch.cluster.consensus;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.raft.ReplicatedLog;
 import dev.anabranch.cluster.runtime.EventLoop;
@@ -12,26 +13,20 @@ import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Turns a leader's writes into pipelined log entries.
  *
- * <p>Everything staged between two cycles of the loop becomes one entry, which is proposed without
- * waiting for earlier ones. A session lies within one term, in which the leader's log only grows,
- * and it closes before it would propose after a refusal. Its entries therefore commit as a prefix,
- * and an applied index that it has proposed is its own entry.
+ * <p>Everything staged between two cycles of the loop becomes one batch, which is proposed without
+ * waiting for earlier ones. A large batch spans several entries, which {@link EntryAssembler}
+ * applies together or not at all. A session lies within one term, in which the leader's log only
+ * grows. Its batches therefore commit as a prefix, and an applied index that it has proposed is its
+ * own entry.
  *
  * <p>An entry that is proposed after a call to {@link #confirmLeadership} confirms it by
  * committing. Only a cycle without writes needs a round of heartbeats.
  */
 final class ReplicaSession implements LeaderSession {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaSession.class);
-
-  /** An entry must fit in one frame of the transport. */
-  private static final long MAX_ENTRY_BYTES = 60 << 20;
-
   private record StagedWaiter(CompletableFuture<Void> future, boolean needsConfirmation) {}
 
   private record Waiter(CompletableFuture<Void> future, long index, long round) {}
@@ -137,16 +132,15 @@ final class ReplicaSession implements LeaderSession {
     return !stagedWrites.isEmpty() || !proposalTasks.isEmpty() || !stagedWaiters.isEmpty();
   }
 
-  /** Proposes the staged writes. Returns false if they are too large: the session must close. */
-  boolean proposeStagedWrites(ReplicatedLog replicatedLog) {
+  void proposeStagedWrites(ReplicatedLog replicatedLog) {
     while (!proposalTasks.isEmpty()) {
       proposalTasks.peek().run();
       // While it is still queued, the task's own awaitCommit cannot find the session idle.
       proposalTasks.remove();
     }
     boolean hasWrites = !stagedWrites.isEmpty();
-    if (hasWrites && !proposeEntry(replicatedLog)) {
-      return false;
+    if (hasWrites) {
+      proposedIndexes.add(proposeBatch(replicatedLog));
     }
     long index = proposedIndexes.isEmpty() ? 0 : proposedIndexes.getLast();
     long round = 0;
@@ -160,7 +154,6 @@ final class ReplicaSession implements LeaderSession {
     if (!waiters.isEmpty() && proposedIndexes.isEmpty()) {
       replica.requestCycle();
     }
-    return true;
   }
 
   void completeWaiters(long appliedIndex, long confirmedRound) {
@@ -187,18 +180,15 @@ final class ReplicaSession implements LeaderSession {
     }
   }
 
-  private boolean proposeEntry(ReplicatedLog replicatedLog) {
-    long encodedBytes = stagedWrites.getEncodedBytes();
-    if (encodedBytes > MAX_ENTRY_BYTES) {
-      LOGGER.error(
-          "Refusing a batch of {} bytes for {}: the limit is {} bytes",
-          encodedBytes,
-          getGroupId(),
-          MAX_ENTRY_BYTES);
-      return false;
+  /** Returns the index of the last of the entries that hold the staged writes. */
+  private long proposeBatch(ReplicatedLog replicatedLog) {
+    ByteString writes = stagedWrites.drainEncoded();
+    int maxEntryBytes = replica.getMaxEntryBytes();
+    int offset = 0;
+    for (; writes.size() - offset > maxEntryBytes; offset += maxEntryBytes) {
+      replicatedLog.proposeFragment(writes.substring(offset, offset + maxEntryBytes));
     }
-    proposedIndexes.add(replicatedLog.proposeWrites(stagedWrites.drainEncoded()));
-    return true;
+    return replicatedLog.proposeWrites(offset == 0 ? writes : writes.substring(offset));
   }
 
   private CompletableFuture<Void> addWaiter(boolean needsConfirmation) {

@@ -75,10 +75,8 @@ final class SessionController {
         barrierTerm = storage.getCurrentTerm();
         barrierIndex = replicatedLog.proposeWrites(ByteString.EMPTY);
       }
-    } else if (session.hasStagedWork()
-        && !storage.isBacklogged()
-        && !session.proposeStagedWrites(replicatedLog)) {
-      closeSession();
+    } else if (session.hasStagedWork() && !storage.isBacklogged()) {
+      session.proposeStagedWrites(replicatedLog);
     }
   }
 

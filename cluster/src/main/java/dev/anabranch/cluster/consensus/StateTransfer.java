@@ -93,6 +93,8 @@ final class StateTransfer implements ReplicatedState {
     host.runtime().getMeterRegistry().counter("anabranch.consensus.transfers").increment();
     log.discardEntries(base);
     rows.resetRows(base.toBuilder().setTransfer(TransferProgress.getDefaultInstance()).build());
+    // Until the new base is durable, a restart takes the rows for damaged and no witness attests.
+    host.storeFlusher().flushStore();
     attempt++;
     importSource = null;
     waitForNextChunk(Duration.ZERO);

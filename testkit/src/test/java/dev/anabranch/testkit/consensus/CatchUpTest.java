@@ -11,6 +11,8 @@ import dev.anabranch.testkit.simulation.environment.Route;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatchUpTest {
   private static final List<NodeId> NODES = ReplicaCluster.createNodeIds("east", 3);
@@ -101,6 +103,25 @@ class CatchUpTest {
 
     cluster.waitForWrites(50);
     cluster.startNode(NODES.get(1));
+    cluster.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumesAfterPowerCutDuringCopyThatAnotherNodeDoesNotSurvive(boolean hasLostDisk) {
+    ReplicaCluster cluster = startClusterAfterLongAbsence();
+    if (hasLostDisk) {
+      cluster.getMachine(ABSENT).getDisk().wipe();
+    }
+    cluster.startNode(ABSENT);
+    waitForTransferredBytes(cluster, STATE_BYTES * 3 / 4);
+
+    NODES.forEach(node -> cluster.getMachine(node).cutPower());
+    cluster.startNode(NODES.get(1));
+    cluster.startNode(ABSENT);
+    cluster.waitForWrites(50);
+
+    cluster.startNode(LEADER);
     cluster.verifyConvergence();
   }
 

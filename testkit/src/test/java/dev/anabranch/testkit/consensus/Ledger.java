@@ -27,6 +27,7 @@ final class Ledger {
   static final int WINDOW = 200;
 
   private static final int RANGE_DELETE_PERIOD = 7;
+  private static final int PADDING_VALUE_BYTES = 64 << 10;
 
   record Link(long sequence, long hash) {}
 
@@ -39,6 +40,7 @@ final class Ledger {
   private final List<Long> latenciesNanos = new ArrayList<>();
   private Duration writeInterval = Duration.ofMillis(40);
   private int valueBytes = 64;
+  private int paddingBytes;
   private boolean isWriting = true;
   private long committedSequence;
   private NodeId lastWriter;
@@ -66,6 +68,15 @@ final class Ledger {
   void setLoad(Duration meanInterval, int bytesPerValue) {
     writeInterval = meanInterval;
     valueBytes = bytesPerValue;
+  }
+
+  /** Makes the next link's batch write {@code byteCount} bytes to a row that it then deletes. */
+  void padNextLink(int byteCount) {
+    paddingBytes = byteCount;
+  }
+
+  int getSessionCount() {
+    return epochs.size();
   }
 
   Duration drawWriteDelay() {
@@ -108,6 +119,14 @@ final class Ledger {
     var link = new Link(head.sequence() + 1, 31 * head.hash() + random.nextLong());
     byte[] value = Arrays.copyOf(Longs.toByteArray(link.hash()), valueBytes);
     writer.put(Longs.toByteArray(link.sequence()), value);
+    if (paddingBytes > 0) {
+      byte[] paddingKey = Longs.toByteArray(Long.MAX_VALUE / 2);
+      byte[] padding = new byte[PADDING_VALUE_BYTES];
+      for (; paddingBytes > 0; paddingBytes -= padding.length) {
+        writer.put(paddingKey, padding);
+      }
+      writer.delete(paddingKey);
+    }
     long expired = link.sequence() - WINDOW;
     if (expired > 0 && expired % RANGE_DELETE_PERIOD == 0) {
       writer.deleteRange(Longs.toByteArray(expired), Longs.toByteArray(expired + 1));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.anabranch.cluster.consensus.ConsensusOptions;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.PeerNetwork;
 import dev.anabranch.testkit.simulation.environment.Route;
 import java.time.Duration;
 import java.util.List;
@@ -99,6 +100,54 @@ class ReplicationTest {
     assertThat(cluster.getLedgers())
         .allMatch(ledger -> ledger.pollLongestPause().compareTo(MAX_PAUSE) < 0);
     cluster.startNode(leader);
+    cluster.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void pausesAtMostThreeSecondsAfterLeaderStopsReceiving(long seed) {
+    var cluster = ReplicaCluster.startCluster(seed, ConsensusOptions.DEFAULT, NODES, 30);
+    cluster.waitUntilCaughtUp();
+
+    for (NodeId follower : NODES.subList(1, NODES.size())) {
+      cluster.getNetwork().cutRoutes(Route.matchOneWay(follower, NODES.getFirst()));
+    }
+    cluster.waitForWrites(10);
+
+    assertThat(cluster.getLedgers().stream().map(Ledger::pollLongestPause))
+        .allMatch(pause -> pause.compareTo(MAX_PAUSE) < 0);
+    cluster.getNetwork().healAll();
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void commitsBatchThatExceedsAnyFrame() {
+    var cluster = ReplicaCluster.startCluster(1, ConsensusOptions.DEFAULT, NODES, 1);
+    cluster.waitUntilCaughtUp();
+    Ledger ledger = cluster.getLedger(GROUP);
+
+    ledger.padNextLink(PeerNetwork.MAX_FRAME_BYTES);
+    cluster.waitForWrites(50);
+
+    assertThat(ledger.getSessionCount()).isOne();
+    cluster.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5, 10, 20, 40})
+  void appliesAllOrNothingOfBatchWhoseLeaderDies(int delayMillis) {
+    var cluster = ReplicaCluster.startCluster(1, SMALL_LOG, NODES, 1);
+    cluster.waitUntilCaughtUp();
+    Ledger ledger = cluster.getLedger(GROUP);
+    ledger.setLoad(Duration.ofMillis(1), 8);
+    cluster.waitForWrites(5);
+
+    ledger.padNextLink(4 << 20);
+    cluster.getScheduler().runFor(Duration.ofMillis(delayMillis));
+    cluster.getMachine(NODES.getFirst()).cutPower();
+    cluster.waitForWrites(50);
+
+    cluster.startNode(NODES.getFirst());
     cluster.verifyConvergence();
   }
 

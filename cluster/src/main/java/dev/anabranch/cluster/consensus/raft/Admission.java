@@ -10,7 +10,9 @@ import java.util.function.LongSupplier;
  * <p>After it has seen the member's nonce, the leader confirms its leadership with a majority that
  * excludes the member. No later term then has a leader, so everything that the member has ever
  * acknowledged, and that can still commit, is in this leader's log. The member is admitted once it
- * stores that log.
+ * stores that log. Once that log is committed, the member also stores its end as a vote floor,
+ * which replaces what it may have forgotten: witnesses can then attest it after a power cut, even
+ * if it has not caught up.
  *
  * <p>With five voters or more, such a majority can miss a candidate that holds a vote which the
  * member has forgotten. Ballots therefore expire, and the leader first outwaits them.
@@ -32,6 +34,7 @@ final class Admission {
         AdmissionGrant.newBuilder()
             .setRecoveryNonce(recoveryNonce)
             .setRequiredIndex(storage.getLastIndex())
+            .setRequiredTerm(storage.getEntryTerm(storage.getLastIndex()))
             .build();
     remainingTicks = needsDelay(storage.getMembers()) ? DELAY_TICKS : 0;
   }

@@ -30,6 +30,7 @@ final class Elector {
   private int remainingTicks;
   private int leaderSilentTicks;
   private boolean hasYielded;
+  private @Nullable NodeId resignedLeader;
   private @Nullable Ballot preElection;
   private @Nullable Ballot election;
   private @Nullable UnsentVote unsentVote;
@@ -60,6 +61,7 @@ final class Elector {
   void handleLeaderContact() {
     leaderSilentTicks = 0;
     hasYielded = false;
+    resignedLeader = null;
     preElection = null;
     election = null;
     resetTimeout();
@@ -87,6 +89,11 @@ final class Elector {
   }
 
   void handleVoteRequest(NodeId candidate, long term, VoteRequest request) {
+    if (request.getPreVote() && term == state.getTerm() && candidate.equals(state.getLeader())) {
+      // The leader has lost its quorum. It may be unable to receive, so nobody yields to it.
+      resignedLeader = candidate;
+      handleLeaderLoss();
+    }
     boolean isLeaderAlive =
         state.isLeader()
             || (state.getLeader() != null
@@ -171,6 +178,9 @@ final class Elector {
   }
 
   private boolean isBetter(NodeId candidate, VoteRequest request) {
+    if (candidate.equals(resignedLeader)) {
+      return false;
+    }
     int logOrder = EntryIds.compare(request.getLastEntry(), state.getLastEntry());
     return logOrder != 0 ? logOrder > 0 : getRank(candidate) < getRank(context.localNode());
   }

@@ -54,6 +54,7 @@ final class Follower {
     replicatedIndex = request.getReplicatedIndex();
     if (request.hasAdmission()) {
       admission = request.getAdmission();
+      saveAdmissionFloor(request.getCommitIndex());
     }
     // Without a rejection the leader's window stays full, which stops it until the disk recovers.
     if (storage.isBacklogged() || !matchPreviousEntry(request)) {
@@ -86,6 +87,19 @@ final class Follower {
       isResponseDue = false;
       reportedIndex = matchIndex;
       sendToLeader(AppendResponse.newBuilder().setMatchIndex(matchIndex));
+    }
+  }
+
+  /** An uncommitted floor could be lost with the leader, and then no log would get this vote. */
+  private void saveAdmissionFloor(long leaderCommitIndex) {
+    if (!state.isVoteSafe()
+        && admission.getRecoveryNonce() == state.getRecoveryNonce()
+        && admission.getRequiredTerm() != 0
+        && admission.getRequiredIndex() <= leaderCommitIndex) {
+      storage.saveVote(term, leader);
+      storage.saveAdmissionFloor(
+          EntryIds.create(admission.getRequiredTerm(), admission.getRequiredIndex()));
+      state.markVoteSafe();
     }
   }
 

@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Leader {
   private static final int HEARTBEAT_TICKS = 2;
-  private static final int QUORUM_TIMEOUT_TICKS = 10;
+
+  /** The longest election timeout. Followers wait for a leader that sends but cannot receive. */
+  private static final int QUORUM_TIMEOUT_TICKS = 8;
+
   private static final int DISK_STALL_TICKS = 8;
 
   private final RaftState state;

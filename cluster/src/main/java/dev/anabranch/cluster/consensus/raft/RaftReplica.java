@@ -147,6 +147,11 @@ public final class RaftReplica implements ReplicatedLog {
   }
 
   @Override
+  public void proposeFragment(ByteString fragment) {
+    getLeaderRole().appendEntry(LogEntry.newBuilder().setWrites(fragment).setContinued(true));
+  }
+
+  @Override
   public long proposeMembers(GroupMembers members) {
     return getLeaderRole().appendEntry(LogEntry.newBuilder().setMembers(members.encode()));
   }
@@ -187,6 +192,11 @@ public final class RaftReplica implements ReplicatedLog {
   @Override
   public boolean isRecovering() {
     return state.isRecovering();
+  }
+
+  @Override
+  public boolean isVoteSafe() {
+    return state.isVoteSafe();
   }
 
   @Override

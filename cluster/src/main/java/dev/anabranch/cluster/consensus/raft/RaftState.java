@@ -12,6 +12,7 @@ final class RaftState {
   private long commitIndex;
   private @Nullable NodeId leader;
   private long recoveryNonce;
+  private boolean isVoteSafe;
 
   RaftState(RaftContext context) {
     this.context = context;
@@ -67,6 +68,15 @@ final class RaftState {
 
   void finishRecovery() {
     recoveryNonce = 0;
+    isVoteSafe = true;
+  }
+
+  boolean isVoteSafe() {
+    return isVoteSafe;
+  }
+
+  void markVoteSafe() {
+    isVoteSafe = true;
   }
 
   EntryId getLastEntry() {

@@ -20,8 +20,11 @@ public interface RaftStorage {
   /** Returns whether the last {@link #saveVote} is durable. */
   boolean isVoteDurable();
 
-  /** Returns a committed entry that this replica once had, even if its log has since lost it. */
+  /** Returns a committed entry that a log must have to get this replica's vote. */
   EntryId getVoteFloor();
+
+  /** Raises the vote floor to the {@code committed} entry, which this log may not have yet. */
+  void saveAdmissionFloor(EntryId committed);
 
   /** Returns the index that precedes the oldest stored entry. It is committed. */
   long getBaseIndex();

@@ -44,6 +44,9 @@ public interface ReplicatedLog {
   /** Appends {@code writes} in the current term. Returns their index. Needs {@link #canPropose}. */
   long proposeWrites(ByteString writes);
 
+  /** Like {@link #proposeWrites}, for a prefix of writes that the next proposal continues. */
+  void proposeFragment(ByteString fragment);
+
   /**
    * Like {@link #proposeWrites}, for members that differ from the current ones in one node. The
    * current members, and an entry of the current term, must be committed.
@@ -69,6 +72,9 @@ public interface ReplicatedLog {
 
   /** Returns whether the replica may have forgotten something, and so counts towards no quorum. */
   boolean isRecovering();
+
+  /** Returns whether the storage covers every vote and acknowledgement that the replica gave. */
+  boolean isVoteSafe();
 
   /** Ends recovery, given evidence that the storage has everything that it ever acknowledged. */
   void finishRecovery();

@@ -13,6 +13,7 @@ final class MemoryStorage implements RaftStorage, ReplicatedState {
   private final List<LogEntry> entries = new ArrayList<>(List.of(LogEntry.getDefaultInstance()));
   private long currentTerm;
   private NodeId votedFor;
+  private EntryId voteFloor = EntryId.getDefaultInstance();
   private boolean isVoteDurable = true;
   private long durableIndex;
   private boolean isSyncHeld;
@@ -58,7 +59,12 @@ final class MemoryStorage implements RaftStorage, ReplicatedState {
 
   @Override
   public EntryId getVoteFloor() {
-    return EntryId.getDefaultInstance();
+    return voteFloor;
+  }
+
+  @Override
+  public void saveAdmissionFloor(EntryId committed) {
+    voteFloor = committed;
   }
 
   @Override
