@@ -9,6 +9,7 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.PurgedHistory;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowRows;
@@ -21,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads one page of a namespace's transitions in key order, in which parents precede children. The
- * transition at a purge boundary carries what remains of its ancestors.
+ * transition at a purge boundary carries what remains of the transitions before it, on any branch.
  */
 final class NamespaceExport {
   private static final int PAGE_SIZE = 2048;
@@ -69,17 +70,33 @@ final class NamespaceExport {
       transitions.add(transition);
     } else if (order == 0) {
       transitions.add(
-          transition.toBuilder().setPurgedHistory(readPurgedHistory(rows).toByteString()).build());
+          transition.toBuilder()
+              .setPurgedHistory(readPurgedHistory(key, rows).toByteString())
+              .build());
     }
   }
 
-  private PurgedHistory readPurgedHistory(WorkflowRows rows) {
+  private PurgedHistory readPurgedHistory(WorkflowKey key, WorkflowRows rows) {
     TransitionId boundaryId = head.getPurgeBoundaryId();
     HistoryTree tree = new HistoryTree(head.getSegmentsList()).truncateAfter(boundaryId);
     return PurgedHistory.newBuilder()
         .addAllSegments(tree.getSegments())
         .setState(rows.readLatestCheckpoint(tree.getWinningBranch()))
         .addAllInputs(rows.readInputsBefore(boundaryId))
+        .addAllPendingInputs(readPendingInputsBefore(key, boundaryId))
         .build();
+  }
+
+  private List<WorkflowInput> readPendingInputsBefore(WorkflowKey key, TransitionId boundaryId) {
+    List<WorkflowInput> inputs = new ArrayList<>();
+    List<WorkflowInput> page =
+        head.getReconciling() ? PendingInputs.readPage(reader, key, null) : List.of();
+    while (!page.isEmpty()) {
+      inputs.addAll(page);
+      page = PendingInputs.readPage(reader, key, page.getLast());
+    }
+    inputs.removeIf(
+        input -> TransitionIds.ORDER.compare(input.getReceipt().getOriginId(), boundaryId) > 0);
+    return inputs;
   }
 }

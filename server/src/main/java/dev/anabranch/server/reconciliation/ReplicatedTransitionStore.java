@@ -192,22 +192,31 @@ final class ReplicatedTransitionStore implements TransitionSink {
     reconciler.requireRebuild(entry);
   }
 
-  /** Stores a transition of a namespace copy whose sender has freed its ancestors. */
+  /**
+   * Stores a transition of a namespace copy whose sender has freed the transitions before it. The
+   * tree gets their IDs even if it has this one, because the rest of a losing tail can follow.
+   */
   private StoreResult storePurgeBoundary(WorkflowEntry entry, Transition transition) {
     TransitionId id = transition.getId();
-    if (entry.getTree().contains(id)) {
-      return STORED;
-    }
     PurgedHistory purged =
         StoredRows.parseRow(PurgedHistory.parser(), transition.getPurgedHistory().toByteArray());
     HistoryTree tree = entry.getTree().merge(new HistoryTree(purged.getSegmentsList()));
+    if (tree.getSegments().equals(entry.getTree().getSegments())) {
+      return STORED;
+    }
+
+    if (entry.getTree().contains(id) && !canAdvanceBoundary(entry, id)) {
+      mergeTree(entry, tree, purged);
+      reconciler.markWorkflow(entry);
+      return STORED;
+    }
     CompletableFuture<LostWork> read = readLostWork(entry, transition, tree.getWinningBranch());
     if (read.state() != CompletableFuture.State.SUCCESS) {
       return new StoreResult.Deferred(read);
     }
     preparedReads.removeRead(entry, transition);
     TransitionId oldTipId = entry.getTree().getWinningTipId();
-    entry.setTree(tree);
+    mergeTree(entry, tree, purged);
     entry.getHead().setPurgeBoundaryId(id);
     purged
         .getInputsList()
@@ -220,6 +229,18 @@ final class ReplicatedTransitionStore implements TransitionSink {
     writer.requestPurge(entry.getKey(), id);
     switchBranch(entry, oldTipId, read.resultNow());
     return STORED;
+  }
+
+  private void mergeTree(WorkflowEntry entry, HistoryTree tree, PurgedHistory purged) {
+    entry.setTree(tree);
+    purged
+        .getPendingInputsList()
+        .forEach(input -> PendingInputs.writeRow(store.getSession(), entry.getKey(), input));
+  }
+
+  private static boolean canAdvanceBoundary(WorkflowEntry entry, TransitionId id) {
+    return entry.getTree().getWinningBranch().contains(id)
+        && TransitionIds.ORDER.compare(id, entry.getHead().getPurgeBoundaryId()) > 0;
   }
 
   private StoreResult extendLoser(WorkflowEntry entry, SerializedTransition serialized) {

@@ -102,8 +102,10 @@ final class SeedSender {
 
   private record Copy(SeedResponse receiver, List<Watermark> end, List<LogDescriptor> logs) {
     boolean includes(Transition transition) {
+      // A receiver that has a purge boundary can still lack a losing branch before it.
       return Watermarks.contains(end, transition.getId())
-          && !Watermarks.contains(receiver.getWatermarksList(), transition.getId());
+          && (!transition.getPurgedHistory().isEmpty()
+              || !Watermarks.contains(receiver.getWatermarksList(), transition.getId()));
     }
   }
 }
