@@ -79,6 +79,11 @@ public final class Decision {
     return !getRun().getRunId().isEmpty();
   }
 
+  /** Unlike {@link #getRun}, it does not build the run, so it is cheap between many records. */
+  public boolean hasStartedTask() {
+    return applier.hasStartedTask();
+  }
+
   public boolean hasOpenRun() {
     return Runs.isOpen(getRun());
   }
@@ -175,6 +180,14 @@ public final class Decision {
 
   public int getRecordCount() {
     return records.size();
+  }
+
+  long getRecordBytes() {
+    long byteCount = 0;
+    for (TransitionRecord record : records) {
+      byteCount += record.getSerializedSize();
+    }
+    return byteCount;
   }
 
   /** Discards every record after the first {@code recordCount}. */

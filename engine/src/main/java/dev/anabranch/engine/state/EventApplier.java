@@ -21,7 +21,7 @@ import io.temporal.api.history.v1.HistoryEvent;
 final class EventApplier {
   private EventApplier() {}
 
-  static void applyEvent(WorkflowState.Builder state, HistoryEvent event) {
+  static void applyEvent(WorkflowState.Builder state, TimerApplier timers, HistoryEvent event) {
     RunState.Builder run = state.getRunBuilder();
     TransitionId transitionId = state.getTipId();
     switch (event.getEventType()) {
@@ -41,8 +41,8 @@ final class EventApplier {
           EVENT_TYPE_ACTIVITY_TASK_CANCELED ->
           ActivityApplier.applyClosed(run, event);
       case EVENT_TYPE_TIMER_STARTED -> TimerApplier.applyStarted(run, event);
-      case EVENT_TYPE_TIMER_FIRED -> TimerApplier.applyFired(run, event);
-      case EVENT_TYPE_TIMER_CANCELED -> TimerApplier.applyCanceled(run, event);
+      case EVENT_TYPE_TIMER_FIRED -> timers.applyFired(event);
+      case EVENT_TYPE_TIMER_CANCELED -> timers.applyCanceled(event);
       case EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED ->
           ChildApplier.applyInitiated(state, event);
       case EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED -> ChildApplier.applyStarted(run, event);

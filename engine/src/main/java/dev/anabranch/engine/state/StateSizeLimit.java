@@ -4,10 +4,14 @@ import io.temporal.api.enums.v1.ResourceExhaustedCause;
 
 /**
  * Bounds the state of a workflow, which holds heartbeat details, buffered events and the inputs of
- * pending activities. One commit can store it twice, and must fit in one Raft entry of 60 MiB.
+ * pending activities. A row cannot be split, so a state and a transition together must fit in one
+ * frame of 128 MiB when they are copied to another node.
  */
 public final class StateSizeLimit {
   public static final int MAX_STATE_BYTES = 20 << 20;
+
+  public static final int MAX_STORED_STATE_BYTES = 48 << 20;
+  private static final int MAX_TRANSITION_BYTES = 64 << 20;
 
   /** Lets tasks start and end above the limit, since that is how the state shrinks. */
   private static final int EXEMPT_GROWTH_BYTES = 4 << 10;
@@ -23,6 +27,23 @@ public final class StateSizeLimit {
           ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_BUSY_WORKFLOW,
           "The pending inputs, heartbeat details and buffered events of workflow %s have %d bytes; the limit is %d."
               .formatted(decision.getWorkflowId(), parentBytes, MAX_STATE_BYTES));
+    }
+  }
+
+  /** Throws if {@code decision} is too large to store. No decision is exempt. */
+  public static void checkStoredSize(Decision decision) {
+    int stateBytes = decision.getState().getSerializedSize();
+    if (stateBytes > MAX_STORED_STATE_BYTES
+        && stateBytes > decision.getParentState().getSerializedSize()) {
+      throw Errors.createResourceExhausted(
+          ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_BUSY_WORKFLOW,
+          "The state of workflow %s would have %d bytes; the limit is %d."
+              .formatted(decision.getWorkflowId(), stateBytes, MAX_STORED_STATE_BYTES));
+    }
+    if (decision.getRecordBytes() > MAX_TRANSITION_BYTES) {
+      throw Errors.createInvalidArgument(
+          "The operation would add %d bytes of events to workflow %s at once; the limit is %d.",
+          decision.getRecordBytes(), decision.getWorkflowId(), MAX_TRANSITION_BYTES);
     }
   }
 }

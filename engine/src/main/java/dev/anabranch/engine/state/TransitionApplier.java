@@ -6,6 +6,7 @@ import dev.anabranch.engine.activity.ActivityApplier;
 import dev.anabranch.engine.message.MessageApplier;
 import dev.anabranch.engine.run.RunApplier;
 import dev.anabranch.engine.task.WorkflowTaskApplier;
+import dev.anabranch.engine.timer.TimerApplier;
 import dev.anabranch.engine.update.UpdateApplier;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.RunState;
@@ -24,6 +25,7 @@ import java.util.function.Consumer;
  */
 public final class TransitionApplier {
   private final WorkflowState.Builder state;
+  private final TimerApplier timers = new TimerApplier();
   private final Consumer<RunState> supersededRunConsumer;
 
   /**
@@ -63,11 +65,17 @@ public final class TransitionApplier {
   }
 
   public WorkflowState getState() {
+    timers.removeEndedTimers(state);
     return state.build();
   }
 
   RunState getRun() {
+    timers.removeEndedTimers(state);
     return state.getRun();
+  }
+
+  boolean hasStartedTask() {
+    return Runs.hasStartedTask(state.getRunOrBuilder());
   }
 
   long getNextEventId() {
@@ -93,7 +101,7 @@ public final class TransitionApplier {
       case EVENT -> appendEvent(record.getEvent());
       case INHERITED_EVENT -> appendEvent(record.getInheritedEvent());
       case BUFFERED_EVENT -> {
-        EventApplier.applyEvent(state, record.getBufferedEvent());
+        EventApplier.applyEvent(state, timers, record.getBufferedEvent());
         getRunBuilder().addBufferedEvents(record.getBufferedEvent());
       }
       case BUFFER_FLUSHED -> getRunBuilder().clearBufferedEvents();
@@ -104,6 +112,7 @@ public final class TransitionApplier {
       case STICKY_QUEUE_CHANGED ->
           WorkflowTaskApplier.applyStickyQueue(getRunBuilder(), record.getStickyQueueChanged());
       case RUN_STARTED -> {
+        timers.removeEndedTimers(state);
         if (state.hasRun()) {
           supersededRunConsumer.accept(state.getRun());
         }
@@ -154,7 +163,7 @@ public final class TransitionApplier {
     run.setNextEventId(event.getEventId() + 1)
         .setHistorySizeBytes(run.getHistorySizeBytes() + event.getSerializedSize())
         .setLastEventTransitionId(state.getTipId());
-    EventApplier.applyEvent(state, event);
+    EventApplier.applyEvent(state, timers, event);
   }
 
   private RunState.Builder getRunBuilder() {

@@ -37,7 +37,7 @@ import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,7 @@ final class CommandDispatcher {
   private final UpdateMessageHandler updateMessages;
   private final List<Long> eagerActivityEventIds = new ArrayList<>();
 
-  private @Nullable Set<String> timerIds;
+  private @Nullable Map<String, Long> timerEventIds;
   private boolean hasClosedRun;
 
   CommandDispatcher(
@@ -102,8 +102,8 @@ final class CommandDispatcher {
       }
       case COMMAND_TYPE_REQUEST_CANCEL_ACTIVITY_TASK ->
           ActivityCommandHandler.requestCancel(context);
-      case COMMAND_TYPE_START_TIMER -> TimerHandler.startTimer(context, getTimerIds());
-      case COMMAND_TYPE_CANCEL_TIMER -> TimerHandler.cancelTimer(context, getTimerIds());
+      case COMMAND_TYPE_START_TIMER -> TimerHandler.startTimer(context, getTimerEventIds());
+      case COMMAND_TYPE_CANCEL_TIMER -> TimerHandler.cancelTimer(context, getTimerEventIds());
       case COMMAND_TYPE_RECORD_MARKER -> AnnotationCommandHandler.recordMarker(context);
       case COMMAND_TYPE_UPSERT_WORKFLOW_SEARCH_ATTRIBUTES ->
           AnnotationCommandHandler.upsertSearchAttributes(context);
@@ -131,11 +131,11 @@ final class CommandDispatcher {
     }
   }
 
-  private Set<String> getTimerIds() {
-    if (timerIds == null) {
-      timerIds = TimerHandler.collectTimerIds(decision.getRun());
+  private Map<String, Long> getTimerEventIds() {
+    if (timerEventIds == null) {
+      timerEventIds = TimerHandler.collectStartedEventIds(decision.getRun());
     }
-    return timerIds;
+    return timerEventIds;
   }
 
   /** A run closes only if it has seen every input that was acknowledged to a client. */

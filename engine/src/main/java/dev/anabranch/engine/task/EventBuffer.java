@@ -1,7 +1,6 @@
 package dev.anabranch.engine.task;
 
 import dev.anabranch.engine.state.Decision;
-import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.transition.BufferFlushed;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -26,7 +25,7 @@ public final class EventBuffer {
   /** As {@link #addEvent(Decision, HistoryEvent.Builder)}, with the receipts in {@code record}. */
   public static long addEvent(
       Decision decision, HistoryEvent.Builder event, TransitionRecord.Builder record) {
-    if (!Runs.hasStartedTask(decision.getRun())) {
+    if (!decision.hasStartedTask()) {
       return decision.appendEvent(event, record);
     }
     decision.appendRecord(record.setBufferedEvent(event));

@@ -4,11 +4,20 @@ import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.state.PendingTimer;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.WorkflowState;
 import io.temporal.api.history.v1.HistoryEvent;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
-/** Applies the events of timers. */
+/**
+ * Applies the events of timers. One transition can end tens of thousands, so they are collected and
+ * removed in one pass, by {@link #removeEndedTimers}.
+ */
 public final class TimerApplier {
-  private TimerApplier() {}
+  /** By the ID of the Started event: whether the timer was canceled. */
+  private final Map<Long, Boolean> endedTimers = new HashMap<>();
 
   public static void applyStarted(RunState.Builder run, HistoryEvent event) {
     var attributes = event.getTimerStartedEventAttributes();
@@ -21,29 +30,33 @@ public final class TimerApplier {
                     + Times.toMillis(attributes.getStartToFireTimeout())));
   }
 
-  public static void applyFired(RunState.Builder run, HistoryEvent event) {
-    removeTimer(run, event.getTimerFiredEventAttributes().getStartedEventId());
+  public void applyFired(HistoryEvent event) {
+    endedTimers.putIfAbsent(event.getTimerFiredEventAttributes().getStartedEventId(), false);
   }
 
   /** Also removes the timer's Fired event from the buffer: the workflow has not seen it. */
-  public static void applyCanceled(RunState.Builder run, HistoryEvent event) {
-    long startedEventId = event.getTimerCanceledEventAttributes().getStartedEventId();
-    removeTimer(run, startedEventId);
-    int index =
-        Runs.findIndex(
-            run.getBufferedEventsList(),
-            buffered ->
-                buffered.getTimerFiredEventAttributes().getStartedEventId() == startedEventId);
-    if (index >= 0) {
-      run.removeBufferedEvents(index);
-    }
+  public void applyCanceled(HistoryEvent event) {
+    endedTimers.put(event.getTimerCanceledEventAttributes().getStartedEventId(), true);
   }
 
-  private static void removeTimer(RunState.Builder run, long startedEventId) {
-    int index =
-        Runs.findIndex(run.getTimersList(), timer -> timer.getStartedEventId() == startedEventId);
-    if (index >= 0) {
-      run.removeTimers(index);
+  /** Call it before the run of {@code state} is read or replaced. */
+  public void removeEndedTimers(WorkflowState.Builder state) {
+    if (endedTimers.isEmpty()) {
+      return;
     }
+    if (Runs.isOpen(state.getRunOrBuilder())) {
+      RunState.Builder run = state.getRunBuilder();
+      List<PendingTimer> timers = new ArrayList<>(run.getTimersList());
+      timers.removeIf(timer -> endedTimers.containsKey(timer.getStartedEventId()));
+      List<HistoryEvent> events = new ArrayList<>(run.getBufferedEventsList());
+      events.removeIf(this::firesCanceledTimer);
+      run.clearTimers().addAllTimers(timers).clearBufferedEvents().addAllBufferedEvents(events);
+    }
+    endedTimers.clear();
+  }
+
+  private boolean firesCanceledTimer(HistoryEvent event) {
+    return endedTimers.getOrDefault(
+        event.getTimerFiredEventAttributes().getStartedEventId(), false);
   }
 }

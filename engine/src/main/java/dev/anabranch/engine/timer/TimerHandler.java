@@ -18,28 +18,31 @@ import io.temporal.api.history.v1.TimerCanceledEventAttributes;
 import io.temporal.api.history.v1.TimerFiredEventAttributes;
 import io.temporal.api.history.v1.TimerStartedEventAttributes;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /** Starts, cancels and fires timers. */
 public final class TimerHandler {
   private TimerHandler() {}
 
   /**
-   * Returns the IDs that are in use, as a set that {@link #startTimer} and {@link #cancelTimer}
-   * update. One set serves all commands of a task, which can start tens of thousands of timers.
+   * Returns the Started event of each timer ID in use, as a map that {@link #startTimer} and {@link
+   * #cancelTimer} update. One map serves all commands of a task, which can be tens of thousands. A
+   * timer whose Fired event is only buffered is still pending for the workflow.
    */
-  public static Set<String> collectTimerIds(RunState run) {
-    Set<String> timerIds = new HashSet<>();
-    run.getTimersList().forEach(timer -> timerIds.add(timer.getTimerId()));
+  public static Map<String, Long> collectStartedEventIds(RunState run) {
+    Map<String, Long> startedEventIds = new HashMap<>();
+    run.getTimersList()
+        .forEach(timer -> startedEventIds.put(timer.getTimerId(), timer.getStartedEventId()));
     run.getBufferedEventsList().stream()
         .filter(HistoryEvent::hasTimerFiredEventAttributes)
-        .forEach(event -> timerIds.add(event.getTimerFiredEventAttributes().getTimerId()));
-    return timerIds;
+        .map(HistoryEvent::getTimerFiredEventAttributes)
+        .forEach(fired -> startedEventIds.put(fired.getTimerId(), fired.getStartedEventId()));
+    return startedEventIds;
   }
 
-  public static void startTimer(CommandContext context, Set<String> timerIds) {
+  public static void startTimer(CommandContext context, Map<String, Long> startedEventIds) {
     Decision decision = context.decision();
     var command = context.command().getStartTimerCommandAttributes();
     decision.getLimits().checkRequiredId("TimerId", command.getTimerId());
@@ -48,7 +51,7 @@ public final class TimerHandler {
           "A valid StartToFireTimeout is not set on StartTimerCommand. TimerId=%s",
           command.getTimerId());
     }
-    if (!timerIds.add(command.getTimerId())) {
+    if (startedEventIds.putIfAbsent(command.getTimerId(), decision.getNextEventId()) != null) {
       throw new CommandException(
           WORKFLOW_TASK_FAILED_CAUSE_START_TIMER_DUPLICATE_ID,
           "TimerId %s is in use".formatted(command.getTimerId()));
@@ -63,15 +66,14 @@ public final class TimerHandler {
                     .setWorkflowTaskCompletedEventId(context.completedEventId())));
   }
 
-  public static void cancelTimer(CommandContext context, Set<String> timerIds) {
+  public static void cancelTimer(CommandContext context, Map<String, Long> startedEventIds) {
     Decision decision = context.decision();
     String timerId = context.command().getCancelTimerCommandAttributes().getTimerId();
     decision.getLimits().checkRequiredId("TimerId", timerId);
-    long startedEventId = findStartedEventId(decision.getRun(), timerId);
-    if (startedEventId == 0) {
+    Long startedEventId = startedEventIds.remove(timerId);
+    if (startedEventId == null) {
       throw Errors.createInvalidArgument("TimerId %s is not pending.", timerId);
     }
-    timerIds.remove(timerId);
     decision.appendEvent(
         context
             .createEvent(EVENT_TYPE_TIMER_CANCELED)
@@ -101,20 +103,5 @@ public final class TimerHandler {
                       .setStartedEventId(timer.getStartedEventId())));
     }
     return !dueTimers.isEmpty();
-  }
-
-  /** A timer whose Fired event is only buffered is still pending for the workflow. */
-  private static long findStartedEventId(RunState run, String timerId) {
-    for (PendingTimer timer : run.getTimersList()) {
-      if (timer.getTimerId().equals(timerId)) {
-        return timer.getStartedEventId();
-      }
-    }
-    for (HistoryEvent event : run.getBufferedEventsList()) {
-      if (event.getTimerFiredEventAttributes().getTimerId().equals(timerId)) {
-        return event.getTimerFiredEventAttributes().getStartedEventId();
-      }
-    }
-    return 0;
   }
 }

@@ -2,27 +2,39 @@ package dev.anabranch.engine.task;
 
 import static dev.anabranch.engine.testing.Commands.cancelTimer;
 import static dev.anabranch.engine.testing.Commands.recordMarker;
+import static dev.anabranch.engine.testing.Commands.scheduleActivity;
 import static dev.anabranch.engine.testing.Commands.startTimer;
 import static dev.anabranch.engine.testing.TestBranch.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Any;
+import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
+import com.sun.management.ThreadMXBean;
+import dev.anabranch.engine.run.TerminateHandler;
+import dev.anabranch.engine.signal.SignalHandler;
+import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.engine.testing.UpdateMessages;
 import dev.anabranch.protocol.ClientMessages;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.common.v1.Payload;
 import io.temporal.api.common.v1.Priority;
 import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.protocol.v1.Message;
 import io.temporal.api.taskqueue.v1.StickyExecutionAttributes;
 import io.temporal.api.update.v1.Outcome;
 import io.temporal.api.update.v1.Response;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Requests within the 4 MiB limit whose effect would be too large, deep or slow to store. */
 class RequestLimitsTest {
@@ -87,6 +99,68 @@ class RequestLimitsTest {
 
     assertThat(result.rejection()).hasMessageContaining("BadUpdateWorkflowExecutionMessage");
     assertThat(branch.getEventTypes(1)).doesNotContain("WorkflowExecutionUpdateCompleted");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void endsManyTimersWithLinearAllocation(boolean areFired, boolean areCanceled) {
+    int timerCount = 16_000;
+    List<String> timerIds = IntStream.range(0, timerCount).mapToObj(index -> "t" + index).toList();
+    List<Command> starts = timerIds.stream().map(id -> startTimer(id, 1_000)).toList();
+    List<Command> cancels = timerIds.reversed().stream().map(id -> cancelTimer(id)).toList();
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long initialBytes = threads.getCurrentThreadAllocatedBytes();
+    branch.completeTask(request -> request.addAllCommands(starts));
+
+    if (areCanceled) {
+      branch.signal("cancel");
+      branch.startTask();
+    }
+    if (areFired) {
+      branch.advanceTime(1_000);
+    }
+    if (areCanceled) {
+      assertThat(branch.completeTask(request -> request.addAllCommands(cancels)).rejection())
+          .isNull();
+    }
+
+    assertThat(branch.getRun().getTimersCount())
+        .isEqualTo(areFired || areCanceled ? 0 : timerCount);
+    assertThat(branch.getEventTypes(1).contains("TimerFired")).isEqualTo(areFired);
+    // Copying the pending timers for each event would allocate 32 KB per timer.
+    assertThat((threads.getCurrentThreadAllocatedBytes() - initialBytes) / timerCount)
+        .isLessThan(16_000);
+  }
+
+  @Test
+  void refusesSmallStepsBeyondTheSizeThatCanBeStored() {
+    var payload = Payload.newBuilder().setData(ByteString.copyFrom(new byte[1_900_000]));
+    Command.Builder activity = scheduleActivity("upload").toBuilder();
+    activity
+        .getScheduleActivityTaskCommandAttributesBuilder()
+        .getInputBuilder()
+        .addPayloads(payload);
+    List<Command> commands = new ArrayList<>();
+    for (int index = 0; index * 1_900_000 <= StateSizeLimit.MAX_STORED_STATE_BYTES; index++) {
+      activity.getScheduleActivityTaskCommandAttributesBuilder().setActivityId("upload-" + index);
+      commands.add(activity.build());
+    }
+    branch.completeTask(request -> request.addAllCommands(commands));
+    var signal = SignalWorkflowExecutionRequest.newBuilder().setSignalName("small").build();
+
+    assertFailsWith(
+        Code.RESOURCE_EXHAUSTED,
+        () ->
+            branch.execute(
+                decision -> {
+                  SignalHandler.signalWorkflow(decision, signal, false);
+                  StateSizeLimit.checkStoredSize(decision);
+                }));
+    branch.execute(
+        decision -> {
+          TerminateHandler.terminateByServer(decision, "too large");
+          StateSizeLimit.checkStoredSize(decision);
+        });
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.DecisionContext;
+import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -102,6 +103,7 @@ public final class UpdatePipeline {
         hook.extendDecision(update);
       }
       if (update.getDecision().hasRecords()) {
+        StateSizeLimit.checkStoredSize(update.getDecision());
         // The lease can end while the handler runs. After this check nothing may fail.
         gate.requireLease(entry.getKey().namespaceId(), getFailoverVersion(update));
       }

@@ -27,12 +27,16 @@ import java.util.function.Consumer;
 final class OriginLog {
   private static final int MAX_TAIL_BYTES = 512 << 10;
 
+  /** A segment is shipped whole, so a large proposal has several. */
+  private static final int MAX_SEGMENT_BYTES = 1 << 20;
+
   private final ReplicationSession session;
   private final String namespaceId;
   private final Consumer<OriginLog> commitListener;
   private final List<UnsealedEntry> unsealedEntries = new ArrayList<>();
   private final Deque<LogSegment> tail = new ArrayDeque<>();
   private long tailBytes;
+  private long sealedByteCount;
   private CompressedSegment lastCompressed = new CompressedSegment(0, 0, ByteString.EMPTY);
   private LogDescriptor descriptor;
   private Watermark staged;
@@ -184,7 +188,11 @@ final class OriginLog {
   }
 
   private void appendEntry(LogEntry entry, LogEntry storedEntry, int eventCount) {
+    if (staged.getByteCount() - sealedByteCount >= MAX_SEGMENT_BYTES) {
+      sealSegment();
+    }
     if (unsealedEntries.isEmpty()) {
+      sealedByteCount = staged.getByteCount();
       session.leader().beforeProposal(this::sealSegment);
     }
     unsealedEntries.add(new UnsealedEntry(entry, storedEntry));
