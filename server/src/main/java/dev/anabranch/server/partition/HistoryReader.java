@@ -29,14 +29,13 @@ import java.util.concurrent.CompletableFuture;
  * branch, and reading continues. Otherwise the next page fails, so a reader never gets a mix.
  */
 public final class HistoryReader {
-  private static final int DEFAULT_PAGE_SIZE = 256;
   private static final int MAX_PAGE_SIZE = 1024;
   // With one event of the maximum size, a page stays below gRPC's limit of 4 MB.
   private static final int MAX_PAGE_BYTES = 2 << 20;
   private static final int UNPACED_EVENT_COUNT = 1024;
   private static final int EVENTS_PER_COST_UNIT = 8;
-  // A worker must fetch up to 200 pages within one workflow task timeout of 10 s.
-  private static final Duration MAX_PAGE_DELAY = Duration.ofMillis(10);
+  // A worker must fetch up to 50 pages within one workflow task timeout of 10 s.
+  private static final Duration MAX_PAGE_DELAY = Duration.ofMillis(40);
 
   // Marks an event that is not stored, and may never be.
   private static final long TRANSIENT_TASK_ID = -1;
@@ -77,7 +76,7 @@ public final class HistoryReader {
     if (firstEventId > run.getPreviousStartedEventId() && run.hasPreviousCompletionTransitionId()) {
       token.setPositionId(run.getPreviousCompletionTransitionId());
     }
-    return readForward(snapshot, run, token.build(), DEFAULT_PAGE_SIZE, false);
+    return readForward(snapshot, run, token.build(), MAX_PAGE_SIZE, false);
   }
 
   /** Like the other overload, without transient events. */
@@ -243,7 +242,7 @@ public final class HistoryReader {
         isPaced
             ? store
                 .getPacer()
-                .acquirePermit(DEFAULT_PAGE_SIZE / EVENTS_PER_COST_UNIT, MAX_PAGE_DELAY)
+                .acquirePermit(Math.ceilDiv(scan.getMaxEventCount(), EVENTS_PER_COST_UNIT), MAX_PAGE_DELAY)
             : completedFuture(null);
     return permit.thenCompose(
         _ -> store.readRows(snapshot.key(), rows -> scan.readEvents(rows, snapshot.getBranch())));
@@ -275,7 +274,7 @@ public final class HistoryReader {
   }
 
   private static int getPageSize(int requestedSize) {
-    return requestedSize <= 0 ? DEFAULT_PAGE_SIZE : Math.min(requestedSize, MAX_PAGE_SIZE);
+    return requestedSize <= 0 ? MAX_PAGE_SIZE : Math.min(requestedSize, MAX_PAGE_SIZE);
   }
 
   /** One forward request. It stays with the run that was current when it first saw the workflow. */

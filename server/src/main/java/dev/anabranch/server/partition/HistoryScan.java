@@ -68,6 +68,10 @@ final class HistoryScan {
     return HistoryPage.buildHistory(events, suffix);
   }
 
+  int getMaxEventCount() {
+    return (int) Math.min(maxEventCount, Math.abs(lastEventId - nextEventId) + 1);
+  }
+
   boolean hasMore() {
     return nextEventId != lastEventId + step;
   }
