@@ -56,15 +56,11 @@ public final class HistoryReader {
       long lastEventId,
       List<HistoryEvent> transientEvents) {
     RunState run = snapshot.state().getRun();
-    List<ByteString> recent = snapshot.recentEvents();
-    long firstRecentId = run.getNextEventId() - recent.size();
     if (firstEventId > lastEventId) {
       return completedFuture(createLastPage(List.of(), transientEvents));
     }
-    if (firstRecentId <= firstEventId && lastEventId < run.getNextEventId()) {
-      List<ByteString> events =
-          recent.subList(
-              (int) (firstEventId - firstRecentId), (int) (lastEventId - firstRecentId) + 1);
+    List<ByteString> events = snapshot.findRecentEvents(firstEventId, lastEventId);
+    if (events != null) {
       return completedFuture(createLastPage(events, transientEvents));
     }
     HistoryPageToken.Builder token =
@@ -193,6 +189,12 @@ public final class HistoryReader {
       ByteString sameToken = followsRun ? token.toByteString() : ByteString.EMPTY;
       return completedFuture(new HistoryPage(History.getDefaultInstance(), sameToken));
     }
+    boolean isCurrentRun = run.getRunId().equals(snapshot.state().getRun().getRunId());
+    List<ByteString> recent =
+        isCurrentRun && !followsRun ? snapshot.findRecentEvents(token.getNextEventId(), lastEventId) : null;
+    if (recent != null && recent.size() <= pageSize) {
+      return completedFuture(createLastPage(recent, token.getTransientEventsList()));
+    }
     TransitionId startId =
         token.hasPositionId() ? token.getPositionId() : run.getFirstTransitionId();
     HistoryScan scan =
@@ -202,6 +204,9 @@ public final class HistoryReader {
         .thenApply(
             _ -> {
               if (!scan.hasMore() && !followsRun) {
+                if (isCurrentRun && token.getNextEventId() == 1 && !token.hasPositionId()) {
+                  store.getCache().recordHistoryRead(snapshot, scan.getEvents());
+                }
                 return new HistoryPage(
                     scan.buildHistory(token.getTransientEventsList()), ByteString.EMPTY);
               }

@@ -54,6 +54,10 @@ final class HistoryScan {
     return this;
   }
 
+  List<ByteString> getEvents() {
+    return events;
+  }
+
   List<HistoryEvent> parseEvents() {
     return events.stream()
         .map(event -> StoredRows.parseRow(HistoryEvent.parser(), event.toByteArray()))

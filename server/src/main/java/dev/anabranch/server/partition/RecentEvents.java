@@ -9,24 +9,24 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The serialized events of the current run since its last completed workflow task: the history that
- * a sticky task carries. They are consecutive and end at the run's last event. Immutable.
+ * The last serialized events of the current run. They are consecutive and end at its last event.
+ * Immutable.
+ *
+ * <p>Normally they are those since the last completed workflow task, which a sticky task carries. A
+ * run that workers replay repeatedly keeps its whole history, until that exceeds the limits.
  */
-record RecentEvents(ImmutableList<ByteString> events, int byteCount) {
-  static final RecentEvents EMPTY = new RecentEvents(ImmutableList.of(), 0);
+record RecentEvents(ImmutableList<ByteString> events, int byteCount, boolean keepsWholeHistory) {
+  static final RecentEvents EMPTY = new RecentEvents(ImmutableList.of(), 0, false);
 
-  private static final int MAX_EVENT_COUNT = 256;
+  /** At most one page. */
+  private static final int MAX_EVENT_COUNT = 1024;
+
   private static final int MAX_BYTE_COUNT = 256 << 10;
 
   /** Returns {@link #EMPTY} if {@code events} are too many or too large. */
   static RecentEvents copyEvents(List<ByteString> events) {
-    int byteCount = 0;
-    for (ByteString event : events) {
-      byteCount += event.size();
-    }
-    return events.size() > MAX_EVENT_COUNT || byteCount > MAX_BYTE_COUNT
-        ? EMPTY
-        : new RecentEvents(ImmutableList.copyOf(events), byteCount);
+    RecentEvents copy = EMPTY.appendEvents(events);
+    return copy.isWithinLimits() ? copy : EMPTY;
   }
 
   /** Returns the recent events after {@code transition}, which leaves {@code run} current. */
@@ -34,16 +34,52 @@ record RecentEvents(ImmutableList<ByteString> events, int byteCount) {
     if (run.getRunId().isEmpty()) {
       return EMPTY;
     }
-    List<ByteString> candidates = new ArrayList<>(events.size() + 4);
-    if (run.getRunId().equals(transition.message().getRunId())) {
-      candidates.addAll(events);
-    }
+    List<ByteString> added = new ArrayList<>(4);
     for (EncodedEvent event : new EncodedTransition(transition.bytes(), run).getEvents()) {
       // A slice would keep the whole transition in the cache.
-      candidates.add(ByteString.copyFrom(event.bytes().asReadOnlyByteBuffer()));
+      added.add(ByteString.copyFrom(event.bytes().asReadOnlyByteBuffer()));
     }
+    boolean isSameRun = run.getRunId().equals(transition.message().getRunId());
+    RecentEvents extended = (isSameRun ? this : EMPTY).appendEvents(added);
+    return extended.keepsWholeHistory && extended.isWithinLimits()
+        ? extended
+        : extended.getUnseenEvents(run);
+  }
+
+  /**
+   * Returns the whole history of {@code run}, or this instance if that leaves a gap or is too large.
+   *
+   * @param firstEvents consecutive events from the run's first
+   */
+  RecentEvents addFirstEvents(List<ByteString> firstEvents, RunState run) {
+    long missingCount = run.getNextEventId() - 1 - events.size();
+    if (missingCount > firstEvents.size()) {
+      return this;
+    }
+    RecentEvents whole =
+        new RecentEvents(ImmutableList.of(), 0, true)
+            .appendEvents(firstEvents.subList(0, (int) missingCount))
+            .appendEvents(events);
+    return whole.isWithinLimits() ? whole : this;
+  }
+
+  /** Returns the events that follow the last completed workflow task of {@code run}. */
+  RecentEvents getUnseenEvents(RunState run) {
     long unseenCount = run.getNextEventId() - 1 - run.getPreviousStartedEventId();
-    int firstIndex = (int) Math.max(0, candidates.size() - unseenCount);
-    return copyEvents(candidates.subList(firstIndex, candidates.size()));
+    return copyEvents(events.subList((int) Math.max(0, events.size() - unseenCount), events.size()));
+  }
+
+  private RecentEvents appendEvents(List<ByteString> added) {
+    int totalByteCount = byteCount;
+    for (ByteString event : added) {
+      totalByteCount += event.size();
+    }
+    ImmutableList.Builder<ByteString> all =
+        ImmutableList.builderWithExpectedSize(events.size() + added.size());
+    return new RecentEvents(all.addAll(events).addAll(added).build(), totalByteCount, keepsWholeHistory);
+  }
+
+  private boolean isWithinLimits() {
+    return events.size() <= MAX_EVENT_COUNT && byteCount <= MAX_BYTE_COUNT;
   }
 }

@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import com.google.protobuf.ByteString;
 import com.google.common.collect.Lists;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
@@ -84,6 +85,15 @@ public final class WorkflowCache {
       }
     }
     Lists.partition(absentKeys, LOAD_BATCH_SIZE).forEach(batch -> loadBatch(batch, (_, _) -> {}));
+  }
+
+  /** See {@link WorkflowEntry#recordHistoryRead}. */
+  void recordHistoryRead(WorkflowSnapshot snapshot, List<ByteString> firstEvents) {
+    WorkflowEntry entry = entries.get(snapshot.key());
+    if (entry != null) {
+      entry.recordHistoryRead(snapshot, firstEvents);
+      updateSize(entry);
+    }
   }
 
   /** Accounts for a change of {@code entry}, and evicts other entries if the cache is full. */

@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import com.google.protobuf.ByteString;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class WorkflowEntry {
   // Parsed protobuf messages take several times their serialized size.
   private static final int HEAP_BYTES_PER_SERIALIZED_BYTE = 4;
+  // An event stays serialized, but can share the array of its stored row.
+  private static final int HEAP_BYTES_PER_EVENT_BYTE = 2;
   private static final int FIXED_HEAP_BYTES = 2048;
   private static final int MAX_STORED_EVENT_BYTES = 2048;
 
@@ -28,6 +31,7 @@ public final class WorkflowEntry {
   private HistoryTree tree;
   private WorkflowState state;
   private RecentEvents recentEvents;
+  private boolean wasHistoryRead;
   private long salvageableBytes;
   private long bytesSinceHead;
   private @Nullable CompletableFuture<Void> lastCommit;
@@ -64,6 +68,20 @@ public final class WorkflowEntry {
     this.recentEvents = recentEvents;
   }
 
+  /**
+   * Takes the first events of the current run of {@code snapshot}, and keeps them from the second
+   * such read on: most workflows that are read once are evicted before their next task.
+   */
+  void recordHistoryRead(WorkflowSnapshot snapshot, List<ByteString> firstEvents) {
+    if (wasHistoryRead
+        && !isRebuilding()
+        && state.getRun().getRunId().equals(snapshot.state().getRun().getRunId())
+        && tree.getWinningBranch().contains(snapshot.state().getTipId())) {
+      recentEvents = recentEvents.addFirstEvents(firstEvents, state.getRun());
+    }
+    wasHistoryRead = true;
+  }
+
   RecentEvents getRecentEvents() {
     return recentEvents;
   }
@@ -77,9 +95,9 @@ public final class WorkflowEntry {
   }
 
   WorkflowHead buildHeadRow() {
-    boolean storesEvents = head.getSealed() && recentEvents.byteCount() <= MAX_STORED_EVENT_BYTES;
+    RecentEvents unseen = head.getSealed() ? recentEvents.getUnseenEvents(state.getRun()) : RecentEvents.EMPTY;
     return head.clone()
-        .addAllRecentEvents(storesEvents ? recentEvents.events() : List.of())
+        .addAllRecentEvents(unseen.byteCount() <= MAX_STORED_EVENT_BYTES ? unseen.events() : List.of())
         .setFormatVersion(WorkflowRows.FORMAT_VERSION)
         .addAllSegments(tree.getSegments())
         .setState(state)
@@ -187,8 +205,8 @@ public final class WorkflowEntry {
   /** Estimates the heap size again, and returns the increase. */
   long updateChargedBytes() {
     long previousBytes = chargedBytes;
-    long serializedBytes = salvageableBytes + state.getSerializedSize() + recentEvents.byteCount();
-    chargedBytes = FIXED_HEAP_BYTES + HEAP_BYTES_PER_SERIALIZED_BYTE * serializedBytes;
+    long serializedBytes = salvageableBytes + state.getSerializedSize();
+    chargedBytes = FIXED_HEAP_BYTES + HEAP_BYTES_PER_SERIALIZED_BYTE * serializedBytes + (long) HEAP_BYTES_PER_EVENT_BYTE * recentEvents.byteCount();
     return chargedBytes - previousBytes;
   }
 }

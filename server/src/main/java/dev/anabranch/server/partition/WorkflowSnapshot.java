@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
@@ -21,6 +22,15 @@ public record WorkflowSnapshot(
     List<ByteString> recentEvents,
     TransitionId purgeBoundaryId,
     String quarantineReason) {
+
+  /** Returns the current run's events in the inclusive range, if they are all in memory. */
+  @Nullable List<ByteString> findRecentEvents(long firstEventId, long lastEventId) {
+    long nextEventId = state.getRun().getNextEventId();
+    long firstRecentId = nextEventId - recentEvents.size();
+    return firstRecentId <= firstEventId && lastEventId < nextEventId
+        ? recentEvents.subList((int) (firstEventId - firstRecentId), (int) (lastEventId - firstRecentId) + 1)
+        : null;
+  }
 
   /** Returns the branch whose fold is {@code state}. */
   public Branch getBranch() {
