@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import java.time.Duration;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
@@ -27,6 +28,10 @@ public final class OperationQueues {
   private static final int MAX_OPERATIONS_PER_WORKFLOW = 16_384;
   private static final int MAX_OPERATIONS_PER_PARTITION = 65_536;
   private static final int MAX_OPERATIONS_PER_TASK = 16;
+
+  /** Limits one workflow to 8,000 operations per second. See journal/backlog-and-bursts.md. */
+  private static final Duration BUSY_WORKFLOW_DELAY = Duration.ofMillis(2);
+
   private static final int MAX_INPUTS_PER_READ = 256;
 
   private final LeaderSession session;
@@ -190,7 +195,7 @@ public final class OperationQueues {
         return;
       }
       if (runCount == MAX_OPERATIONS_PER_TASK) {
-        session.getLoop().execute(() -> drainQueue(queue));
+        session.getLoop().schedule(BUSY_WORKFLOW_DELAY, () -> drainQueue(queue));
         return;
       }
       queue.operations.remove();
