@@ -97,7 +97,7 @@ class LocalClusterIT {
   @CsvSource({
     "warm, 16, sdk",
     "signals, 10, sdk",
-    "timers, 10, sdk",
+    "timers, 10, autoscaling",
     "cold, 10, protocol",
     "burst, 50, protocol",
     "fanout, 20, protocol",

@@ -127,7 +127,7 @@ final class NamespaceTranslator {
             NamespaceInfo.Capabilities.newBuilder()
                 .setEagerWorkflowStart(true)
                 .setSyncUpdate(true)
-                .setAsyncUpdate(true)
+                .setAsyncUpdate(true).setPollerAutoscaling(true)
                 .setWorkerHeartbeats(true))
         .setLimits(
             NamespaceInfo.Limits.newBuilder()

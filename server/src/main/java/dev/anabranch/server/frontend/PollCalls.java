@@ -1,5 +1,9 @@
 package dev.anabranch.server.frontend;
 
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.taskqueue.v1.PollerScalingDecision;
+import com.google.protobuf.Message;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -107,7 +111,22 @@ final class PollCalls {
     }
     Poll poll = matcher.addPoll(request);
     context.addCancellationListener(poll::cancelPoll);
-    return poll.getResult().thenApply(StartedTask::getResponse);
+    return poll.getResult().thenApply(task -> addScalingDecision(request.queue(), poll, task));
+  }
+
+  /** Workers with poller autoscaling follow the decision, and others ignore it. */
+  private static ByteString addScalingDecision(QueueKey queue, Poll poll, StartedTask task) {
+    int change = task.getResponse().isEmpty() ? 0 : poll.suggestPollerChange();
+    if (change == 0) {
+      return task.getResponse();
+    }
+    var decision = PollerScalingDecision.newBuilder().setPollRequestDeltaSuggestion(change);
+    Message field =
+        queue.isActivityQueue()
+            ? PollActivityTaskQueueResponse.newBuilder().setPollerScalingDecision(decision).build()
+            : PollWorkflowTaskQueueResponse.newBuilder().setPollerScalingDecision(decision).build();
+    // Concatenated protobuf messages parse as their merge.
+    return task.getResponse().concat(field.toByteString());
   }
 
   private CompletableFuture<ShutdownWorkerResponse> shutDownWorker(

@@ -23,6 +23,11 @@ public final class Poll {
     return result;
   }
 
+  /** Returns how many pollers the worker should add, or remove if negative. For an ended poll. */
+  public int suggestPollerChange() {
+    return queue.suggestPollerChange(this);
+  }
+
   /** Ends the poll. No start of a task begins for it afterwards. */
   public void cancelPoll() {
     queue.cancelPoll(this);

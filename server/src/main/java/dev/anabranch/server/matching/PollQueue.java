@@ -41,6 +41,9 @@ final class PollQueue {
   /** A sticky queue without a poll for this long is bypassed. */
   private static final long RECENT_POLLER_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** A poll that waited this long for its task, beside other idle polls, was not needed. */
+  private static final long SURPLUS_POLL_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+
   private static final Duration RETENTION = Duration.ofMinutes(5);
   private static final Duration FETCH_RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration UNDELIVERED_TASK_TIMEOUT = Duration.ofSeconds(1);
@@ -152,6 +155,17 @@ final class PollQueue {
     }
     fetchTasks();
     return hasRecentPoller;
+  }
+
+  /**
+   * A poll is occupied for a whole commit, so a queue needs as many as it starts tasks in that time.
+   * More are suggested as soon as none is idle, which is before tasks take the backlog's extra commit.
+   */
+  synchronized int suggestPollerChange(Poll endedPoll) {
+    if (polls.getIdleCount() == 0) {
+      return maxTasksPerSecond.isEmpty() ? 1 : 0;
+    }
+    return endedPoll.hasStartedBy(context.getNowNanos() - SURPLUS_POLL_WAIT_NANOS) ? -1 : 0;
   }
 
   synchronized void describeQueue(QueueDescription.Builder description) {

@@ -38,6 +38,8 @@ public record BenchOptions(
   /** The implementation of the workers. */
   public enum Driver {
     SDK,
+    /** SDK workers that start with the poller count, and then follow the server's suggestions. */
+    AUTOSCALING,
     PROTOCOL
   }
 

@@ -1,5 +1,8 @@
 package dev.anabranch.testkit.bench;
 
+import io.temporal.worker.tuning.PollerBehaviorSimpleMaximum;
+import io.temporal.worker.tuning.PollerBehaviorAutoscaling;
+import io.temporal.worker.tuning.PollerBehavior;
 import dev.anabranch.testkit.client.SiteClient;
 import io.temporal.activity.ActivityInterface;
 import io.temporal.activity.ActivityMethod;
@@ -38,7 +41,7 @@ public final class SdkWorker implements BenchWorker {
 
   private final WorkerFactory factory;
 
-  SdkWorker(SiteClient client, StepLedger ledger, Settings settings) {
+  SdkWorker(SiteClient client, StepLedger ledger, Settings settings, boolean scalesPollers) {
     factory =
         WorkerFactory.newInstance(
             client.getWorkflowClient(),
@@ -47,13 +50,17 @@ public final class SdkWorker implements BenchWorker {
                 .setWorkflowCacheSize(settings.cacheSize())
                 .setMaxWorkflowThreadCount(settings.cacheSize() + 2 * TASK_SLOT_COUNT)
                 .build());
+    PollerBehavior pollers =
+        scalesPollers
+            ? new PollerBehaviorAutoscaling(2, TASK_SLOT_COUNT, settings.pollerCount())
+            : new PollerBehaviorSimpleMaximum(settings.pollerCount());
     Worker worker =
         factory.newWorker(
             settings.taskQueue(),
             WorkerOptions.newBuilder()
                 .setUsingVirtualThreads(true)
-                .setMaxConcurrentWorkflowTaskPollers(settings.pollerCount())
-                .setMaxConcurrentActivityTaskPollers(settings.pollerCount())
+                .setWorkflowTaskPollersBehavior(pollers)
+                .setActivityTaskPollersBehavior(pollers)
                 .setMaxConcurrentWorkflowTaskExecutionSize(TASK_SLOT_COUNT)
                 .setMaxConcurrentActivityExecutionSize(TASK_SLOT_COUNT)
                 // The default of 1 s fails tasks when the load generator is short of CPU.

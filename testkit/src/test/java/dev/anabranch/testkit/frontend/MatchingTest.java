@@ -210,6 +210,21 @@ class MatchingTest {
   }
 
   @Test
+  void workerIsToldToAddPollersUnderABacklogAndToRemoveIdleOnes() {
+    scheduleBacklog(1, 1);
+    assertThat(worker.pollActivity().getPollerScalingDecision().getPollRequestDeltaSuggestion()).isOne();
+
+    var firstPoll = worker.startActivityPoll();
+    scenario.runFor(Duration.ofSeconds(1));
+    worker.startActivityPoll();
+    scenario.runFor(Duration.ofSeconds(1));
+    worker.scheduleActivities("second", List.of(ProtocolWorker.createActivity("step", 0)));
+
+    var decision = scenario.getScheduler().awaitResult(firstPoll).getPollerScalingDecision();
+    assertThat(decision.getPollRequestDeltaSuggestion()).isEqualTo(-1);
+  }
+
+  @Test
   void idlePollEndsEmptyBeforeItsDeadline() {
     assertThat(worker.pollActivity()).isEqualTo(PollActivityTaskQueueResponse.getDefaultInstance());
   }
