@@ -93,11 +93,7 @@ final class RocksTuning implements AutoCloseable {
    */
   private static Options createOptionsWithInsertHints() {
     Properties properties = new Properties();
-    properties.setProperty("memtable_insert_with_hint_prefix_extractor", "capped:44");
-    properties.setProperty("compaction_style", "kCompactionStyleUniversal");
-    properties.setProperty(
-        "compaction_options_universal",
-        "{max_size_amplification_percent=50;min_merge_width=4;size_ratio=20;incremental=true}");
+    properties.setProperty("memtable_insert_with_hint_prefix_extractor", "capped:3");
     try (DBOptions databaseOptions = new DBOptions();
         ColumnFamilyOptions familyOptions =
             ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
