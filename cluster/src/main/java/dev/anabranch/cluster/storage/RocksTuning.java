@@ -32,7 +32,13 @@ final class RocksTuning implements AutoCloseable {
   private static final long MEBIBYTE = 1 << 20;
   private static final long MIN_BUDGET_BYTES = 8 * MEBIBYTE;
   private static final long MAX_MEMTABLE_BYTES = 128 * MEBIBYTE;
-  private static final int MAX_MEMTABLE_COUNT = 4;
+
+  /**
+   * With the default budget a memtable then holds a whole log segment. A smaller one is flushed
+   * just before each checkpoint, whose own flush adds a nearly empty file to level 0.
+   */
+  private static final int MAX_MEMTABLE_COUNT = 3;
+
   private static final int BLOCK_BYTES = 16 * 1024;
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int LEVEL_0_COMPACTION_FILE_COUNT = 12;
