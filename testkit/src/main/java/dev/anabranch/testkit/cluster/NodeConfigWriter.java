@@ -8,6 +8,7 @@ import dev.anabranch.server.config.NodeConfigBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 
 /** Writes the configuration file of each node of a local cluster. */
@@ -20,7 +21,11 @@ final class NodeConfigWriter {
     for (LocalNode node : state.nodes()) {
       NodeConfig config = createConfig(state, node, directory.getDataDirectory(node));
       Files.createDirectories(directory.getRoot().resolve(node.name()));
-      ConfigFile.writeConfig(directory.getConfigFile(node), config);
+      // A node that was added just before can be reading its file.
+      Path file = directory.getConfigFile(node);
+      Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+      ConfigFile.writeConfig(temporaryFile, config);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
   }
 
