@@ -13,13 +13,18 @@ final class SendQueue {
   /** The queue accepts frames while it holds less than this, so any single frame fits. */
   private static final int MAX_QUEUED_BYTES = 32 << 20;
 
+  /** Further space for small frames, so that a burst of large responses drops no other call. */
+  private static final int SMALL_FRAME_RESERVE_BYTES = 16 << 20;
+
+  private static final int MAX_SMALL_FRAME_BYTES = 256 << 10;
   private static final int BATCH_BYTES = 64 << 10;
 
   private final Queue<ByteString> frames = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
 
   boolean offerFrame(ByteString frame) {
-    if (queuedBytes.get() >= MAX_QUEUED_BYTES) {
+    int reserveBytes = frame.size() <= MAX_SMALL_FRAME_BYTES ? SMALL_FRAME_RESERVE_BYTES : 0;
+    if (queuedBytes.get() >= MAX_QUEUED_BYTES + reserveBytes) {
       return false;
     }
     queuedBytes.addAndGet(getEncodedSize(frame));
