@@ -48,8 +48,49 @@ Each row is the scenario `failover`, seed 3, once, on a server with one line cha
 | R7: no pending inputs | `InputDeliveryRule`, 387 |
 | R8: no record of a switch | `StableOrderRule`, 254; `LosingBranchRule`, 286 |
 
-The two misses need a precise schedule or a site that never returns. `TaskCasesTest` and
-`ReplicationScenarioTest` script those.
+Random traffic does not reach the two misses, so `failover` now scripts both as site faults of their own.
+
+| Change | Fault | Result, seed 3 |
+| --- | --- | --- |
+| R4: an activity's token is not compared | Both branches of a fork start the same event ID and attempt, and the loser's token is presented | "the losing branch's activity token ... was accepted" |
+| R4: a workflow task's token is not compared | The same | "the losing branch's workflow task token ... was accepted" |
+| R6: no relay | A start reaches one survivor only, and its site stays dead | Timeout: the other survivor never stores it |
+
+## Disk faults from outside
+
+The server has no fault-injection code, and the checker must run as an ordinary user.
+
+| Option | Why not |
+| --- | --- |
+| `prlimit` on the file size | Gives `EFBIG` by offset. It is neither a slow disk nor a power cut |
+| A size-limited tmpfs, `dm-flakey`, `dm-log-writes`, cgroup I/O limits | Need root or user namespaces, which many hosts disable |
+| FUSE | Needs `fusermount` and libfuse, and a killed checker leaves a mount behind |
+| A Java file system provider | Misses RocksDB, which writes from native code |
+| **A preloaded library** | Chosen. It needs a C compiler, and sees `write`, `pwrite`, `fsync` and `fdatasync` of both |
+
+The library logs the old bytes of each write until a sync covers it. After the kill, the checker restores all
+or half of those sectors. Syncs are slowed just before a cut, because otherwise almost nothing is unsynced.
+
+- The first run blamed the server for an empty `identity.properties`. That file is written with `O_SYNC`,
+  which the library did not yet treat as a sync.
+- A count of lost bytes looked impressive, 85 MB, but was the native library that RocksDB unpacks into the data
+  directory at each start. The report now counts log files that changed.
+- With 64 MiB segments a check never reached a checkpoint, so `node-faults` now uses 1 MiB.
+- The scenario used to restart every stopped node after each fault, which would have hidden a crash. It now
+  restarts only those that the fault stops.
+
+## Retention
+
+Expiry deletes the histories that the other rules judge, so expiring workflows have their own namespace and rule.
+The first version expected every run to be gone once the lists were empty, and failed in 2 of 5 runs. A run whose
+start rolled back is in no list, and stays readable until its rows are freed, some seconds after every site has
+stored the deletion. The checker now gives those runs the same minute as the others.
+
+## One hour with bounded memory
+
+A streaming version of each rule would have to know when a fact can no longer roll back. Rounds need no change to
+the rules: each has its own workflows, converges, is judged and is forgotten, while the cluster keeps its data. The
+price is that no checked workflow lives longer than a round. Restarts reset a leak, so one node is never restarted.
 
 ## Start-up on two cores
 
