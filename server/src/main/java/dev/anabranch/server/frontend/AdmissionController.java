@@ -1,19 +1,15 @@
 package dev.anabranch.server.frontend;
 
 import dev.anabranch.cluster.runtime.NodeClock;
-import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.matching.ResourceErrors;
-import dev.anabranch.server.matching.StandingQueueDetector;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.workflow.WorkflowMethod;
-import io.temporal.api.enums.v1.ResourceExhaustedCause;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 
 /**
@@ -32,12 +28,8 @@ final class AdmissionController {
   /** Workflows share counters by hash, which bounds the memory and needs no removal. */
   private static final int WORKFLOW_COUNTER_COUNT = 16_384;
 
-  /** A majority, so that the partitions of one dead node do not stop all starts. */
-  private static final int MAX_SLOW_RESULT_PERCENT = 50;
-
   private final NodeClock clock;
-  private final BooleanSupplier hasOverloadBacklog;
-  private final StandingQueueDetector taskResultDetector;
+  private final OverloadDetector overloadDetector;
   private final AtomicInteger callCount = new AtomicInteger();
   private final AtomicInteger longPollCount = new AtomicInteger();
   private final AtomicLong requestBytes = new AtomicLong();
@@ -45,11 +37,9 @@ final class AdmissionController {
       new AtomicIntegerArray(WORKFLOW_COUNTER_COUNT);
   private final Map<String, NamespaceLimits> limitsByNamespace = new ConcurrentHashMap<>();
 
-  AdmissionController(NodeClock clock, BooleanSupplier hasOverloadBacklog) {
-    this.hasOverloadBacklog = hasOverloadBacklog;
+  AdmissionController(NodeClock clock, OverloadDetector overloadDetector) {
     this.clock = clock;
-    this.taskResultDetector =
-        new StandingQueueDetector(MAX_SLOW_RESULT_PERCENT, clock.getMonotonicNanos());
+    this.overloadDetector = overloadDetector;
   }
 
   /**
@@ -92,13 +82,13 @@ final class AdmissionController {
   /** Reports an attempt that the local site has served. */
   void recordLatency(WorkflowMethod<?, ?> method, long latencyNanos) {
     if (CallPriority.forMethod(method) == CallPriority.TASK_RESULT) {
-      taskResultDetector.recordLatency(latencyNanos, clock.getMonotonicNanos());
+      overloadDetector.recordResultLatency(latencyNanos);
     }
   }
 
   private void checkCapacity(CallPriority priority, NamespaceLimits limits, int workflowIndex) {
     if (priority == CallPriority.START) {
-      checkOverload();
+      overloadDetector.checkStart();
     }
     long freeCount = Math.max(0, priority.getShare(MAX_CALL_COUNT) - callCount.get());
     ResourceErrors.requireBelowLimit(
@@ -109,21 +99,5 @@ final class AdmissionController {
           workflowCallCounts.get(workflowIndex),
           MAX_CALLS_PER_WORKFLOW);
     }
-  }
-
-  /** Workers with few polls keep task results fast, and move the site's queue into the backlog. */
-  private void checkOverload() {
-    String condition;
-    if (taskResultDetector.hasStandingQueue(clock.getMonotonicNanos())) {
-      condition = "most task results take over %d ms to store";
-    } else if (hasOverloadBacklog.getAsBoolean()) {
-      condition = "tasks wait over %d ms for saturated nodes";
-    } else {
-      return;
-    }
-    throw Errors.createResourceExhausted(
-        ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_SYSTEM_OVERLOADED,
-        "New workflows are refused while "
-            + condition.formatted(StandingQueueDetector.SLOW_LATENCY.toMillis()));
   }
 }

@@ -70,7 +70,11 @@ public final class WorkflowRouter {
     this.directory = directory;
     this.siteSelector = new SiteSelector(topology.getLocalNode().site(), directory, authority);
     this.matcher = matcher;
-    this.admission = new AdmissionController(runtime.getClock(), matcher::hasOverloadBacklog);
+    this.admission =
+        new AdmissionController(
+            runtime.getClock(),
+            new OverloadDetector(
+                runtime.getClock(), runtime.getRandom(), matcher::getBacklogWaitMillis));
   }
 
   /** Validates the names that a request gives for its workflow, and returns the workflow's key. */

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -28,15 +27,13 @@ public final class Matcher {
   private static final int MAX_POLL_COUNT = 250_000;
   private static final int MAX_QUEUE_COUNT = 250_000;
 
-  /**
-   * Less than half, because one node's workers can have the whole backlog in their sticky queues.
-   */
-  private static final int MAX_DELAYED_TASK_PERCENT = 10;
+  /** Keeps a few very old tasks from dominating the mean. */
+  private static final long MAX_RECORDED_WAIT_MILLIS = 1_000;
 
   private final MatchingContext context;
   private final LeaderClient leaderClient;
   private final Rendezvous rendezvous;
-  private final StandingQueueDetector backlogDetector;
+  private final IntervalMean backlogWaitMillis;
   private final Map<QueueKey, PollQueue> queues = new ConcurrentHashMap<>();
   private final AtomicInteger pollCount = new AtomicInteger();
   private final AtomicInteger offeredTaskCount = new AtomicInteger();
@@ -50,7 +47,7 @@ public final class Matcher {
     RendezvousSelector selector = new RendezvousSelector(topology, transport, runtime.getClock());
     context = new MatchingContext(runtime, topology, transport, authority, selector);
     leaderClient = new LeaderClient(context, router);
-    backlogDetector = new StandingQueueDetector(MAX_DELAYED_TASK_PERCENT, context.getNowNanos());
+    backlogWaitMillis = new IntervalMean(context.getNowNanos());
     rendezvous = new Rendezvous(context);
     transport.register(MatchingMethods.ASSIGN_TASKS, this::assignTasks);
     transport.register(MatchingMethods.ANNOUNCE_TASKS, this::receiveAnnouncement);
@@ -85,15 +82,14 @@ public final class Matcher {
     long waitMillis =
         context.runtime().getClock().getWallClockMillis() - request.getHint().getReadyTimeMillis();
     boolean isSaturated = context.isSaturated() || request.getIsSenderSaturated();
-    backlogDetector.recordLatency(
-        isSaturated ? TimeUnit.MILLISECONDS.toNanos(waitMillis) : 0, context.getNowNanos());
+    backlogWaitMillis.addSample(
+        isSaturated ? Math.clamp(waitMillis, 0, MAX_RECORDED_WAIT_MILLIS) : 0,
+        context.getNowNanos());
   }
 
-  /**
-   * Returns whether saturated nodes keep tasks waiting. Each leader sees a sample of all queues.
-   */
-  public boolean hasOverloadBacklog() {
-    return backlogDetector.hasStandingQueue(context.getNowNanos());
+  /** Returns the recent mean of those waits. Each leader sees a sample of all queues. */
+  public double getBacklogWaitMillis() {
+    return backlogWaitMillis.getMean(context.getNowNanos());
   }
 
   /** Offers one task that has no backlog row. The caller repeats the offer while the task waits. */

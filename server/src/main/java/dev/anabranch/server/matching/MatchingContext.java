@@ -17,7 +17,7 @@ record MatchingContext(
     Transport transport,
     NamespaceAuthority authority,
     RendezvousSelector selector) {
-  private static final double SATURATED_UTILIZATION = 0.85;
+  private static final double SATURATED_UTILIZATION = 0.8;
 
   /** Returns whether this node holds the lease under which {@code task} was started (R1). */
   boolean holdsLease(String namespaceId, StartedTask task) {

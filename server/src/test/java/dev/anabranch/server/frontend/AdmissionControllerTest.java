@@ -9,21 +9,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
-import dev.anabranch.server.matching.StandingQueueDetector;
+import dev.anabranch.server.matching.IntervalMean;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class AdmissionControllerTest {
   private static final NamespaceRecord FREIGHT = createNamespace("freight").build();
 
   private final ManualClock clock = new ManualClock();
-  private boolean hasOverloadBacklog;
+  private double backlogWaitMillis;
   private final AdmissionController admission =
-      new AdmissionController(clock, () -> hasOverloadBacklog);
+      new AdmissionController(
+          clock, new OverloadDetector(clock, new SplittableRandom(1), () -> backlogWaitMillis));
   private final List<Runnable> callsInProgress = new ArrayList<>();
 
   @Test
@@ -78,14 +80,16 @@ class AdmissionControllerTest {
   }
 
   @Test
-  void refusesStartsWhileOverloadCausesBacklog() {
-    hasOverloadBacklog = true;
-    assertThatThrownBy(() -> admitCall(FREIGHT, "second", START))
-        .hasMessageContaining("saturated nodes");
-    admitCall(FREIGHT, "first", SIGNAL);
+  void refusesStartsInProportionToTheBacklogWait() {
+    backlogWaitMillis = OverloadDetector.MIN_REFUSAL_WAIT_MILLIS;
+    assertThat(countAdmittedStarts(1_000)).isEqualTo(1_000);
 
-    hasOverloadBacklog = false;
-    admitCall(FREIGHT, "second", START);
+    backlogWaitMillis = (backlogWaitMillis + OverloadDetector.FULL_REFUSAL_WAIT_MILLIS) / 2;
+    assertThat(countAdmittedStarts(1_000)).isBetween(450, 550);
+
+    backlogWaitMillis = OverloadDetector.FULL_REFUSAL_WAIT_MILLIS;
+    assertThat(countAdmittedStarts(1_000)).isZero();
+    admitCall(FREIGHT, "first", SIGNAL);
   }
 
   @Test
@@ -100,13 +104,25 @@ class AdmissionControllerTest {
     admitCall(namespace, "any", SIGNAL);
   }
 
+  private int countAdmittedStarts(int attemptCount) {
+    int previousCount = callsInProgress.size();
+    for (int index = 0; index < attemptCount; index++) {
+      try {
+        admitCall(FREIGHT, "workflow-" + index, START);
+      } catch (ApiException refusal) {
+        assertThat(refusal).hasMessageContaining("saturated nodes");
+      }
+    }
+    return callsInProgress.size() - previousCount;
+  }
+
   private void recordInterval(int slowPercent) {
-    long slowNanos = StandingQueueDetector.SLOW_LATENCY.toNanos() + 1;
-    for (int index = 0; index < StandingQueueDetector.MIN_SAMPLE_COUNT; index++) {
+    long slowNanos = OverloadDetector.SLOW_RESULT_LATENCY.toNanos() + 1;
+    for (int index = 0; index < IntervalMean.MIN_SAMPLE_COUNT; index++) {
       long latencyNanos = index % 100 < slowPercent ? slowNanos : 0;
       admission.recordLatency(COMPLETE_ACTIVITY, latencyNanos);
     }
-    clock.advanceTime(StandingQueueDetector.INTERVAL);
+    clock.advanceTime(IntervalMean.INTERVAL);
   }
 
   private int admitUntilRefused(NamespaceRecord namespace, WorkflowMethod<?, ?> method) {

@@ -1,5 +1,6 @@
 package dev.anabranch.testkit.bench;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.anabranch.testkit.client.LatencySummary;
 import dev.anabranch.testkit.client.SiteClient;
 import io.grpc.Status;
@@ -7,6 +8,7 @@ import io.grpc.StatusRuntimeException;
 import io.temporal.api.common.v1.WorkflowType;
 import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -26,6 +29,9 @@ import java.util.stream.IntStream;
 public final class AdjustableLoad implements AutoCloseable {
   private static final int MAX_STEP_COUNT = 50;
   private static final int CACHE_SIZE = 100_000;
+
+  /** Long enough that the refusals of a closed loop cost the server little. */
+  private static final Duration REFUSAL_BACKOFF = Duration.ofSeconds(2);
 
   private final StepLedger ledger = new StepLedger(false);
   private final String taskQueue = "adjustable-" + UUID.randomUUID();
@@ -76,8 +82,9 @@ public final class AdjustableLoad implements AutoCloseable {
       operations.execute(
           () -> {
             while (!load.isCancelled()) {
-              runWorkflow();
-              LockSupport.parkNanos(CallRetries.RETRY_DELAY.toNanos());
+              if (!runWorkflow()) {
+                LockSupport.parkNanos(REFUSAL_BACKOFF.toNanos());
+              }
             }
           });
     }
@@ -114,20 +121,23 @@ public final class AdjustableLoad implements AutoCloseable {
     clientConnections.forEach(SiteClient::close);
   }
 
-  private void runWorkflow() {
+  /** Returns false if the workflow did not start. */
+  @CanIgnoreReturnValue
+  private boolean runWorkflow() {
     StepLedger.Entry entry = ledger.addWorkflow(StepLedger.getWallTimeMicros());
     Plan plan = workload.planForIndex().apply(entry.workflowIndex);
     SiteClient connection = clientConnections.get(entry.workflowIndex % clientConnections.size());
     String workflowId = taskQueue + "-" + entry.workflowIndex;
-    client.runRecordingFailure(
-        () -> {
-          if (tryStartWorkflow(connection, workflowId, plan)) {
-            client.checkResult(new ScriptClient.Started(plan, entry), 0);
-          } else {
-            refusedStartCount.increment();
-            ledger.removeWorkflow(entry);
-          }
-        });
+    AtomicBoolean isStarted = new AtomicBoolean();
+    client.runRecordingFailure(() -> isStarted.set(tryStartWorkflow(connection, workflowId, plan)));
+    if (isStarted.get()) {
+      client.runRecordingFailure(
+          () -> client.checkResult(new ScriptClient.Started(plan, entry), 0));
+    } else {
+      refusedStartCount.increment();
+      ledger.removeWorkflow(entry);
+    }
+    return isStarted.get();
   }
 
   /** Returns false if the server answers RESOURCE_EXHAUSTED. */
