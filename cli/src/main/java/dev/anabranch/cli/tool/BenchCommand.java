@@ -124,8 +124,9 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--driver",
       paramLabel = "NAME",
-      description = "sdk (default): Java SDK workers. autoscaling: those with poller autoscaling."
- + " protocol: the same calls with less CPU.")
+      description =
+          "sdk (default): Java SDK workers. autoscaling: those with poller autoscaling."
+              + " protocol: the same calls with less CPU.")
   private BenchOptions.Driver driver = BenchOptions.Driver.SDK;
 
   @Option(

@@ -127,7 +127,8 @@ final class NamespaceTranslator {
             NamespaceInfo.Capabilities.newBuilder()
                 .setEagerWorkflowStart(true)
                 .setSyncUpdate(true)
-                .setAsyncUpdate(true).setPollerAutoscaling(true)
+                .setAsyncUpdate(true)
+                .setPollerAutoscaling(true)
                 .setWorkerHeartbeats(true))
         .setLimits(
             NamespaceInfo.Limits.newBuilder()

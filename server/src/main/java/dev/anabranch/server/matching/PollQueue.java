@@ -158,8 +158,9 @@ final class PollQueue {
   }
 
   /**
-   * A poll is occupied for a whole commit, so a queue needs as many as it starts tasks in that time.
-   * More are suggested as soon as none is idle, which is before tasks take the backlog's extra commit.
+   * A poll is occupied for a whole commit, so a queue needs as many as it starts tasks in that
+   * time. More are suggested as soon as none is idle, which is before tasks take the backlog's
+   * extra commit.
    */
   synchronized int suggestPollerChange(Poll endedPoll) {
     if (polls.getIdleCount() == 0) {

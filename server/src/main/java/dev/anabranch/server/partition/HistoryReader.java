@@ -191,7 +191,9 @@ public final class HistoryReader {
     }
     boolean isCurrentRun = run.getRunId().equals(snapshot.state().getRun().getRunId());
     List<ByteString> recent =
-        isCurrentRun && !followsRun ? snapshot.findRecentEvents(token.getNextEventId(), lastEventId) : null;
+        isCurrentRun && !followsRun
+            ? snapshot.findRecentEvents(token.getNextEventId(), lastEventId)
+            : null;
     if (recent != null && recent.size() <= pageSize) {
       return completedFuture(createLastPage(recent, token.getTransientEventsList()));
     }
@@ -247,7 +249,8 @@ public final class HistoryReader {
         isPaced
             ? store
                 .getPacer()
-                .acquirePermit(Math.ceilDiv(scan.getMaxEventCount(), EVENTS_PER_COST_UNIT), MAX_PAGE_DELAY)
+                .acquirePermit(
+                    Math.ceilDiv(scan.getMaxEventCount(), EVENTS_PER_COST_UNIT), MAX_PAGE_DELAY)
             : completedFuture(null);
     return permit.thenCompose(
         _ -> store.readRows(snapshot.key(), rows -> scan.readEvents(rows, snapshot.getBranch())));

@@ -1,11 +1,11 @@
 package dev.anabranch.server.partition;
 
-import java.time.Duration;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import io.temporal.api.enums.v1.ResourceExhaustedCause;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -29,8 +29,10 @@ public final class OperationQueues {
   private static final int MAX_OPERATIONS_PER_PARTITION = 65_536;
   private static final int MAX_OPERATIONS_PER_TASK = 16;
 
-  /** Limits one workflow to 8,000 operations per second. See journal/backlog-and-bursts.md. */
-  private static final Duration BUSY_WORKFLOW_DELAY = Duration.ofMillis(2);
+  /**
+   * Limits one workflow to about 10,000 operations per second. See journal/backlog-and-bursts.md.
+   */
+  private static final Duration BUSY_WORKFLOW_DELAY = Duration.ofNanos(1_500_000);
 
   private static final int MAX_INPUTS_PER_READ = 256;
 

@@ -47,7 +47,8 @@ record RecentEvents(ImmutableList<ByteString> events, int byteCount, boolean kee
   }
 
   /**
-   * Returns the whole history of {@code run}, or this instance if that leaves a gap or is too large.
+   * Returns the whole history of {@code run}, or this instance if that leaves a gap or is too
+   * large.
    *
    * @param firstEvents consecutive events from the run's first
    */
@@ -66,7 +67,8 @@ record RecentEvents(ImmutableList<ByteString> events, int byteCount, boolean kee
   /** Returns the events that follow the last completed workflow task of {@code run}. */
   RecentEvents getUnseenEvents(RunState run) {
     long unseenCount = run.getNextEventId() - 1 - run.getPreviousStartedEventId();
-    return copyEvents(events.subList((int) Math.max(0, events.size() - unseenCount), events.size()));
+    return copyEvents(
+        events.subList((int) Math.max(0, events.size() - unseenCount), events.size()));
   }
 
   private RecentEvents appendEvents(List<ByteString> added) {
@@ -76,7 +78,8 @@ record RecentEvents(ImmutableList<ByteString> events, int byteCount, boolean kee
     }
     ImmutableList.Builder<ByteString> all =
         ImmutableList.builderWithExpectedSize(events.size() + added.size());
-    return new RecentEvents(all.addAll(events).addAll(added).build(), totalByteCount, keepsWholeHistory);
+    return new RecentEvents(
+        all.addAll(events).addAll(added).build(), totalByteCount, keepsWholeHistory);
   }
 
   private boolean isWithinLimits() {

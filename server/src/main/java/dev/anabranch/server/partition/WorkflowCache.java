@@ -1,7 +1,7 @@
 package dev.anabranch.server.partition;
 
-import com.google.protobuf.ByteString;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;

@@ -95,9 +95,11 @@ public final class WorkflowEntry {
   }
 
   WorkflowHead buildHeadRow() {
-    RecentEvents unseen = head.getSealed() ? recentEvents.getUnseenEvents(state.getRun()) : RecentEvents.EMPTY;
+    RecentEvents unseen =
+        head.getSealed() ? recentEvents.getUnseenEvents(state.getRun()) : RecentEvents.EMPTY;
     return head.clone()
-        .addAllRecentEvents(unseen.byteCount() <= MAX_STORED_EVENT_BYTES ? unseen.events() : List.of())
+        .addAllRecentEvents(
+            unseen.byteCount() <= MAX_STORED_EVENT_BYTES ? unseen.events() : List.of())
         .setFormatVersion(WorkflowRows.FORMAT_VERSION)
         .addAllSegments(tree.getSegments())
         .setState(state)
@@ -206,7 +208,10 @@ public final class WorkflowEntry {
   long updateChargedBytes() {
     long previousBytes = chargedBytes;
     long serializedBytes = salvageableBytes + state.getSerializedSize();
-    chargedBytes = FIXED_HEAP_BYTES + HEAP_BYTES_PER_SERIALIZED_BYTE * serializedBytes + (long) HEAP_BYTES_PER_EVENT_BYTE * recentEvents.byteCount();
+    chargedBytes =
+        FIXED_HEAP_BYTES
+            + HEAP_BYTES_PER_SERIALIZED_BYTE * serializedBytes
+            + (long) HEAP_BYTES_PER_EVENT_BYTE * recentEvents.byteCount();
     return chargedBytes - previousBytes;
   }
 }

@@ -1,12 +1,12 @@
 package dev.anabranch.server.partition;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.WorkflowState;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One workflow at one moment. Immutable.
@@ -28,7 +28,8 @@ public record WorkflowSnapshot(
     long nextEventId = state.getRun().getNextEventId();
     long firstRecentId = nextEventId - recentEvents.size();
     return firstRecentId <= firstEventId && lastEventId < nextEventId
-        ? recentEvents.subList((int) (firstEventId - firstRecentId), (int) (lastEventId - firstRecentId) + 1)
+        ? recentEvents.subList(
+            (int) (firstEventId - firstRecentId), (int) (lastEventId - firstRecentId) + 1)
         : null;
   }
 

@@ -95,7 +95,8 @@ public final class Benchmark {
   private BenchWorker startWorker(int workerIndex, SiteClient site) {
     return switch (options.driver()) {
       case SDK -> new SdkWorker(site, ledger, getWorkerSettings(), /* scalesPollers= */ false);
-      case AUTOSCALING -> new SdkWorker(site, ledger, getWorkerSettings(), /* scalesPollers= */ true);
+      case AUTOSCALING ->
+          new SdkWorker(site, ledger, getWorkerSettings(), /* scalesPollers= */ true);
       case PROTOCOL -> new ProtocolWorker(workerIndex, site, ledger, getWorkerSettings());
     };
   }

@@ -1,8 +1,5 @@
 package dev.anabranch.testkit.bench;
 
-import io.temporal.worker.tuning.PollerBehaviorSimpleMaximum;
-import io.temporal.worker.tuning.PollerBehaviorAutoscaling;
-import io.temporal.worker.tuning.PollerBehavior;
 import dev.anabranch.testkit.client.SiteClient;
 import io.temporal.activity.ActivityInterface;
 import io.temporal.activity.ActivityMethod;
@@ -11,6 +8,9 @@ import io.temporal.worker.Worker;
 import io.temporal.worker.WorkerFactory;
 import io.temporal.worker.WorkerFactoryOptions;
 import io.temporal.worker.WorkerOptions;
+import io.temporal.worker.tuning.PollerBehavior;
+import io.temporal.worker.tuning.PollerBehaviorAutoscaling;
+import io.temporal.worker.tuning.PollerBehaviorSimpleMaximum;
 import io.temporal.workflow.Async;
 import io.temporal.workflow.SignalMethod;
 import io.temporal.workflow.Workflow;

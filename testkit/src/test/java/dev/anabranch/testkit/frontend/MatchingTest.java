@@ -212,7 +212,8 @@ class MatchingTest {
   @Test
   void workerIsToldToAddPollersUnderABacklogAndToRemoveIdleOnes() {
     scheduleBacklog(1, 1);
-    assertThat(worker.pollActivity().getPollerScalingDecision().getPollRequestDeltaSuggestion()).isOne();
+    assertThat(worker.pollActivity().getPollerScalingDecision().getPollRequestDeltaSuggestion())
+        .isOne();
 
     var firstPoll = worker.startActivityPoll();
     scenario.runFor(Duration.ofSeconds(1));
