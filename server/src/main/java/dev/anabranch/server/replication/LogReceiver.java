@@ -20,10 +20,11 @@ import java.util.concurrent.CompletableFuture;
  * transitions, and a site can serve the parent of every transition that it has (R5).
  *
  * <p>A segment that has overtaken its predecessor waits briefly. One whose parent transition is
- * missing is answered at once, because its sender has the parent.
+ * missing is answered at once, because its sender has the parent. One that only awaits its turn
+ * stays queued for as long as the sink takes, and its sender is told so before its call times out.
  */
 final class LogReceiver {
-  private static final Duration REORDER_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration RESPONSE_INTERVAL = Duration.ofSeconds(2);
   private static final int MAX_WAITING_SEGMENTS = 80;
 
   private final ReplicationSession session;
@@ -39,8 +40,10 @@ final class LogReceiver {
   }
 
   CompletableFuture<ShipResponse> receiveSegment(LogSegment segment) {
-    if (segment.getEnd().getSequence() <= log.getStaged().getSequence()) {
-      return respondAfterCommit(ShipResponse.newBuilder().setDuplicate(true));
+    long lastSequence = segment.getEnd().getSequence();
+    if (lastSequence <= getQueuedSequence()) {
+      boolean isQueued = lastSequence > log.getStaged().getSequence();
+      return respondAfterCommit(ShipResponse.newBuilder().setDuplicate(true).setQueued(isQueued));
     }
     if (waitingSegments.size() >= MAX_WAITING_SEGMENTS) {
       return respondAfterCommit(ShipResponse.newBuilder());
@@ -50,17 +53,50 @@ final class LogReceiver {
     waitingSegments.sort(Comparator.comparingLong(ReceivedSegment::getFirstSequence));
     // In a task of its own, an exception from the sink halts the node instead of failing the call.
     session.leader().getLoop().execute(this::storeSegments);
-    ScheduledTask timeout = session.schedule(REORDER_TIMEOUT, () -> finishSegment(received, false));
-    return received.outcome.thenCompose(
-        response -> {
-          timeout.cancel();
-          return respondAfterCommit(response);
-        });
+    scheduleResponse(received);
+    return received.outcome.thenCompose(this::respondAfterCommit);
+  }
+
+  /** Responds as to the segment that holds {@code lastSequence}, or at once if none waits. */
+  CompletableFuture<ShipResponse> awaitSegment(long lastSequence) {
+    return waitingSegments.stream()
+        .filter(received -> received.getFirstSequence() <= lastSequence)
+        .filter(received -> received.getLastSequence() >= lastSequence)
+        .findFirst()
+        .map(received -> received.outcome.thenCompose(this::respondAfterCommit))
+        .orElseGet(() -> respondAfterCommit(ShipResponse.newBuilder()));
   }
 
   void close() {
     for (ReceivedSegment received : waitingSegments) {
       received.outcome.completeExceptionally(ReplicationSession.createClosedError());
+    }
+  }
+
+  /** Returns the last sequence up to which every entry is staged or waits. */
+  private long getQueuedSequence() {
+    long sequence = log.getStaged().getSequence();
+    for (ReceivedSegment received : waitingSegments) {
+      if (received.getFirstSequence() <= sequence + 1) {
+        sequence = Math.max(sequence, received.getLastSequence());
+      }
+    }
+    return sequence;
+  }
+
+  private void scheduleResponse(ReceivedSegment received) {
+    ScheduledTask timeout = session.schedule(RESPONSE_INTERVAL, () -> respondOrDrop(received));
+    received.outcome.thenRun(timeout::cancel);
+  }
+
+  private void respondOrDrop(ReceivedSegment received) {
+    if (received.getLastSequence() > getQueuedSequence()) {
+      finishSegment(received, false);
+    } else if (waitingSegments.contains(received)) {
+      CompletableFuture<ShipResponse.Builder> outcome = received.outcome;
+      received.outcome = new CompletableFuture<>();
+      scheduleResponse(received);
+      outcome.complete(ShipResponse.newBuilder().setQueued(true));
     }
   }
 
@@ -84,7 +120,7 @@ final class LogReceiver {
     }
   }
 
-  /** A healed link delivers many copies of a segment at once. Only the one in turn is parsed. */
+  /** A healed link delivers many segments at once. Only the one in turn is parsed. */
   private void prepareSegment(ReceivedSegment received) {
     try {
       received.transitions = parseTransitions(received.segment);
@@ -130,8 +166,8 @@ final class LogReceiver {
   }
 
   private CompletableFuture<ShipResponse> respondAfterCommit(ShipResponse.Builder response) {
-    response.setWatermark(log.getStaged());
-    return session.leader().awaitCommit().thenApply(committed -> response.build());
+    ShipResponse message = response.setWatermark(log.getStaged()).build();
+    return session.leader().awaitCommit().thenApply(committed -> message);
   }
 
   /** The first entry of a log is its activation, and every other one is a transition. */
@@ -160,7 +196,7 @@ final class LogReceiver {
   /** A segment that waits to be stored. Two senders can deliver equal ones. */
   private static final class ReceivedSegment {
     private final LogSegment segment;
-    private final CompletableFuture<ShipResponse.Builder> outcome = new CompletableFuture<>();
+    private CompletableFuture<ShipResponse.Builder> outcome = new CompletableFuture<>();
     private List<SerializedTransition> transitions = List.of();
     private boolean isParsed;
 
@@ -170,6 +206,10 @@ final class LogReceiver {
 
     long getFirstSequence() {
       return OriginLog.getFirstSequence(segment);
+    }
+
+    long getLastSequence() {
+      return segment.getEnd().getSequence();
     }
 
     SerializedTransition getTransition(int entryIndex) {

@@ -1,12 +1,14 @@
 package dev.anabranch.server.replication;
 
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.replication.AwaitSegmentRequest;
 import dev.anabranch.protocol.replication.LogSegment;
 import dev.anabranch.protocol.replication.ShipRequest;
 import dev.anabranch.protocol.replication.ShipResponse;
 import dev.anabranch.protocol.replication.Watermark;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -14,7 +16,8 @@ import java.util.concurrent.TimeUnit;
  * committed position. After any failure the shipper resumes from the last such position.
  *
  * <p>The origin ships every commit. Another site relays the log only while the peer is found to
- * lack entries that the relay has had for a whole watermark exchange, or needs them at once (R6).
+ * lack entries that the relay has had for a whole watermark exchange and has stored nothing in that
+ * time, or needs them at once (R6).
  */
 final class LogShipper {
   /** Trades lag for fewer calls and commits at the standby. */
@@ -33,6 +36,7 @@ final class LogShipper {
   private final CommitTimes commitTimes;
   private Watermark acknowledged;
   private long sequenceAtLastExchange;
+  private long peerSequenceAtLastExchange;
   private boolean isRelaying;
   private Pipeline pipeline;
 
@@ -88,7 +92,11 @@ final class LogShipper {
       pipeline = new Pipeline();
     }
     acknowledgePosition(position);
-    isRelaying = !isCaughtUp() && (isRelaying || position.getSequence() < sequenceAtLastExchange);
+    boolean isPeerStalled =
+        position.getSequence() < sequenceAtLastExchange
+            && position.getSequence() <= peerSequenceAtLastExchange;
+    isRelaying = !isCaughtUp() && (isRelaying || isPeerStalled);
+    peerSequenceAtLastExchange = position.getSequence();
     sequenceAtLastExchange = log.getCommitted().getSequence();
     shipEntries();
   }
@@ -122,6 +130,17 @@ final class LogShipper {
   private Duration getDelayUntilNextBatch() {
     long elapsedMillis = Math.floorMod(session.getWallClockMillis(), BATCH_INTERVAL_MILLIS);
     return Duration.ofMillis(BATCH_INTERVAL_MILLIS - elapsedMillis);
+  }
+
+  private CompletableFuture<ShipResponse> callAwaitSegment(long lastSequence) {
+    AwaitSegmentRequest request =
+        AwaitSegmentRequest.newBuilder()
+            .setNamespaceId(log.getNamespaceId())
+            .setFailoverVersion(log.getVersion())
+            .setLastSequence(lastSequence)
+            .build();
+    return session.callPeer(
+        peer.getSite(), ReplicationMethods.AWAIT_SEGMENT, request, CALL_TIMEOUT);
   }
 
   /** The calls in flight since the last failure. A replaced pipeline sends nothing more. */
@@ -178,16 +197,22 @@ final class LogShipper {
               .setNamespaceId(log.getNamespaceId())
               .setCompressedSegment(log.compressSegment(segment))
               .build();
-      session.continueWith(
+      awaitResponse(
           session.callPeer(peer.getSite(), ReplicationMethods.SHIP, request, CALL_TIMEOUT),
-          response -> handleResponse(response, lastSequence, segmentBytes),
-          this::handleFailure);
+          lastSequence,
+          segmentBytes);
       pauseShipping(segmentBytes >= SEGMENT_BYTES ? Duration.ZERO : getDelayUntilNextBatch());
     }
 
+    private void awaitResponse(
+        CompletableFuture<ShipResponse> call, long lastSequence, int segmentBytes) {
+      session.continueWith(
+          call,
+          response -> handleResponse(response, lastSequence, segmentBytes),
+          this::handleFailure);
+    }
+
     private void handleResponse(ShipResponse response, long lastSequence, int segmentBytes) {
-      inFlightCalls--;
-      inFlightBytes -= segmentBytes;
       if (pipeline != this) {
         return;
       }
@@ -197,10 +222,14 @@ final class LogShipper {
       if (response.getParentMissing()) {
         peer.relayNamespace(log.getNamespaceId());
       }
-      if (response.getWatermark().getSequence() < lastSequence) {
-        restart();
-      } else {
+      if (response.getWatermark().getSequence() >= lastSequence) {
+        inFlightCalls--;
+        inFlightBytes -= segmentBytes;
         sendNextSegment();
+      } else if (response.getQueued()) {
+        awaitResponse(callAwaitSegment(lastSequence), lastSequence, segmentBytes);
+      } else {
+        restart();
       }
     }
 

@@ -65,6 +65,13 @@ public final class PartitionReplication {
         ReplicationMethods.SHIP,
         (leader, request) -> accessor.apply(leader).receiveSegment(request));
     endpoint.register(
+        ReplicationMethods.AWAIT_SEGMENT,
+        (leader, request) ->
+            accessor
+                .apply(leader)
+                .getReceiver(request.getNamespaceId(), request.getFailoverVersion())
+                .awaitSegment(request.getLastSequence()));
+    endpoint.register(
         ReplicationMethods.EXCHANGE_WATERMARKS,
         (leader, request) -> accessor.apply(leader).exchangeWatermarks(request));
     endpoint.register(
@@ -130,11 +137,14 @@ public final class PartitionReplication {
   private CompletableFuture<ShipResponse> receiveSegment(ShipRequest request) {
     LogSegment segment =
         MessageCodec.decompressMessage(LogSegment.parser(), request.getCompressedSegment());
-    OriginLog log =
-        logs.getOrCreateLog(request.getNamespaceId(), segment.getEnd().getFailoverVersion());
-    return logReceivers
-        .computeIfAbsent(log, key -> new LogReceiver(session, log, requireNonNull(sink)))
+    return getReceiver(request.getNamespaceId(), segment.getEnd().getFailoverVersion())
         .receiveSegment(segment);
+  }
+
+  private LogReceiver getReceiver(String namespaceId, long failoverVersion) {
+    return logReceivers.computeIfAbsent(
+        logs.getOrCreateLog(namespaceId, failoverVersion),
+        log -> new LogReceiver(session, log, requireNonNull(sink)));
   }
 
   private CompletableFuture<SiteWatermarks> exchangeWatermarks(SiteWatermarks request) {

@@ -2,6 +2,7 @@ package dev.anabranch.server.replication;
 
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.replication.AwaitSegmentRequest;
 import dev.anabranch.protocol.replication.SeedRequest;
 import dev.anabranch.protocol.replication.SeedResponse;
 import dev.anabranch.protocol.replication.ShipRequest;
@@ -15,6 +16,12 @@ final class ReplicationMethods {
           "replication.ship",
           TrafficClass.REPLICATION,
           ShipRequest.parser(),
+          ShipResponse.parser());
+  static final PeerMethod<AwaitSegmentRequest, ShipResponse> AWAIT_SEGMENT =
+      new PeerMethod<>(
+          "replication.await",
+          TrafficClass.REPLICATION,
+          AwaitSegmentRequest.parser(),
           ShipResponse.parser());
   static final PeerMethod<SiteWatermarks, SiteWatermarks> EXCHANGE_WATERMARKS =
       new PeerMethod<>(
