@@ -172,6 +172,10 @@ public final class WorkflowRows {
 
   /** Returns the newest checkpoint on {@code branch}, or the state before its first transition. */
   public WorkflowState readLatestCheckpoint(Branch branch) {
+    // Most workflows have no checkpoint. Only a forward scan can learn that from the filters.
+    if (!hasRows(PartitionTable.CHECKPOINT)) {
+      return WorkflowState.getDefaultInstance();
+    }
     List<WorkflowState> found = new ArrayList<>(1);
     for (TransitionRange range : branch.ranges().reverse()) {
       reader.scanReverse(
@@ -243,6 +247,13 @@ public final class WorkflowRows {
 
   List<CompletedStep> readSalvageableSteps() {
     return readRows(reader, PartitionTable.SALVAGEABLE_STEP.startKey(key), CompletedStep.parser());
+  }
+
+  private boolean hasRows(PartitionTable table) {
+    List<byte[]> keys = new ArrayList<>(1);
+    KeyBuilder prefix = table.startKey(key);
+    reader.scan(prefix.build(), prefix.buildPrefixEnd(), (rowKey, _) -> !keys.add(rowKey));
+    return !keys.isEmpty();
   }
 
   private static final class TransitionScan implements KeyValueReader.RowVisitor {

@@ -89,11 +89,12 @@ final class NamespaceExport {
 
   private List<WorkflowInput> readPendingInputsBefore(WorkflowKey key, TransitionId boundaryId) {
     List<WorkflowInput> inputs = new ArrayList<>();
-    List<WorkflowInput> page =
-        head.getReconciling() ? PendingInputs.readPage(reader, key, null) : List.of();
-    while (!page.isEmpty()) {
-      inputs.addAll(page);
-      page = PendingInputs.readPage(reader, key, page.getLast());
+    boolean hasMore = head.getReconciling();
+    while (hasMore) {
+      PendingInputs.Page page =
+          PendingInputs.readPage(reader, key, inputs.isEmpty() ? null : inputs.getLast());
+      inputs.addAll(page.inputs());
+      hasMore = !page.isLast();
     }
     inputs.removeIf(
         input -> TransitionIds.ORDER.compare(input.getReceipt().getOriginId(), boundaryId) > 0);

@@ -21,6 +21,9 @@ final class PendingInputs {
   private static final int MAX_PAGE_SIZE = 128;
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
+  /** Consecutive rows of one workflow. {@code isLast} says that no row follows them. */
+  record Page(List<WorkflowInput> inputs, boolean isLast) {}
+
   private PendingInputs() {}
 
   static void writeRow(KeyValueWriter writer, WorkflowKey key, WorkflowInput input) {
@@ -36,9 +39,8 @@ final class PendingInputs {
     return reader.get(getRowKey(key, originId, inputId)) != null;
   }
 
-  /** Reads the next rows after {@code previous}, or the first ones. Empty after the last row. */
-  static List<WorkflowInput> readPage(
-      KeyValueReader reader, WorkflowKey key, @Nullable WorkflowInput previous) {
+  /** Reads the next rows after {@code previous}, or the first ones. */
+  static Page readPage(KeyValueReader reader, WorkflowKey key, @Nullable WorkflowInput previous) {
     KeyBuilder prefix = PartitionTable.PENDING_INPUT.startKey(key);
     List<WorkflowInput> inputs = new ArrayList<>();
     int[] byteCount = {0};
@@ -50,7 +52,7 @@ final class PendingInputs {
           byteCount[0] += value.length;
           return inputs.size() < MAX_PAGE_SIZE && byteCount[0] < MAX_PAGE_BYTES;
         });
-    return inputs;
+    return new Page(inputs, inputs.size() < MAX_PAGE_SIZE && byteCount[0] < MAX_PAGE_BYTES);
   }
 
   private static byte[] getRowKey(WorkflowKey key, WorkflowInput input) {

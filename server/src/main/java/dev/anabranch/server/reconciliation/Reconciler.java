@@ -7,12 +7,12 @@ import dev.anabranch.protocol.reconciliation.ReconciliationMark;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.Failures;
+import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowStore;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Reconciler {
   private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
-  private static final int PASS_COST = 4;
+  static final int PASS_COST = 4;
 
   private final WorkflowStore store;
   private final LeaderSession session;
@@ -100,8 +100,7 @@ final class Reconciler {
         .getPacer()
         .acquirePermit(PASS_COST)
         .thenCompose(_ -> store.getCache().useEntry(key, this::rebuildIfRequired))
-        .thenCompose(_ -> Reinjection.drainInputs(store, key))
-        .thenCompose(isDrained -> salvageAndUnmark(key, isDrained))
+        .thenCompose(_ -> Reinjection.drainInputs(store, key, this::salvageAndUnmark))
         .thenRun(gauges::scheduleRecount);
   }
 
@@ -148,29 +147,23 @@ final class Reconciler {
     running.finished().complete(null);
   }
 
-  private CompletableFuture<Void> salvageAndUnmark(WorkflowKey key, boolean isDrained) {
-    return store
-        .getQueues()
-        .submitOperation(
-            key,
-            List.of(),
-            (entry, inputs) -> {
-              if (entry.isQuarantined()) {
-                return completedFuture(null);
-              }
-              CompletableFuture<Void> salvage = completedFuture(null);
-              if (entry.hasSalvageableActivity()) {
-                if (!store.getWriteGate().isWritable(key.namespaceId())) {
-                  return salvage;
-                }
-                // Every decision salvages what it can.
-                salvage = store.getPipeline().decide(entry, inputs, _ -> true).thenAccept(_ -> {});
-              }
-              if (isDrained && !markedWorkflows.isMarkedAgain(key)) {
-                deleteMark(entry);
-              }
-              return salvage;
-            });
+  private CompletableFuture<Void> salvageAndUnmark(
+      WorkflowEntry entry, InputLookup inputs, boolean isDrained) {
+    CompletableFuture<Void> salvage = completedFuture(null);
+    if (entry.isQuarantined()) {
+      return salvage;
+    }
+    if (entry.hasSalvageableActivity()) {
+      if (!store.getWriteGate().isWritable(entry.getKey().namespaceId())) {
+        return salvage;
+      }
+      // Every decision salvages what it can.
+      salvage = store.getPipeline().decide(entry, inputs, _ -> true).thenAccept(_ -> {});
+    }
+    if (isDrained && !markedWorkflows.isMarkedAgain(entry.getKey())) {
+      deleteMark(entry);
+    }
+    return salvage;
   }
 
   private void writeMark(WorkflowEntry entry) {

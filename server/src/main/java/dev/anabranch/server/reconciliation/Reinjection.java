@@ -30,62 +30,85 @@ import org.jspecify.annotations.Nullable;
  * drops nor repeats an input. A site that cannot write only deletes rows.
  */
 final class Reinjection {
-  private static final int PAGE_COST = 4;
-
   private final WorkflowStore store;
   private final WorkflowKey key;
-  private final CompletableFuture<Boolean> result = new CompletableFuture<>();
+  private final EndAction endAction;
+  private final CompletableFuture<Void> result = new CompletableFuture<>();
   private @Nullable RunHistory history;
   private @Nullable WorkflowInput cursor;
   private boolean hasRemainingRows;
 
-  private Reinjection(WorkflowStore store, WorkflowKey key) {
-    this.store = store;
-    this.key = key;
+  /** Runs in the loop task of the last page, so that its writes share that page's commit. */
+  interface EndAction {
+    CompletableFuture<Void> finishPass(WorkflowEntry entry, InputLookup lookup, boolean isDrained);
   }
 
-  /** Completes with whether no row remains. Call it after the rows have committed. */
-  static CompletableFuture<Boolean> drainInputs(WorkflowStore store, WorkflowKey key) {
-    Reinjection reinjection = new Reinjection(store, key);
-    reinjection.processNextPage();
+  private Reinjection(WorkflowStore store, WorkflowKey key, EndAction endAction) {
+    this.store = store;
+    this.key = key;
+    this.endAction = endAction;
+  }
+
+  /** Call it after the rows have committed, and with a permit for the first page. */
+  static CompletableFuture<Void> drainInputs(
+      WorkflowStore store, WorkflowKey key, EndAction endAction) {
+    Reinjection reinjection = new Reinjection(store, key, endAction);
+    reinjection.processNextPage(completedFuture(null));
     return reinjection.result;
   }
 
-  private void processNextPage() {
+  private void processNextPage(CompletableFuture<Void> permit) {
     WorkflowInput previous = cursor;
-    store
-        .getSession()
-        .read(reader -> PendingInputs.readPage(reader, key, previous))
-        .thenCompose(inputs -> inputs.isEmpty() ? completedFuture(false) : submitPage(inputs))
+    permit
+        .thenCompose(
+            _ -> store.getSession().read(reader -> PendingInputs.readPage(reader, key, previous)))
+        .thenCompose(this::submitPage)
         .whenComplete(
             (continues, failure) -> {
               if (failure != null) {
                 result.completeExceptionally(failure);
               } else if (continues) {
-                processNextPage();
+                processNextPage(store.getPacer().acquirePermit(Reconciler.PASS_COST));
               } else {
-                result.complete(!hasRemainingRows);
+                result.complete(null);
               }
             });
   }
 
-  private CompletableFuture<Boolean> submitPage(List<WorkflowInput> inputs) {
-    List<String> inputIds = inputs.stream().map(Reinjection::getInputId).toList();
+  private CompletableFuture<Boolean> submitPage(PendingInputs.Page page) {
+    List<String> inputIds = page.inputs().stream().map(Reinjection::getInputId).toList();
+    store.getPacer().chargeCost(inputIds.size());
     return store
-        .getPacer()
-        .acquirePermit(PAGE_COST + inputs.size())
-        .thenCompose(
-            _ ->
-                store
-                    .getQueues()
-                    .submitOperation(
-                        key, inputIds, (entry, lookup) -> processPage(entry, lookup, inputs)))
-        .thenApply(_ -> true);
+        .getQueues()
+        .submitOperation(key, inputIds, (entry, lookup) -> processPage(entry, lookup, page));
   }
 
-  /** Advances the cursor, unless it re-injects: then the next page deletes these rows. */
-  private CompletableFuture<Void> processPage(
-      WorkflowEntry entry, InputLookup lookup, List<WorkflowInput> inputs) {
+  /** Completes with whether the pass continues. */
+  private CompletableFuture<Boolean> processPage(
+      WorkflowEntry entry, InputLookup lookup, PendingInputs.Page page) {
+    List<WorkflowInput> absentInputs = deletePresentRows(lookup, page.inputs());
+    // After one row is skipped, re-injecting a later one would change the order.
+    hasRemainingRows |=
+        !absentInputs.isEmpty()
+            && (entry.isQuarantined() || !store.getWriteGate().isWritable(key.namespaceId()));
+    CompletableFuture<Boolean> decision = completedFuture(false);
+    if (!absentInputs.isEmpty() && !hasRemainingRows) {
+      decision =
+          store.getPipeline().decide(entry, lookup, update -> reinjectInputs(update, absentInputs));
+      if (!deletePresentRows(lookup, absentInputs).isEmpty()) {
+        return decision.thenCompose(this::prepareRepetition);
+      }
+    }
+    if (page.isLast()) {
+      return decision.thenCombine(
+          endAction.finishPass(entry, lookup, !hasRemainingRows), (_, _) -> false);
+    }
+    cursor = page.inputs().getLast();
+    return decision.thenApply(_ -> true);
+  }
+
+  /** Deletes the rows of the inputs that the winning branch has, and returns the other inputs. */
+  private List<WorkflowInput> deletePresentRows(InputLookup lookup, List<WorkflowInput> inputs) {
     List<WorkflowInput> absentInputs = new ArrayList<>();
     for (WorkflowInput input : inputs) {
       if (lookup.findOccurrence(getInputId(input)) == null) {
@@ -94,22 +117,15 @@ final class Reinjection {
         PendingInputs.deleteRow(store.getSession(), key, input);
       }
     }
-    // After one row is skipped, re-injecting a later one would change the order.
-    hasRemainingRows |=
-        !absentInputs.isEmpty()
-            && (entry.isQuarantined() || !store.getWriteGate().isWritable(key.namespaceId()));
-    if (absentInputs.isEmpty() || hasRemainingRows) {
-      cursor = inputs.getLast();
-      return completedFuture(null);
-    }
-    return store
-        .getPipeline()
-        .decide(entry, lookup, update -> reinjectInputs(update, absentInputs))
-        .thenCompose(
-            requiresHistory ->
-                requiresHistory
-                    ? store.getHistoryReader().readRunEvents(key, "").thenAccept(h -> history = h)
-                    : completedFuture(null));
+    return absentInputs;
+  }
+
+  private CompletableFuture<Boolean> prepareRepetition(boolean requiresHistory) {
+    CompletableFuture<Void> read =
+        requiresHistory
+            ? store.getHistoryReader().readRunEvents(key, "").thenAccept(run -> history = run)
+            : completedFuture(null);
+    return read.thenApply(_ -> true);
   }
 
   /** Returns whether it stopped at an input that needs the current run's events. */

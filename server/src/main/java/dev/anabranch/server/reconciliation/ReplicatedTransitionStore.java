@@ -164,6 +164,8 @@ final class ReplicatedTransitionStore implements TransitionSink {
         && ((hadSalvageableActivity && !entry.hasSalvageableActivity())
             || !Transitions.getInputIds(transition).isEmpty())) {
       // The active site may have done the work for which this site keeps the mark.
+      Transitions.getInputs(transition)
+          .forEach(input -> PendingInputs.deleteRow(store.getSession(), entry.getKey(), input));
       reconciler.recheckWorkflow(entry.getKey());
     }
     return STORED;
