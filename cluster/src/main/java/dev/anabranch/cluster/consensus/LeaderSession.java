@@ -47,4 +47,10 @@ public interface LeaderSession extends KeyValueWriter {
 
   /** Runs {@code query} off the loop, on a snapshot that has all writes committed by now. */
   <T> CompletableFuture<T> read(Function<KeyValueReader, T> query);
+
+  /**
+   * Like {@link #read}, for a query that can take many milliseconds. Each loop runs one such query
+   * at a time, so that they cannot occupy all the threads that short reads need.
+   */
+  <T> CompletableFuture<T> readBulk(Function<KeyValueReader, T> query);
 }

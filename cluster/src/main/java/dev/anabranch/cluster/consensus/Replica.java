@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -226,8 +227,15 @@ final class Replica {
 
   /** Runs {@code query} off the loop. The result completes on the loop. */
   <T> CompletableFuture<T> runQuery(Function<ReplicaRows, T> query) {
-    return CompletableFuture.supplyAsync(
-            () -> query.apply(rows), host.runtime().getBackgroundExecutor())
+    return runQuery(query, host.runtime().getBackgroundExecutor());
+  }
+
+  <T> CompletableFuture<T> runBulkQuery(Function<ReplicaRows, T> query) {
+    return runQuery(query, replicaLoop.getBulkReadExecutor());
+  }
+
+  private <T> CompletableFuture<T> runQuery(Function<ReplicaRows, T> query, Executor executor) {
+    return CompletableFuture.supplyAsync(() -> query.apply(rows), executor)
         .handleAsync(this::finishQuery, getLoop());
   }
 

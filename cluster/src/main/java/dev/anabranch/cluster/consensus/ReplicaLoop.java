@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.consensus;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import dev.anabranch.cluster.consensus.raft.ReplicatedLog;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.transport.NodeId;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ final class ReplicaLoop {
   private final EventLoop loop;
   private final ReplicaListener listener;
   private final MessageOutbox outbox;
+  private final Executor bulkReadExecutor;
   private final SortedMap<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
   private List<Replica> queuedReplicas = new ArrayList<>();
   private long tickNumber;
@@ -44,6 +47,11 @@ final class ReplicaLoop {
     this.loop = loop;
     this.listener = listener;
     outbox = new MessageOutbox(host.transport(), messageType);
+    bulkReadExecutor = MoreExecutors.newSequentialExecutor(host.runtime().getBackgroundExecutor());
+  }
+
+  Executor getBulkReadExecutor() {
+    return bulkReadExecutor;
   }
 
   EventLoop getLoop() {

@@ -107,20 +107,27 @@ final class ReplicaSession implements LeaderSession {
 
   @Override
   public <T> CompletableFuture<T> read(Function<KeyValueReader, T> query) {
-    return replica
-        .runQuery(rows -> rows.readSnapshot(query))
-        .handle(
-            (result, failure) -> {
-              if (!isOpen) {
-                throw createClosedFailure();
-              }
-              if (failure != null) {
-                throw failure instanceof CompletionException wrapped
-                    ? wrapped
-                    : new CompletionException(failure);
-              }
-              return result;
-            });
+    return failIfClosed(replica.runQuery(rows -> rows.readSnapshot(query)));
+  }
+
+  @Override
+  public <T> CompletableFuture<T> readBulk(Function<KeyValueReader, T> query) {
+    return failIfClosed(replica.runBulkQuery(rows -> rows.readSnapshot(query)));
+  }
+
+  private <T> CompletableFuture<T> failIfClosed(CompletableFuture<T> read) {
+    return read.handle(
+        (result, failure) -> {
+          if (!isOpen) {
+            throw createClosedFailure();
+          }
+          if (failure != null) {
+            throw failure instanceof CompletionException wrapped
+                ? wrapped
+                : new CompletionException(failure);
+          }
+          return result;
+        });
   }
 
   /** Returns whether nothing is staged, in flight or awaited. */

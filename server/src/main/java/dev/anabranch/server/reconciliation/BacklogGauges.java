@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 
 /** Adds one partition's unfinished work to the node's gauges, recounted after it has changed. */
 final class BacklogGauges {
-  private static final Duration RECOUNT_DELAY = Duration.ofSeconds(2);
+  private static final Duration RECOUNT_DELAY = Duration.ofSeconds(10);
 
   private final LeaderSession session;
   private final PartitionMetrics metrics;
@@ -42,7 +42,7 @@ final class BacklogGauges {
     isRecountScheduled = false;
     session
         .awaitCommit()
-        .thenCompose(_ -> session.read(BacklogGauges::readBacklog))
+        .thenCompose(_ -> session.readBulk(BacklogGauges::readBacklog))
         .whenComplete(
             (backlog, failure) -> {
               if (failure != null) {

@@ -1,5 +1,6 @@
 package dev.anabranch.server.reconciliation;
 
+import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalRequest;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalResponse;
@@ -27,11 +28,14 @@ public final class PartitionReconciliation {
   private final WorkflowStore store;
   private final Reconciler reconciler;
   private final TransitionSink transitionSink;
+  private final StatusCache statusCache;
 
   /** {@code lastRollbackSequence} is the result of {@link #readLastRollbackSequence}. */
   public PartitionReconciliation(WorkflowStore store, long lastRollbackSequence) {
     this.store = store;
     this.reconciler = new Reconciler(store);
+    this.statusCache =
+        new StatusCache(store.getContext().getRuntime().getClock(), StatusReport::readStatus);
     this.transitionSink =
         new ReplicatedTransitionStore(
             store, reconciler, new RollbackLog(store, lastRollbackSequence));
@@ -71,7 +75,13 @@ public final class PartitionReconciliation {
   }
 
   public CompletableFuture<ReconciliationStatus> getStatus(ReconciliationStatusRequest request) {
-    return readReport(reader -> StatusReport.readStatus(reader, request.getNamespaceId()));
+    LeaderSession session = store.getSession();
+    return session
+        .confirmLeadership()
+        .thenCompose(
+            _ ->
+                session.readBulk(
+                    reader -> statusCache.readStatus(reader, request.getNamespaceId())));
   }
 
   public CompletableFuture<ListLateSignalsResponse> listLateSignals(

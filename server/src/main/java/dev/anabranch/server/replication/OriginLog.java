@@ -152,7 +152,7 @@ final class OriginLog {
     byte[] endKey = buildKey(committed.getSequence() + 1);
     return session
         .leader()
-        .read(
+        .readBulk(
             reader -> {
               reader.scan(
                   startKey,
