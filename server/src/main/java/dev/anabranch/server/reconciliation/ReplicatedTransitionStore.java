@@ -28,6 +28,7 @@ import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.WorkflowWriter;
 import dev.anabranch.server.replication.SerializedTransition;
 import dev.anabranch.server.replication.TransitionSink;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +45,8 @@ import java.util.concurrent.CompletableFuture;
 final class ReplicatedTransitionStore implements TransitionSink {
   private static final StoreResult STORED = new StoreResult.Stored();
   private static final long CATCH_UP_AGE_MILLIS = 5_000;
-  private static final int CATCH_UP_BATCH_COST = 32;
+  private static final int CATCH_UP_BATCH_COST = 64;
+  private static final int READS_PER_COST_UNIT = 2;
 
   private final WorkflowStore store;
   private final WorkflowWriter writer;
@@ -76,9 +78,8 @@ final class ReplicatedTransitionStore implements TransitionSink {
     if (unpacedCost >= CATCH_UP_BATCH_COST) {
       CompletableFuture<Void> permit = store.getPacer().acquirePermit(unpacedCost);
       unpacedCost = 0;
-      if (!permit.isDone()) {
-        return new StoreResult.Deferred(permit);
-      }
+      // Even with the permit at hand, live requests run between any two batches.
+      return new StoreResult.Deferred(permit);
     }
     lookahead.advanceTo(transition);
     WorkflowKey key = new WorkflowKey(namespaceId, transition.getWorkflowId());
@@ -104,6 +105,11 @@ final class ReplicatedTransitionStore implements TransitionSink {
   @Override
   public CompletableFuture<ExportPage> exportPage(String namespaceId, ByteString cursor) {
     return NamespaceExport.readPage(store, namespaceId, cursor);
+  }
+
+  @Override
+  public Duration chargeRead(int transitionCount) {
+    return Duration.ofNanos(store.getPacer().chargeCost(transitionCount / READS_PER_COST_UNIT));
   }
 
   private StoreResult storeInTree(WorkflowEntry entry, SerializedTransition serialized) {

@@ -201,7 +201,10 @@ final class LogShipper {
           session.callPeer(peer.getSite(), ReplicationMethods.SHIP, request, CALL_TIMEOUT),
           lastSequence,
           segmentBytes);
-      pauseShipping(segmentBytes >= SEGMENT_BYTES ? Duration.ZERO : getDelayUntilNextBatch());
+      pauseShipping(
+          segmentBytes >= SEGMENT_BYTES
+              ? peer.chargeBacklogRead(log, segment)
+              : getDelayUntilNextBatch());
     }
 
     private void awaitResponse(

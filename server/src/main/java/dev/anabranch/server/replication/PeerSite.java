@@ -3,6 +3,7 @@ package dev.anabranch.server.replication;
 import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.replication.LogSegment;
 import dev.anabranch.protocol.replication.NamespaceWatermarks;
 import dev.anabranch.protocol.replication.SiteWatermarks;
 import dev.anabranch.protocol.replication.Watermark;
@@ -116,6 +117,16 @@ final class PeerSite {
 
   void relayNamespace(String namespaceId) {
     logs.listLogs(namespaceId).forEach(log -> getShipper(log).relayEntries());
+  }
+
+  /**
+   * Returns the pause after a full segment. A log that a later version has replaced is background
+   * work. The current one is not, because the peer's lag would grow while this site is busy.
+   */
+  Duration chargeBacklogRead(OriginLog log, LogSegment segment) {
+    return log.equals(logs.findLatestLog(log.getNamespaceId()))
+        ? Duration.ZERO
+        : sink.chargeRead(segment.getEntriesCount());
   }
 
   void recordLag(long lagNanos) {

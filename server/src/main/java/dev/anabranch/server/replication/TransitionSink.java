@@ -2,6 +2,7 @@ package dev.anabranch.server.replication;
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.transition.Transition;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -25,6 +26,9 @@ public interface TransitionSink {
    * branches included. Parents precede children. {@code cursor} is empty for the first page.
    */
   CompletableFuture<ExportPage> exportPage(String namespaceId, ByteString cursor);
+
+  /** Counts a read of stored transitions as background work. Returns the pause before the next. */
+  Duration chargeRead(int transitionCount);
 
   /** The outcome of {@link #storeReplicatedTransition}. */
   sealed interface StoreResult {

@@ -35,6 +35,25 @@ class PacingBudgetTest {
   }
 
   @Test
+  void permitsOfOneTickStartTogether() {
+    budget.reserveCost((int) budget.getRate());
+
+    assertThat(budget.reserveCost(1)).isEqualTo(budget.reserveCost(1));
+  }
+
+  @Test
+  void oneLongPauseAmongSteadyCommitsDoesNotLowerTheRate() {
+    runWindows(10, STEADY_LATENCY, false);
+    double initialRate = budget.getRate();
+    for (int index = 0; index < 20; index++) {
+      budget.recordLiveCommit(nowNanos - STEADY_LATENCY.toNanos());
+    }
+    runWindows(1, STEADY_LATENCY.multipliedBy(100), true);
+
+    assertThat(budget.getRate()).isGreaterThanOrEqualTo(initialRate);
+  }
+
+  @Test
   void rateRisesWhileLiveLatencyIsSteady() {
     runWindows(10, STEADY_LATENCY, false);
     double initialRate = budget.getRate();
