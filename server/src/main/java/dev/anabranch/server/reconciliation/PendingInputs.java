@@ -1,37 +1,98 @@
 package dev.anabranch.server.reconciliation;
 
+import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
-import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.PartitionTable;
+import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowRows;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The durable index of the inputs of losing branches (R7). Rows sort by the transition that first
  * accepted the input, so a copy that is lost again returns to its original position.
+ *
+ * <p>An instance makes all writes of one session, and caches the rows of recently marked workflows.
  */
 final class PendingInputs {
   private static final int MAX_PAGE_SIZE = 128;
   private static final int MAX_PAGE_BYTES = 1 << 20;
+  private static final int MAX_CACHED_WORKFLOW_COUNT = 1024;
+  private static final int MAX_CACHED_BYTES_PER_WORKFLOW = 2048;
+
+  private final LeaderSession session;
+  private final SequencedMap<WorkflowKey, CachedRows> cachedRows = new LinkedHashMap<>();
 
   /** Consecutive rows of one workflow. {@code isLast} says that no row follows them. */
   record Page(List<WorkflowInput> inputs, boolean isLast) {}
 
-  private PendingInputs() {}
+  /** All rows of a workflow, staged ones included, unless they have become too large to keep. */
+  private static final class CachedRows {
+    final NavigableMap<byte[], WorkflowInput> inputsByKey = new TreeMap<>(Arrays::compareUnsigned);
+    long writtenBytes;
 
-  static void writeRow(KeyValueWriter writer, WorkflowKey key, WorkflowInput input) {
-    writer.put(getRowKey(key, input), input.toByteArray());
+    boolean isComplete() {
+      return writtenBytes <= MAX_CACHED_BYTES_PER_WORKFLOW;
+    }
   }
 
-  static void deleteRow(KeyValueWriter writer, WorkflowKey key, WorkflowInput input) {
-    writer.delete(getRowKey(key, input));
+  PendingInputs(LeaderSession session) {
+    this.session = session;
+  }
+
+  /** The caller marks the workflow in the same loop task. */
+  void writeRow(WorkflowEntry entry, WorkflowInput input) {
+    byte[] rowKey = getRowKey(entry.getKey(), input);
+    byte[] value = input.toByteArray();
+    session.put(rowKey, value);
+    // A workflow without a mark has no earlier rows.
+    CachedRows rows =
+        entry.getHead().getReconciling()
+            ? cachedRows.get(entry.getKey())
+            : cachedRows.computeIfAbsent(entry.getKey(), _ -> new CachedRows());
+    if (rows != null) {
+      rows.writtenBytes += value.length;
+      if (rows.isComplete()) {
+        rows.inputsByKey.put(rowKey, input);
+      }
+    }
+    if (cachedRows.size() > MAX_CACHED_WORKFLOW_COUNT) {
+      cachedRows.pollFirstEntry();
+    }
+  }
+
+  void deleteRow(WorkflowKey key, WorkflowInput input) {
+    byte[] rowKey = getRowKey(key, input);
+    session.delete(rowKey);
+    CachedRows rows = cachedRows.get(key);
+    if (rows != null) {
+      rows.inputsByKey.remove(rowKey);
+    }
+  }
+
+  /** Call it when the workflow's mark is deleted. */
+  void evictWorkflow(WorkflowKey key) {
+    cachedRows.remove(key);
+  }
+
+  /** Like {@link #readPage}, for the session's committed rows and possibly its staged ones. */
+  CompletableFuture<Page> loadPage(WorkflowKey key, @Nullable WorkflowInput previous) {
+    CachedRows rows = cachedRows.get(key);
+    return previous == null && rows != null && rows.isComplete()
+        ? CompletableFuture.completedFuture(new Page(List.copyOf(rows.inputsByKey.values()), true))
+        : session.read(reader -> readPage(reader, key, previous));
   }
 
   static boolean hasRow(

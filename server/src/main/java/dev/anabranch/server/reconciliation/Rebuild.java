@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class Rebuild {
   // Transitions can arrive faster than a slice and a commit take. So few are folded on the loop.
   private static final int MAX_BUFFERED_TRANSITIONS = 256;
+  // Folding so short a history from the root costs less than a search for a checkpoint.
+  private static final int MAX_BYTES_WITHOUT_CHECKPOINT = 8 << 10;
   private static final int FIXED_SLICE_COST = 4;
 
   private final WorkflowStore store;
@@ -90,15 +92,7 @@ final class Rebuild {
                 _ ->
                     store.readRows(
                         entry.getKey(),
-                        rows -> {
-                          WorkflowState base =
-                              partialState != null
-                                  ? partialState
-                                  : findBaseState(rows, winner, oldState, boundaryId);
-                          BranchFold fold = new BranchFold(base).foldSlice(rows, winner);
-                          return new SliceResult(
-                              fold, fold.hasReached(winner) ? rows.readAllRunRecords() : List.of());
-                        }));
+                        rows -> readSlice(rows, winner, oldState, partialState, boundaryId)));
     Continuations.handleOrHalt(
         store.getContext().getRuntime(),
         slice,
@@ -106,12 +100,39 @@ final class Rebuild {
         result::completeExceptionally);
   }
 
+  private SliceResult readSlice(
+      WorkflowRows rows,
+      Branch winner,
+      WorkflowState oldState,
+      @Nullable WorkflowState partialState,
+      TransitionId boundaryId) {
+    WorkflowState base =
+        partialState != null ? partialState : findBaseState(rows, winner, oldState, boundaryId);
+    BranchFold fold = new BranchFold(base).foldSlice(rows, winner);
+    boolean hasOtherRuns = !hasOneRun(oldState, winner) || !hasOneRun(fold.getState(), winner);
+    return new SliceResult(
+        fold, hasOtherRuns && fold.hasReached(winner) ? rows.readAllRunRecords() : List.of());
+  }
+
   private WorkflowState findBaseState(
       WorkflowRows rows, Branch winner, WorkflowState oldState, TransitionId boundaryId) {
     if (!store.getContext().getOptions().rebuildFromCheckpoints()) {
       return rows.readLatestCheckpoint(winner.truncateAfter(boundaryId));
     }
-    return canContinue(oldState, winner, boundaryId) ? oldState : rows.readLatestCheckpoint(winner);
+    if (canContinue(oldState, winner, boundaryId)) {
+      return oldState;
+    }
+    boolean isShort =
+        TransitionIds.isNone(boundaryId)
+            && hasOneRun(oldState, winner)
+            && oldState.getRun().getHistorySizeBytes() <= MAX_BYTES_WITHOUT_CHECKPOINT;
+    return isShort ? WorkflowState.getDefaultInstance() : rows.readLatestCheckpoint(winner);
+  }
+
+  /** Returns whether the run of {@code folded} began at the root of {@code winner}. */
+  private static boolean hasOneRun(WorkflowState folded, Branch winner) {
+    return TransitionIds.isSame(
+        folded.getRun().getFirstTransitionId(), winner.ranges().getFirst().getFirstId());
   }
 
   /** Returns whether {@code winner} passes through {@code base} and is stored from there on. */

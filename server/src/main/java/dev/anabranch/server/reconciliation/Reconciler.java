@@ -33,6 +33,7 @@ final class Reconciler {
   private final WorkflowStore store;
   private final LeaderSession session;
   private final MarkedWorkflows markedWorkflows;
+  private final PendingInputs pendingInputs;
   private final BacklogGauges gauges;
   private final Map<WorkflowKey, RunningRebuild> rebuilds = new HashMap<>();
 
@@ -41,6 +42,7 @@ final class Reconciler {
   Reconciler(WorkflowStore store) {
     this.store = store;
     this.session = store.getSession();
+    this.pendingInputs = new PendingInputs(session);
     this.gauges = new BacklogGauges(store);
     this.markedWorkflows =
         new MarkedWorkflows(store, PartitionTable.RECONCILIATION, this::reconcileWorkflow);
@@ -54,6 +56,10 @@ final class Reconciler {
 
   void close() {
     gauges.close();
+  }
+
+  PendingInputs getPendingInputs() {
+    return pendingInputs;
   }
 
   /** Blocks the workflow until its state is the fold of the winning branch again. */
@@ -100,7 +106,8 @@ final class Reconciler {
         .getPacer()
         .acquirePermit(PASS_COST)
         .thenCompose(_ -> store.getCache().useEntry(key, this::rebuildIfRequired))
-        .thenCompose(_ -> Reinjection.drainInputs(store, key, this::salvageAndUnmark))
+        .thenCompose(
+            _ -> Reinjection.drainInputs(store, pendingInputs, key, this::salvageAndUnmark))
         .thenRun(gauges::scheduleRecount);
   }
 
@@ -181,6 +188,7 @@ final class Reconciler {
   private void deleteMark(WorkflowEntry entry) {
     if (entry.getHead().getReconciling()) {
       session.delete(PartitionTable.RECONCILIATION.startKey(entry.getKey()).build());
+      pendingInputs.evictWorkflow(entry.getKey());
       entry.getHead().setReconciling(false);
       store.getWriter().writeHead(entry);
     }

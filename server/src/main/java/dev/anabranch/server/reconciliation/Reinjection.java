@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reinjection {
   private final WorkflowStore store;
+  private final PendingInputs pendingInputs;
   private final WorkflowKey key;
   private final EndAction endAction;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
@@ -43,16 +44,18 @@ final class Reinjection {
     CompletableFuture<Void> finishPass(WorkflowEntry entry, InputLookup lookup, boolean isDrained);
   }
 
-  private Reinjection(WorkflowStore store, WorkflowKey key, EndAction endAction) {
+  private Reinjection(
+      WorkflowStore store, PendingInputs pendingInputs, WorkflowKey key, EndAction endAction) {
     this.store = store;
+    this.pendingInputs = pendingInputs;
     this.key = key;
     this.endAction = endAction;
   }
 
   /** Call it after the rows have committed, and with a permit for the first page. */
   static CompletableFuture<Void> drainInputs(
-      WorkflowStore store, WorkflowKey key, EndAction endAction) {
-    Reinjection reinjection = new Reinjection(store, key, endAction);
+      WorkflowStore store, PendingInputs pendingInputs, WorkflowKey key, EndAction endAction) {
+    Reinjection reinjection = new Reinjection(store, pendingInputs, key, endAction);
     reinjection.processNextPage(completedFuture(null));
     return reinjection.result;
   }
@@ -60,8 +63,7 @@ final class Reinjection {
   private void processNextPage(CompletableFuture<Void> permit) {
     WorkflowInput previous = cursor;
     permit
-        .thenCompose(
-            _ -> store.getSession().read(reader -> PendingInputs.readPage(reader, key, previous)))
+        .thenCompose(_ -> pendingInputs.loadPage(key, previous))
         .thenCompose(this::submitPage)
         .whenComplete(
             (continues, failure) -> {
@@ -114,7 +116,7 @@ final class Reinjection {
       if (lookup.findOccurrence(getInputId(input)) == null) {
         absentInputs.add(input);
       } else {
-        PendingInputs.deleteRow(store.getSession(), key, input);
+        pendingInputs.deleteRow(key, input);
       }
     }
     return absentInputs;

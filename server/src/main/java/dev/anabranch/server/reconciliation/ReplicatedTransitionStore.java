@@ -52,6 +52,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
   private final WorkflowWriter writer;
   private final PartitionMetrics metrics;
   private final Reconciler reconciler;
+  private final PendingInputs pendingInputs;
   private final RollbackLog rollbackLog;
   private final PreparedReads preparedReads;
   private final Lookahead lookahead = new Lookahead(this::startReads);
@@ -62,6 +63,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
     this.writer = store.getWriter();
     this.metrics = store.getContext().getMetrics();
     this.reconciler = reconciler;
+    this.pendingInputs = reconciler.getPendingInputs();
     this.rollbackLog = rollbackLog;
     this.preparedReads = new PreparedReads(store);
   }
@@ -171,7 +173,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
             || !Transitions.getInputIds(transition).isEmpty())) {
       // The active site may have done the work for which this site keeps the mark.
       Transitions.getInputs(transition)
-          .forEach(input -> PendingInputs.deleteRow(store.getSession(), entry.getKey(), input));
+          .forEach(input -> pendingInputs.deleteRow(entry.getKey(), input));
       reconciler.recheckWorkflow(entry.getKey());
     }
     return STORED;
@@ -241,9 +243,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
 
   private void mergeTree(WorkflowEntry entry, HistoryTree tree, PurgedHistory purged) {
     entry.setTree(tree);
-    purged
-        .getPendingInputsList()
-        .forEach(input -> PendingInputs.writeRow(store.getSession(), entry.getKey(), input));
+    purged.getPendingInputsList().forEach(input -> pendingInputs.writeRow(entry, input));
   }
 
   private static boolean canAdvanceBoundary(WorkflowEntry entry, TransitionId id) {
@@ -286,8 +286,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
   private void storeLostWork(WorkflowEntry entry, LostWork work) {
     writer.writeRunRecords(entry, work.getRuns());
     work.getSteps().forEach(step -> writer.addSalvageableStep(entry, step));
-    work.getInputs()
-        .forEach(input -> PendingInputs.writeRow(store.getSession(), entry.getKey(), input));
+    work.getInputs().forEach(input -> pendingInputs.writeRow(entry, input));
   }
 
   private void startReads(String namespaceId, List<Transition> transitions) {
