@@ -11,6 +11,11 @@ public interface Disk {
   /** Opens {@code path}, creating the file and its directories if they do not exist. */
   DiskFile openFile(String path) throws IOException;
 
+  /** Opens an existing file for small writes that are each followed by a sync. */
+  default LogOutput openLogOutput(String path) throws IOException {
+    return openFile(path);
+  }
+
   /** Returns the sorted file names in {@code directory}; none if it does not exist. */
   List<String> listFiles(String directory) throws IOException;
 

@@ -55,6 +55,12 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public LogOutput openLogOutput(String path) throws IOException {
+    LogOutput directOutput = isReadOnly ? null : FileLogOutput.tryOpen(resolvePath(path));
+    return directOutput != null ? directOutput : openFile(path);
+  }
+
+  @Override
   public List<String> listFiles(String directory) throws IOException {
     Path path = resolvePath(directory);
     if (!Files.exists(path)) {

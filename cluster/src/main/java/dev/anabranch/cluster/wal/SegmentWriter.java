@@ -7,6 +7,7 @@ import com.google.protobuf.MessageLite;
 import dev.anabranch.cluster.storage.Checksums;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.DiskFile;
+import dev.anabranch.cluster.storage.LogOutput;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,7 +24,7 @@ final class SegmentWriter implements Closeable {
 
   private static final int GROWTH_STEPS_PER_SEGMENT = 64;
 
-  private final DiskFile file;
+  private final LogOutput file;
   private final int segment;
   private final int growthBytes;
   private final ByteBuffer buffer;
@@ -31,48 +32,46 @@ final class SegmentWriter implements Closeable {
   private int writtenOffset;
   private int syncedOffset;
 
-  private SegmentWriter(DiskFile file, long position, int segmentBytes) throws IOException {
-    this.file = file;
+  private SegmentWriter(Disk disk, long position, int segmentBytes) throws IOException {
     segment = LogPosition.getSegment(position);
     growthBytes = Math.clamp(segmentBytes / GROWTH_STEPS_PER_SEGMENT, 1, BUFFER_BYTES);
     buffer = ByteBuffer.allocate(Math.min(BUFFER_BYTES, segmentBytes));
-    fileBytes = Math.toIntExact(file.getSize());
+    try (DiskFile existingFile = disk.openFile(SegmentFormat.getPath(segment))) {
+      fileBytes = Math.toIntExact(existingFile.getSize());
+    }
+    file = disk.openLogOutput(SegmentFormat.getPath(segment));
     writtenOffset = LogPosition.getOffset(position);
     syncedOffset = writtenOffset;
   }
 
   static SegmentWriter createSegment(
       Disk disk, int segment, int previousEndOffset, int segmentBytes) throws IOException {
-    DiskFile file = disk.openFile(SegmentFormat.getPath(segment));
-    file.write(0, SegmentFormat.encodeHeader(segment, previousEndOffset));
-    file.sync();
+    writeHeader(disk, SegmentFormat.getPath(segment), segment, previousEndOffset);
     disk.syncDirectory(SegmentFormat.DIRECTORY);
     long position = LogPosition.create(segment, SegmentFormat.HEADER_BYTES);
-    return new SegmentWriter(file, position, segmentBytes);
+    return new SegmentWriter(disk, position, segmentBytes);
   }
 
   /** Like {@link #createSegment}. The spare file gets its name only once its header is durable. */
   static SegmentWriter reuseSpareFile(
       Disk disk, int segment, int previousEndOffset, int segmentBytes) throws IOException {
-    try (DiskFile spare = disk.openFile(SegmentFormat.SPARE_PATH)) {
-      spare.write(0, SegmentFormat.encodeHeader(segment, previousEndOffset));
-      spare.sync();
-    }
-    String path = SegmentFormat.getPath(segment);
-    disk.renameFile(SegmentFormat.SPARE_PATH, path);
+    writeHeader(disk, SegmentFormat.SPARE_PATH, segment, previousEndOffset);
+    disk.renameFile(SegmentFormat.SPARE_PATH, SegmentFormat.getPath(segment));
     disk.syncDirectory(SegmentFormat.DIRECTORY);
     long position = LogPosition.create(segment, SegmentFormat.HEADER_BYTES);
-    return new SegmentWriter(disk.openFile(path), position, segmentBytes);
+    return new SegmentWriter(disk, position, segmentBytes);
   }
 
   /** Removes the bytes from {@code endPosition} on, and makes those before it durable. */
   static SegmentWriter resumeSegment(Disk disk, long endPosition, int segmentBytes)
       throws IOException {
-    DiskFile file = disk.openFile(SegmentFormat.getPath(LogPosition.getSegment(endPosition)));
-    file.truncate(LogPosition.getOffset(endPosition));
-    file.sync();
+    try (DiskFile file =
+        disk.openFile(SegmentFormat.getPath(LogPosition.getSegment(endPosition)))) {
+      file.truncate(LogPosition.getOffset(endPosition));
+      file.sync();
+    }
     disk.syncDirectory(SegmentFormat.DIRECTORY);
-    return new SegmentWriter(file, endPosition, segmentBytes);
+    return new SegmentWriter(disk, endPosition, segmentBytes);
   }
 
   long getEndPosition() {
@@ -110,6 +109,14 @@ final class SegmentWriter implements Closeable {
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  private static void writeHeader(Disk disk, String path, int segment, int previousEndOffset)
+      throws IOException {
+    try (DiskFile file = disk.openFile(path)) {
+      file.write(0, SegmentFormat.encodeHeader(segment, previousEndOffset));
+      file.sync();
+    }
   }
 
   private void encodeRecord(ByteBuffer target, long position, MessageLite payload)
