@@ -1,16 +1,20 @@
 package dev.anabranch.cluster.runtime;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.channel.ManualIoEventLoop;
 import java.time.Duration;
 import java.util.Queue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An event loop on its own thread. It parks while idle, and only the first submission after it has
- * parked pays for a wake-up.
+ * An event loop on its own thread, which also serves sockets. A cycle reads the sockets that are
+ * ready, runs timers and tasks, and then writes what they have sent, once per socket. It blocks
+ * while idle, and only the first submission after that pays for a wake-up.
  *
  * <p>No wake-up is lost: the loop sets {@code isParked} before its last check of the queue, and a
  * submitter reads {@code isParked} after it has added its task. Admission control at the sources of
@@ -19,8 +23,15 @@ import org.jspecify.annotations.Nullable;
 final class ThreadedEventLoop implements EventLoop {
   private static final int QUEUE_CHUNK_SIZE = 1024;
 
-  /** Bounds how long tasks can delay timers, and timers can delay tasks. */
+  /** Bounds how long tasks can delay timers and sockets, and timers can delay tasks. */
   private static final int MAX_BATCH_SIZE = 256;
+
+  private static final long MAX_WRITE_PHASE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** The timeouts of {@link ManualIoEventLoop#run(long, long)} that have a special meaning. */
+  private static final long NO_TIMEOUT = 0;
+
+  private static final long SKIP_SOCKET_TASKS = -1;
 
   private static final int TIMER_SLACK_DIVISOR = 32;
   private static final long MAX_TIMER_SLACK_NANOS = 1 << 23;
@@ -31,31 +42,44 @@ final class ThreadedEventLoop implements EventLoop {
   private final TimerHeap<Timer> timers = new TimerHeap<>();
   private final AtomicBoolean isParked = new AtomicBoolean();
   private final Thread thread;
+  private final ManualIoEventLoop socketLoop;
   private final CyclePacer pacer;
   private volatile boolean isStopped;
 
   /**
    * An exception that escapes a task ends the thread and goes to its uncaught-exception handler.
    */
-  ThreadedEventLoop(Thread.Builder threadBuilder, CyclePacer pacer) {
+  ThreadedEventLoop(ThreadFactory threadFactory, CyclePacer pacer) {
     this.pacer = pacer;
-    this.thread = threadBuilder.unstarted(this::runLoop);
+    this.thread = threadFactory.newThread(this::runLoop);
+    this.socketLoop =
+        new ManualIoEventLoop(thread, SystemSockets.createHandlerFactory()) {
+          @Override
+          protected boolean canBlock() {
+            return tasks.isEmpty() && !isStopped;
+          }
+        };
   }
 
   void start() {
     thread.start();
   }
 
-  /** Prevents further tasks from starting. */
+  /** Prevents further tasks from starting, and closes the sockets. */
   void stop() {
     isStopped = true;
-    LockSupport.unpark(thread);
+    socketLoop.wakeup();
   }
 
   void awaitTermination() {
     if (!isCurrent()) {
       Uninterruptibles.joinUninterruptibly(thread, STOP_TIMEOUT);
     }
+  }
+
+  /** Returns the view of this loop on which Netty registers sockets. */
+  io.netty.channel.EventLoop getSocketLoop() {
+    return socketLoop;
   }
 
   int getQueuedTaskCount() {
@@ -69,7 +93,7 @@ final class ThreadedEventLoop implements EventLoop {
     }
     tasks.add(task);
     if (isParked.get() && isParked.compareAndSet(true, false)) {
-      LockSupport.unpark(thread);
+      socketLoop.wakeup();
     }
   }
 
@@ -102,23 +126,32 @@ final class ThreadedEventLoop implements EventLoop {
   }
 
   private void runLoop() {
-    long cycleStartNanos = System.nanoTime();
     while (!isStopped) {
-      if (runDueTimers() + runTasks() == 0) {
-        LockSupport.parkNanos(pacer.finishCycle(cycleStartNanos, System.nanoTime()));
-        parkUntilNextEvent();
-        cycleStartNanos = System.nanoTime();
-      }
+      long cycleStartNanos = System.nanoTime();
+      readSockets(cycleStartNanos);
+      runDueTimers();
+      runTasks();
+      socketLoop.runNonBlockingTasks(MAX_WRITE_PHASE_NANOS);
+      LockSupport.parkNanos(pacer.finishCycle(cycleStartNanos, System.nanoTime()));
     }
+    closeSockets();
   }
 
-  private int runDueTimers() {
+  /** Blocks until a socket is ready, a task is submitted or a timer is due. */
+  private void readSockets(long nowNanos) {
+    Timer timer = timers.findFirst();
+    long timeoutNanos = timer == null ? NO_TIMEOUT : Math.max(1, timer.deadlineNanos - nowNanos);
+    isParked.set(true);
+    socketLoop.run(timeoutNanos, SKIP_SOCKET_TASKS);
+    isParked.set(false);
+  }
+
+  private void runDueTimers() {
     long nowNanos = System.nanoTime();
-    int timerCount = 0;
-    for (; timerCount < MAX_BATCH_SIZE && !isStopped; timerCount++) {
+    for (int timerCount = 0; timerCount < MAX_BATCH_SIZE && !isStopped; timerCount++) {
       Timer timer = timers.findFirst();
       if (timer == null || timer.deadlineNanos - nowNanos > 0) {
-        break;
+        return;
       }
       timers.remove(timer);
       Runnable task = timer.task;
@@ -127,32 +160,23 @@ final class ThreadedEventLoop implements EventLoop {
         task.run();
       }
     }
-    return timerCount;
   }
 
-  private int runTasks() {
-    int taskCount = 0;
-    for (; taskCount < MAX_BATCH_SIZE && !isStopped; taskCount++) {
+  private void runTasks() {
+    for (int taskCount = 0; taskCount < MAX_BATCH_SIZE && !isStopped; taskCount++) {
       Runnable task = tasks.poll();
       if (task == null) {
-        break;
+        return;
       }
       task.run();
     }
-    return taskCount;
   }
 
-  private void parkUntilNextEvent() {
-    isParked.set(true);
-    if (tasks.isEmpty() && !isStopped) {
-      Timer timer = timers.findFirst();
-      if (timer == null) {
-        LockSupport.park();
-      } else {
-        LockSupport.parkNanos(timer.deadlineNanos - System.nanoTime());
-      }
+  private void closeSockets() {
+    socketLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    while (!socketLoop.isTerminated()) {
+      socketLoop.runNow();
     }
-    isParked.set(false);
   }
 
   private final class Timer extends TimerHeap.Entry implements ScheduledTask {

@@ -5,6 +5,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -14,6 +17,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -39,8 +43,10 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   private final MeterRegistry meterRegistry;
   private final BiConsumer<String, Throwable> haltHandler;
   private final ThreadPoolExecutor backgroundPool;
-  private final EventLoop controlLoop;
-  private final List<EventLoop> dataLoops;
+  private final ThreadedEventLoop controlLoop;
+  private final List<ThreadedEventLoop> dataLoops;
+  private final List<EventLoop> dataLoopView;
+  private final Duration minLoopCycle;
 
   /**
    * The thread counts of a node.
@@ -69,13 +75,11 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
       Settings settings, MeterRegistry meterRegistry, BiConsumer<String, Throwable> haltHandler) {
     this.meterRegistry = meterRegistry;
     this.haltHandler = haltHandler;
+    this.minLoopCycle = settings.minLoopCycle();
     this.backgroundPool = createBackgroundPool(settings.backgroundThreadCount());
     this.controlLoop = startLoop("control", Duration.ZERO, Duration.ZERO);
-    this.dataLoops =
-        IntStream.range(0, settings.dataLoopCount())
-            .mapToObj(
-                index -> startLoop("data-" + index, settings.minLoopCycle(), LOADED_LOOP_CYCLE))
-            .toList();
+    this.dataLoops = startPacedLoops("data", settings.dataLoopCount());
+    this.dataLoopView = List.copyOf(dataLoops);
   }
 
   /** Starts the threads. {@code haltHandler} is called at most once, and must end the node. */
@@ -101,7 +105,23 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
 
   @Override
   public List<EventLoop> getDataLoops() {
-    return dataLoops;
+    return dataLoopView;
+  }
+
+  /** Returns the control loop as the loop of the sockets that it serves. */
+  public io.netty.channel.EventLoop getControlSocketLoop() {
+    return controlLoop.getSocketLoop();
+  }
+
+  /** Returns the data loops as the loops of the sockets that they serve. */
+  public List<io.netty.channel.EventLoop> getDataSocketLoops() {
+    return dataLoops.stream().map(ThreadedEventLoop::getSocketLoop).toList();
+  }
+
+  /** Starts loops that serve only sockets, and batch under load. They stop with this runtime. */
+  public EventLoopGroup startSocketLoops(String name, int loopCount) {
+
+    return new ThreadedLoopGroup(startPacedLoops(name, loopCount));
   }
 
   @Override
@@ -152,9 +172,20 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
     backgroundPool.shutdown();
   }
 
-  private EventLoop startLoop(String name, Duration minCycle, Duration loadedCycle) {
-    CyclePacer pacer = new CyclePacer(minCycle, loadedCycle, System.nanoTime());
-    ThreadedEventLoop loop = new ThreadedEventLoop(createThreadBuilder().name(name), pacer);
+  private List<ThreadedEventLoop> startPacedLoops(String name, int loopCount) {
+    return IntStream.range(0, loopCount)
+        .mapToObj(index -> startLoop(name + "-" + index, minLoopCycle, LOADED_LOOP_CYCLE))
+        .toList();
+  }
+
+  private ThreadedEventLoop startLoop(String name, Duration minCycle, Duration loadedCycle) {
+    CyclePacer pacer =
+        new CyclePacer(
+            minCycle,
+            loadedCycle,
+            ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
+            System.nanoTime());
+    ThreadedEventLoop loop = new ThreadedEventLoop(task -> createThread(name, task), pacer);
     Gauge.builder("anabranch.runtime.queued.tasks", loop::getQueuedTaskCount)
         .tag("executor", name)
         .register(meterRegistry);
@@ -164,6 +195,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   }
 
   private ThreadPoolExecutor createBackgroundPool(int threadCount) {
+    AtomicInteger threadIndex = new AtomicInteger();
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             threadCount,
@@ -171,7 +203,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
             IDLE_THREAD_TIMEOUT.toSeconds(),
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            createThreadBuilder().name("background-", 0).factory(),
+            task -> createThread("background-" + threadIndex.getAndIncrement(), task),
             new ThreadPoolExecutor.DiscardPolicy());
     pool.allowCoreThreadTimeOut(true);
     Gauge.builder("anabranch.runtime.queued.tasks", pool.getQueue()::size)
@@ -180,10 +212,12 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
     return pool;
   }
 
-  private Thread.Builder createThreadBuilder() {
-    return Thread.ofPlatform()
-        .daemon()
-        .uncaughtExceptionHandler(
-            (thread, cause) -> halt("uncaught exception in thread " + thread.getName(), cause));
+  /** Netty's buffer pools have per-thread caches only in threads of its own class. */
+  private Thread createThread(String name, Runnable task) {
+    Thread thread = new FastThreadLocalThread(task, name);
+    thread.setDaemon(true);
+    thread.setUncaughtExceptionHandler(
+        (_, cause) -> halt("uncaught exception in thread " + name, cause));
+    return thread;
   }
 }

@@ -13,8 +13,13 @@ public interface PeerNetwork extends AutoCloseable {
   /** Starts delivering frames to {@code receiver}, on any thread. */
   void start(Receiver receiver);
 
-  /** Queues {@code frame} without blocking. Returns false if it was dropped without being sent. */
-  boolean send(NodeId target, TrafficClass trafficClass, ByteString frame);
+  /**
+   * Queues {@code frame} without blocking. Returns false if it was dropped without being sent.
+   *
+   * @param stripeIndex the data loop that is expected to handle a {@link TrafficClass#DATA} frame.
+   *     It affects only the cost of delivery. A response uses the stripe of its request.
+   */
+  boolean send(NodeId target, TrafficClass trafficClass, int stripeIndex, ByteString frame);
 
   /** Records where {@code peer} listens, as {@code HOST:PORT}. A configured address prevails. */
   default void learnAddress(NodeId peer, String address) {}
@@ -24,7 +29,7 @@ public interface PeerNetwork extends AutoCloseable {
 
   /** Its methods must not block. */
   interface Receiver {
-    void receiveFrame(NodeId source, TrafficClass trafficClass, ByteString frame);
+    void receiveFrame(NodeId source, TrafficClass trafficClass, int stripeIndex, ByteString frame);
 
     /** Returns a frame that {@link #send} had queued, and of which no byte has left this node. */
     default void handleUndeliveredFrame(NodeId target, ByteString frame) {}

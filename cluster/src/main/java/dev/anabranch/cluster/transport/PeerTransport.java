@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import com.google.rpc.Code;
 import com.google.rpc.Status;
+import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.Envelope.Kind;
@@ -32,6 +33,7 @@ public final class PeerTransport implements Transport {
 
   private final NodeId localNode;
   private final PeerNetwork network;
+  private final List<EventLoop> dataLoops;
   private final PendingCalls pendingCalls;
   private final HandlerTable<RequestHandler<?>> requestHandlers = new HandlerTable<>();
   private final HandlerTable<MessageHandler<?>> messageHandlers = new HandlerTable<>();
@@ -42,6 +44,7 @@ public final class PeerTransport implements Transport {
   public PeerTransport(NodeId localNode, NodeRuntime runtime, PeerNetwork network) {
     this.localNode = localNode;
     this.network = network;
+    this.dataLoops = runtime.getDataLoops();
     this.pendingCalls = new PendingCalls(runtime);
     this.malformedFrames = runtime.getMeterRegistry().counter("anabranch.peer.frames.malformed");
     runtime
@@ -66,12 +69,26 @@ public final class PeerTransport implements Transport {
   @Override
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       NodeId target, PeerMethod<Q, R> method, Q request, Duration timeout) {
-    return callWithKey(target, method, 0, request, timeout);
+    return sendCall(target, method, 0, getCallerStripe(), request, timeout);
   }
 
-  /** Like {@link #call}, and passes {@code routingKey} to a {@link KeyedHandler}. */
+  /**
+   * Like {@link #call}, and passes {@code routingKey} to a {@link KeyedHandler}. The call arrives
+   * on the data loop whose index is {@code routingKey} modulo the loop count.
+   */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callWithKey(
       NodeId target, PeerMethod<Q, R> method, int routingKey, Q request, Duration timeout) {
+    int stripeIndex = Math.floorMod(routingKey, dataLoops.size());
+    return sendCall(target, method, routingKey, stripeIndex, request, timeout);
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> sendCall(
+      NodeId target,
+      PeerMethod<Q, R> method,
+      int routingKey,
+      int stripeIndex,
+      Q request,
+      Duration timeout) {
     if (target.equals(localNode)) {
       return callLocally(method, routingKey, request, timeout);
     }
@@ -82,7 +99,7 @@ public final class PeerTransport implements Transport {
     int handlerId = requestHandlers.getHandlerId(method.name());
     ByteString frame =
         Envelope.encodeFrame(Kind.REQUEST, handlerId, routingKey, call.id(), request);
-    if (!network.send(target, method.trafficClass(), frame)) {
+    if (!network.send(target, method.trafficClass(), stripeIndex, frame)) {
       failUndeliveredCall(call.id(), target);
     }
     return call.response();
@@ -106,7 +123,7 @@ public final class PeerTransport implements Transport {
     int handlerId = messageHandlers.getHandlerId(type.name());
     if (!target.equals(localNode)) {
       ByteString frame = Envelope.encodeFrame(Kind.MESSAGE, handlerId, 0, 0, message);
-      network.send(target, type.trafficClass(), frame);
+      network.send(target, type.trafficClass(), getCallerStripe(), frame);
       return;
     }
     MessageHandler<M> handler = (MessageHandler<M>) messageHandlers.findHandler(handlerId);
@@ -147,6 +164,16 @@ public final class PeerTransport implements Transport {
               }
             });
     return call.response();
+  }
+
+  /** Returns the index of the calling data loop, or 0 in any other thread. */
+  private int getCallerStripe() {
+    for (int index = 1; index < dataLoops.size(); index++) {
+      if (dataLoops.get(index).isCurrent()) {
+        return index;
+      }
+    }
+    return 0;
   }
 
   private void failUndeliveredCall(long callId, NodeId target) {
@@ -224,12 +251,13 @@ public final class PeerTransport implements Transport {
 
   private final class FrameReceiver implements PeerNetwork.Receiver {
     @Override
-    public void receiveFrame(NodeId source, TrafficClass trafficClass, ByteString frame) {
+    public void receiveFrame(
+        NodeId source, TrafficClass trafficClass, int stripeIndex, ByteString frame) {
       try {
         Envelope envelope = Envelope.decodeFrame(frame);
         switch (envelope.kind()) {
           case MESSAGE -> receiveMessage(source, envelope);
-          case REQUEST -> receiveRequest(source, trafficClass, envelope);
+          case REQUEST -> receiveRequest(source, trafficClass, stripeIndex, envelope);
           case RESPONSE, FAILURE -> receiveResponse(source, envelope);
         }
       } catch (InvalidProtocolBufferException e) {
@@ -264,7 +292,8 @@ public final class PeerTransport implements Transport {
       }
     }
 
-    private void receiveRequest(NodeId source, TrafficClass trafficClass, Envelope envelope) {
+    private void receiveRequest(
+        NodeId source, TrafficClass trafficClass, int stripeIndex, Envelope envelope) {
       long callId = envelope.callId();
       RequestHandler<?> handler = requestHandlers.findHandler(envelope.handlerId());
       CompletableFuture<? extends MessageLite> result =
@@ -277,6 +306,7 @@ public final class PeerTransport implements Transport {
               network.send(
                   source,
                   trafficClass,
+                  stripeIndex,
                   failure == null
                       ? encodeResponse(callId, response)
                       : encodeFailure(callId, convertHandlerFailure(failure))));

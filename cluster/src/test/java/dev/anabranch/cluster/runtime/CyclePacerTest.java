@@ -8,8 +8,10 @@ import org.junit.jupiter.api.Test;
 class CyclePacerTest {
   private static final long MILLISECOND = 1_000_000;
 
-  private final CyclePacer pacer = new CyclePacer(Duration.ZERO, Duration.ofMillis(1), 0);
   private long nowNanos;
+  private long cpuNanos;
+  private final CyclePacer pacer =
+      new CyclePacer(Duration.ZERO, Duration.ofMillis(1), () -> cpuNanos, 0);
 
   @Test
   void lightlyLoadedLoopDoesNotSleep() {
@@ -31,6 +33,7 @@ class CyclePacerTest {
   private long runForOneSecond(double utilization) {
     long sleepNanos = 0;
     for (int cycle = 0; cycle < 1000; cycle++) {
+      cpuNanos += (long) (utilization * MILLISECOND);
       sleepNanos = pacer.finishCycle(nowNanos, nowNanos + (long) (utilization * MILLISECOND));
       nowNanos += MILLISECOND;
     }

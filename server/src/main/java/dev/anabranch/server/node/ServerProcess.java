@@ -82,8 +82,8 @@ public final class ServerProcess implements Closeable {
     network =
         new TcpPeerNetwork(
             createTcpOptions(config, security),
-            getThreadCount(config.resources().networkThreads(), 4, 4),
-            registry);
+            runtime,
+            getThreadCount(config.resources().networkThreads(), 8, 4));
     resources.register(network::close);
 
     node =
@@ -186,6 +186,7 @@ public final class ServerProcess implements Closeable {
     try {
       return GrpcListener.start(
           config.listen().client().resolveHost(),
+          runtime.startSocketLoops("grpc", getThreadCount(0, 3, 8)),
           security.createGrpcContext(),
           node.getApi(),
           runtime.getClock(),

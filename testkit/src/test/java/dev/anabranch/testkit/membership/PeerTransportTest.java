@@ -104,7 +104,7 @@ final class PeerTransportTest {
     for (int index = 0; index < 5_000; index++) {
       byte[] frame = Arrays.copyOf(validFrame, 1 + random.nextInt(validFrame.length + 4));
       frame[random.nextInt(frame.length)] = (byte) random.nextInt(random.nextBoolean() ? 4 : 256);
-      caller.getNetwork().send(SERVER, TrafficClass.DATA, ByteString.copyFrom(frame));
+      caller.getNetwork().send(SERVER, TrafficClass.DATA, 0, ByteString.copyFrom(frame));
     }
     scheduler.runFor(TIMEOUT);
 
@@ -122,7 +122,7 @@ final class PeerTransportTest {
             new PeerNetwork.Receiver() {
               @Override
               public void receiveFrame(
-                  NodeId source, TrafficClass trafficClass, ByteString received) {
+                  NodeId source, TrafficClass trafficClass, int stripeIndex, ByteString received) {
                 frame.complete(received);
               }
 

@@ -3,6 +3,7 @@ package dev.anabranch.testkit.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.runtime.ThreadedRuntime;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerNetwork;
 import dev.anabranch.cluster.transport.TrafficClass;
@@ -118,11 +119,17 @@ final class PeerAccessIT {
             1,
             tls);
     CompletableFuture<Boolean> answered = new CompletableFuture<>();
-    try (TcpPeerNetwork network = new TcpPeerNetwork(options, 1, new SimpleMeterRegistry())) {
+    try (ThreadedRuntime runtime =
+            ThreadedRuntime.start(
+                ThreadedRuntime.Settings.forDataLoops(1),
+                new SimpleMeterRegistry(),
+                (_, cause) -> answered.completeExceptionally(cause));
+        TcpPeerNetwork network = new TcpPeerNetwork(options, runtime, 1)) {
       network.start(
           new PeerNetwork.Receiver() {
             @Override
-            public void receiveFrame(NodeId source, TrafficClass trafficClass, ByteString frame) {
+            public void receiveFrame(
+                NodeId source, TrafficClass trafficClass, int stripeIndex, ByteString frame) {
               answered.complete(true);
             }
 
@@ -131,7 +138,7 @@ final class PeerAccessIT {
               answered.complete(false);
             }
           });
-      network.send(SecureSite.NODE, TrafficClass.BULK, REQUEST_FRAME);
+      network.send(SecureSite.NODE, TrafficClass.BULK, 0, REQUEST_FRAME);
       return answered.orTimeout(1, TimeUnit.MINUTES).join();
     }
   }

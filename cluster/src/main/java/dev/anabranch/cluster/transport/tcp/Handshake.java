@@ -27,19 +27,22 @@ final class Handshake {
 
   private final TcpOptions options;
 
+  /** The unauthenticated opening of a connection. {@code stripeIndex} only selects a loop. */
+  record Preamble(TrafficClass trafficClass, int stripeIndex) {}
+
   Handshake(TcpOptions options) {
     this.options = options;
   }
 
-  static ByteBuf encodePreamble(TrafficClass trafficClass) {
+  static ByteBuf encodePreamble(TrafficClass trafficClass, int stripeIndex) {
     return Unpooled.buffer(PREAMBLE_BYTES)
         .writeInt(MAGIC)
         .writeShort(FORMAT_VERSION)
         .writeByte(TRAFFIC_CLASSES.indexOf(trafficClass))
-        .writeByte(0);
+        .writeByte(stripeIndex);
   }
 
-  static TrafficClass decodePreamble(ByteBuf preamble) throws RefusedPeerException {
+  static Preamble decodePreamble(ByteBuf preamble) throws RefusedPeerException {
     if (preamble.readInt() != MAGIC) {
       throw new RefusedPeerException("it is not an Anabranch node; this is the peer port");
     }
@@ -50,11 +53,10 @@ final class Handshake {
               .formatted(version, FORMAT_VERSION));
     }
     int classIndex = preamble.readUnsignedByte();
-    preamble.skipBytes(1);
     if (classIndex >= TRAFFIC_CLASSES.size()) {
       throw new RefusedPeerException("it uses the unknown traffic class " + classIndex);
     }
-    return TRAFFIC_CLASSES.get(classIndex);
+    return new Preamble(TRAFFIC_CLASSES.get(classIndex), preamble.readUnsignedByte());
   }
 
   static NodeId getSource(PeerHello hello) {

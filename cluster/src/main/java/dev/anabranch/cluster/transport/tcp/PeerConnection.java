@@ -86,7 +86,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         if (frame != null && !established) {
           receiveHello(PeerHello.parseFrom(frame), context.channel());
         } else if (frame != null && !frame.isEmpty()) {
-          network.deliverFrame(requireNonNull(link).getPeer(), trafficClass, frame);
+          network.deliverFrame(requireNonNull(link), frame);
         }
       }
       scheduleTick();

@@ -40,6 +40,10 @@ final class PeerLink {
     return trafficClass;
   }
 
+  int getStripeIndex() {
+    return stripeIndex;
+  }
+
   PeerHello createHello() {
     return network.getHandshake().createHello(peer, stripeIndex);
   }

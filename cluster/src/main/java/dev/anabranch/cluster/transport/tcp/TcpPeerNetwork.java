@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.runtime.SystemSockets;
+import dev.anabranch.cluster.runtime.ThreadedRuntime;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerNetwork;
 import dev.anabranch.cluster.transport.TrafficClass;
@@ -19,11 +21,14 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutException;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -32,8 +37,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -42,18 +47,22 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The production {@link PeerNetwork}. Connections open on first use. Frames of one traffic class
- * stay in order while their connection lasts, except that replication frames take turns on several
- * connections.
+ * and stripe stay in order while their connection lasts. Only data frames use the sender's stripe;
+ * replication frames take turns on several connections, and the other classes have one.
  */
 public final class TcpPeerNetwork implements PeerNetwork {
   private static final Logger LOG = LoggerFactory.getLogger(TcpPeerNetwork.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+  private static final int CLOSE_TIMEOUT_MILLIS = 1_000;
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(256 << 10, 1 << 20);
 
   private final TcpOptions options;
   private final Handshake handshake;
-  private final EventLoopGroup loops;
+  private final PeerLoops loops;
+  private final Executor handshakeExecutor;
+  private final ChannelGroup channels =
+      new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
   private final Map<NodeId, String> learnedAddresses = new ConcurrentHashMap<>();
   private final Map<LinkKey, PeerLink> links = new ConcurrentHashMap<>();
   private final Map<NodeId, AtomicInteger> replicationFrameCounts = new ConcurrentHashMap<>();
@@ -61,20 +70,26 @@ public final class TcpPeerNetwork implements PeerNetwork {
   private final RateLimiter warningLimiter = RateLimiter.create(1);
   private final Channel serverChannel;
   private volatile @Nullable Receiver receiver;
+  private volatile boolean isClosed;
 
-  /** Binds the listen address. Connections are accepted from {@link #start} on. */
-  public TcpPeerNetwork(TcpOptions options, int threadCount, MeterRegistry registry)
+  /**
+   * Binds the listen address. Connections are accepted from {@link #start} on.
+   *
+   * @param transferThreadCount the threads for replication and state transfers
+   */
+  public TcpPeerNetwork(TcpOptions options, ThreadedRuntime runtime, int transferThreadCount)
       throws IOException {
     this.options = options;
     this.handshake = new Handshake(options);
-    this.loops = NettyTransports.createEventLoopGroup("peer-network", threadCount);
+    this.loops = new PeerLoops(runtime, transferThreadCount);
+    this.handshakeExecutor = runtime.getBackgroundExecutor();
     for (TrafficClass trafficClass : TrafficClass.values()) {
-      meters.put(trafficClass, TrafficMeters.registerMeters(registry, trafficClass));
+      meters.put(
+          trafficClass, TrafficMeters.registerMeters(runtime.getMeterRegistry(), trafficClass));
     }
     ChannelFuture binding =
         createServerBootstrap().bind(options.listenAddress()).awaitUninterruptibly();
     if (!binding.isSuccess()) {
-      close();
       throw new IOException(
           "cannot listen for peers on "
               + options.listenAddress()
@@ -83,6 +98,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
           binding.cause());
     }
     this.serverChannel = binding.channel();
+    channels.add(serverChannel);
   }
 
   public InetSocketAddress getListenAddress() {
@@ -96,14 +112,16 @@ public final class TcpPeerNetwork implements PeerNetwork {
   }
 
   @Override
-  public boolean send(NodeId target, TrafficClass trafficClass, ByteString frame) {
+  public boolean send(NodeId target, TrafficClass trafficClass, int stripeIndex, ByteString frame) {
     checkArgument(
         !frame.isEmpty() && frame.size() <= MAX_FRAME_BYTES,
         "frame size %s is out of range",
         frame.size());
     try {
       if (receiver != null
-          && getLink(target, trafficClass, selectStripe(target, trafficClass)).sendFrame(frame)) {
+          && !isClosed
+          && getLink(target, trafficClass, selectStripe(target, trafficClass, stripeIndex))
+              .sendFrame(frame)) {
         return true;
       }
     } catch (RejectedExecutionException e) {
@@ -120,7 +138,8 @@ public final class TcpPeerNetwork implements PeerNetwork {
 
   @Override
   public void close() {
-    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    isClosed = true;
+    channels.close().awaitUninterruptibly(CLOSE_TIMEOUT_MILLIS);
   }
 
   Handshake getHandshake() {
@@ -139,9 +158,19 @@ public final class TcpPeerNetwork implements PeerNetwork {
         : links.computeIfAbsent(key, _ -> new PeerLink(peer, trafficClass, stripeIndex, this));
   }
 
-  void deliverFrame(NodeId source, TrafficClass trafficClass, ByteString frame) {
+  EventLoop selectLoop(TrafficClass trafficClass, int stripeIndex) {
+    return loops.selectLoop(trafficClass, stripeIndex);
+  }
+
+  /** The signatures of a handshake take milliseconds, so they are computed off the loop. */
+  SslHandler createTlsHandler(SslContext context, Channel channel) {
+    return context.newHandler(channel.alloc(), handshakeExecutor);
+  }
+
+  void deliverFrame(PeerLink link, ByteString frame) {
+    TrafficClass trafficClass = link.getTrafficClass();
     getMeters(trafficClass).receivedBytes().increment(Integer.BYTES + frame.size());
-    getReceiver().receiveFrame(source, trafficClass, frame);
+    getReceiver().receiveFrame(link.getPeer(), trafficClass, link.getStripeIndex(), frame);
   }
 
   void countSentBytes(TrafficClass trafficClass, int byteCount) {
@@ -155,7 +184,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
     if (address == null) {
       return null;
     }
-    EventLoop loop = loops.next();
+    EventLoop loop = selectLoop(link.getTrafficClass(), link.getStripeIndex());
     PeerConnection connection = new PeerConnection(loop, link.getTrafficClass(), this, link);
     // Name resolution blocks, so it runs neither on the sender's loop nor on Netty's.
     Thread.startVirtualThread(
@@ -180,19 +209,22 @@ public final class TcpPeerNetwork implements PeerNetwork {
       if (warningLimiter.tryAcquire()) {
         LOG.warn("Connection with {} refused: {}", peer, cause.getMessage());
       }
-    } else if (cause instanceof IOException
-        || cause instanceof ReadTimeoutException
-        || loops.isShuttingDown()) {
+    } else if (cause instanceof IOException || cause instanceof ReadTimeoutException || isClosed) {
       LOG.debug("Connection with {} ended: {}", peer, cause.toString());
     } else {
       LOG.error("Connection with {} failed", peer, cause);
     }
   }
 
-  private int selectStripe(NodeId target, TrafficClass trafficClass) {
-    if (trafficClass != TrafficClass.REPLICATION) {
-      return 0;
-    }
+  private int selectStripe(NodeId target, TrafficClass trafficClass, int requestedIndex) {
+    return switch (trafficClass) {
+      case CONTROL, BULK -> 0;
+      case DATA -> requestedIndex % Handshake.MAX_STRIPES;
+      case REPLICATION -> selectReplicationStripe(target);
+    };
+  }
+
+  private int selectReplicationStripe(NodeId target) {
     int frameIndex =
         replicationFrameCounts.computeIfAbsent(target, _ -> new AtomicInteger()).getAndIncrement();
     return Math.floorMod(frameIndex, options.replicationConnections());
@@ -209,17 +241,18 @@ public final class TcpPeerNetwork implements PeerNetwork {
       return;
     }
     Channel channel = attempt.channel();
-    channel.write(Handshake.encodePreamble(link.getTrafficClass()));
+    channel.write(Handshake.encodePreamble(link.getTrafficClass(), link.getStripeIndex()));
     if (options.tls() != null) {
-      channel.pipeline().addLast(options.tls().clientContext().newHandler(channel.alloc()));
+      channel.pipeline().addLast(createTlsHandler(options.tls().clientContext(), channel));
     }
     channel.pipeline().addLast(connection);
+    channels.add(channel);
   }
 
   private Bootstrap createBootstrap(EventLoop loop) {
     return new Bootstrap()
         .group(loop)
-        .channel(NettyTransports.getChannelClass())
+        .channel(SystemSockets.getChannelClass())
         .disableResolver()
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .option(ChannelOption.TCP_NODELAY, true)
@@ -231,8 +264,8 @@ public final class TcpPeerNetwork implements PeerNetwork {
   private ServerBootstrap createServerBootstrap() {
     SslContext tlsContext = options.tls() == null ? null : options.tls().serverContext();
     return new ServerBootstrap()
-        .group(loops)
-        .channel(NettyTransports.getServerChannelClass())
+        .group(loops.getAcceptLoops())
+        .channel(SystemSockets.getServerChannelClass())
         .option(ChannelOption.SO_REUSEADDR, true)
         .option(ChannelOption.AUTO_READ, false)
         .childOption(ChannelOption.TCP_NODELAY, true)
@@ -243,6 +276,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
               @Override
               protected void initChannel(Channel channel) {
                 channel.pipeline().addLast(new PreambleDecoder(TcpPeerNetwork.this, tlsContext));
+                channels.add(channel);
               }
             });
   }

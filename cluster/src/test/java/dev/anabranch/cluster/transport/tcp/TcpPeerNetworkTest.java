@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.runtime.ThreadedRuntime;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerNetwork;
 import dev.anabranch.cluster.transport.TrafficClass;
@@ -24,6 +25,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,6 +38,11 @@ final class TcpPeerNetworkTest {
   private static final ByteString FRAME = ByteString.copyFromUtf8("frame");
 
   private final List<TcpPeerNetwork> networks = new ArrayList<>();
+
+  @AutoClose
+  private final ThreadedRuntime runtime =
+      ThreadedRuntime.start(
+          ThreadedRuntime.Settings.forDataLoops(2), new SimpleMeterRegistry(), (_, _) -> {});
 
   @AfterEach
   void closeNetworks() {
@@ -53,7 +60,7 @@ final class TcpPeerNetworkTest {
       byte[] bytes = new byte[index == 1_000 ? 20 << 20 : 1 + random.nextInt(3_000)];
       random.nextBytes(bytes);
       frames.add(ByteString.copyFrom(bytes));
-      assertThat(first.network.send(SECOND, TrafficClass.DATA, frames.getLast())).isTrue();
+      assertThat(first.network.send(SECOND, TrafficClass.DATA, 0, frames.getLast())).isTrue();
     }
 
     for (ByteString frame : frames) {
@@ -66,16 +73,35 @@ final class TcpPeerNetworkTest {
     Endpoint first = startEndpoint(FIRST, "marlow", 8, 0);
     Endpoint second = startEndpoint(SECOND, "marlow", 8, 0);
     first.learnAddressOf(SECOND, second);
-    assertThat(second.network.send(FIRST, TrafficClass.REPLICATION, FRAME)).isFalse();
+    assertThat(second.network.send(FIRST, TrafficClass.REPLICATION, 0, FRAME)).isFalse();
 
     for (int index = 0; index < 4; index++) {
-      first.network.send(SECOND, TrafficClass.REPLICATION, FRAME);
+      first.network.send(SECOND, TrafficClass.REPLICATION, 0, FRAME);
       takeEvent(second.receivedFrames);
     }
     for (int index = 0; index < 4; index++) {
-      assertThat(second.network.send(FIRST, TrafficClass.REPLICATION, FRAME)).isTrue();
+      assertThat(second.network.send(FIRST, TrafficClass.REPLICATION, 0, FRAME)).isTrue();
       assertThat(takeEvent(first.receivedFrames)).isEqualTo(FRAME);
     }
+  }
+
+  @Test
+  void deliversFramesOnTheLoopOfTheirClassAndStripe() throws Exception {
+    Endpoint first = startEndpoint(FIRST, "marlow", 8, 0);
+    Endpoint second = startEndpoint(SECOND, "marlow", 8, 0);
+    first.learnAddressOf(SECOND, second);
+
+    first.network.send(SECOND, TrafficClass.CONTROL, 1, FRAME);
+    assertThat(takeEvent(second.deliveries)).isEqualTo("stripe 0 on control");
+    first.network.send(SECOND, TrafficClass.BULK, 1, FRAME);
+    assertThat(takeEvent(second.deliveries)).isEqualTo("stripe 0 on peer-network-0");
+    first.network.send(SECOND, TrafficClass.DATA, 0, FRAME);
+    assertThat(takeEvent(second.deliveries)).isEqualTo("stripe 0 on data-0");
+    // The sender has more loops than the receiver, and the receiver does not know its address.
+    first.network.send(SECOND, TrafficClass.DATA, 5, FRAME);
+    assertThat(takeEvent(second.deliveries)).isEqualTo("stripe 5 on data-1");
+    second.network.send(FIRST, TrafficClass.DATA, 5, FRAME);
+    assertThat(takeEvent(first.deliveries)).isEqualTo("stripe 5 on data-1");
   }
 
   @ParameterizedTest
@@ -86,7 +112,7 @@ final class TcpPeerNetworkTest {
     Endpoint other = startEndpoint(new NodeId("west", name), deployment, partitionCount, 0);
     first.learnAddressOf(SECOND, other);
 
-    first.network.send(SECOND, TrafficClass.CONTROL, FRAME);
+    first.network.send(SECOND, TrafficClass.CONTROL, 0, FRAME);
 
     assertThat(takeEvent(first.undeliveredFrames)).isEqualTo(FRAME);
     assertThat(takeEvent(first.disconnectedPeers)).isEqualTo(SECOND);
@@ -118,13 +144,13 @@ final class TcpPeerNetworkTest {
     Endpoint second = startEndpoint(SECOND, "marlow", 8, 0);
     int port = second.network.getListenAddress().getPort();
     first.learnAddressOf(SECOND, second);
-    first.network.send(SECOND, TrafficClass.DATA, FRAME);
+    first.network.send(SECOND, TrafficClass.DATA, 0, FRAME);
     takeEvent(second.receivedFrames);
 
     second.network.close();
     assertThat(takeEvent(first.disconnectedPeers)).isEqualTo(SECOND);
     Endpoint restarted = startEndpoint(SECOND, "marlow", 8, port);
-    first.network.send(SECOND, TrafficClass.DATA, FRAME);
+    first.network.send(SECOND, TrafficClass.DATA, 0, FRAME);
 
     assertThat(takeEvent(restarted.receivedFrames)).isEqualTo(FRAME);
   }
@@ -134,7 +160,7 @@ final class TcpPeerNetworkTest {
     Endpoint first = startEndpoint(FIRST, "marlow", 8, 0);
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       first.network.learnAddress(SECOND, "127.0.0.1:" + server.getLocalPort());
-      first.network.send(SECOND, TrafficClass.BULK, FRAME);
+      first.network.send(SECOND, TrafficClass.BULK, 0, FRAME);
       try (Socket socket = server.accept()) {
         byte[] hello =
             new Handshake(createOptions(SECOND, "marlow", 8, 0))
@@ -147,7 +173,7 @@ final class TcpPeerNetworkTest {
 
         assertThat(
                 IntStream.range(0, 200)
-                    .filter(_ -> first.network.send(SECOND, TrafficClass.BULK, megabyte))
+                    .filter(_ -> first.network.send(SECOND, TrafficClass.BULK, 0, megabyte))
                     .count())
             .isLessThan(100);
         assertThat(takeEvent(first.disconnectedPeers)).isEqualTo(SECOND);
@@ -176,10 +202,7 @@ final class TcpPeerNetworkTest {
       throws IOException {
     Endpoint endpoint =
         new Endpoint(
-            new TcpPeerNetwork(
-                createOptions(node, deployment, partitionCount, port),
-                1,
-                new SimpleMeterRegistry()));
+            new TcpPeerNetwork(createOptions(node, deployment, partitionCount, port), runtime, 1));
     networks.add(endpoint.network);
     endpoint.network.start(endpoint);
     return endpoint;
@@ -189,6 +212,7 @@ final class TcpPeerNetworkTest {
     private final TcpPeerNetwork network;
     private final BlockingQueue<ByteString> receivedFrames = new LinkedBlockingQueue<>();
     private final BlockingQueue<ByteString> undeliveredFrames = new LinkedBlockingQueue<>();
+    private final BlockingQueue<String> deliveries = new LinkedBlockingQueue<>();
     private final BlockingQueue<NodeId> disconnectedPeers = new LinkedBlockingQueue<>();
 
     Endpoint(TcpPeerNetwork network) {
@@ -200,8 +224,10 @@ final class TcpPeerNetworkTest {
     }
 
     @Override
-    public void receiveFrame(NodeId source, TrafficClass trafficClass, ByteString frame) {
+    public void receiveFrame(
+        NodeId source, TrafficClass trafficClass, int stripeIndex, ByteString frame) {
       receivedFrames.add(frame);
+      deliveries.add("stripe " + stripeIndex + " on " + Thread.currentThread().getName());
     }
 
     @Override

@@ -7,7 +7,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.runtime.SystemSockets;
 import dev.anabranch.server.frontend.ApiDispatcher;
+import io.grpc.DecompressorRegistry;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerMethodDefinition;
@@ -19,15 +21,8 @@ import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionService;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.ResourceLeakDetector;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.io.IOException;
@@ -42,19 +37,17 @@ public final class GrpcListener implements AutoCloseable {
   private static final int MAX_FRAME_BYTES = 8 * RequestFrame.MAX_REQUEST_BYTES;
 
   private static final int MAX_CALLS_PER_CONNECTION = 10_000;
-  private static final int PROCESSORS_PER_THREAD = 3;
-  private static final int MAX_THREAD_COUNT = 8;
   private static final long SHUTDOWN_TIMEOUT_MILLIS = 2_000;
   private static final String LEAK_DETECTION_PROPERTY = "io.netty.leakDetection.level";
 
   private final HealthStatusManager health = new HealthStatusManager();
   private final List<ServiceDescriptor> services = new ArrayList<>();
   private final OpenCalls openCalls = new OpenCalls();
-  private final EventLoopGroup eventLoops;
   private final Server server;
 
   private GrpcListener(
       InetSocketAddress address,
+      EventLoopGroup eventLoops,
       @Nullable SslContext sslContext,
       ApiDispatcher dispatcher,
       NodeClock clock,
@@ -62,8 +55,7 @@ public final class GrpcListener implements AutoCloseable {
     services.add(WorkflowServiceGrpc.getServiceDescriptor());
     services.add(OperatorServiceGrpc.getServiceDescriptor());
     services.addAll(extraServices);
-    eventLoops = createEventLoops();
-    NettyServerBuilder builder = createBuilder(address).sslContext(sslContext);
+    NettyServerBuilder builder = createBuilder(address, eventLoops).sslContext(sslContext);
     for (ServiceDescriptor service : services) {
       builder.addService(bindService(service, dispatcher, clock));
     }
@@ -74,11 +66,13 @@ public final class GrpcListener implements AutoCloseable {
   /**
    * Binds {@code address}. Health checks report {@code NOT_SERVING} until {@link #setServing}.
    *
+   * @param eventLoops the loops that serve the connections. They must outlive the listener.
    * @param sslContext a server context that negotiates HTTP/2, or null for plaintext
    * @param extraServices services to serve besides Temporal's workflow and operator services
    */
   public static GrpcListener start(
       InetSocketAddress address,
+      EventLoopGroup eventLoops,
       @Nullable SslContext sslContext,
       ApiDispatcher dispatcher,
       NodeClock clock,
@@ -88,7 +82,8 @@ public final class GrpcListener implements AutoCloseable {
       // Sampling buffers for leaks costs 1% of a node's CPU. Set the property to debug a leak.
       ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     }
-    GrpcListener listener = new GrpcListener(address, sslContext, dispatcher, clock, extraServices);
+    GrpcListener listener =
+        new GrpcListener(address, eventLoops, sslContext, dispatcher, clock, extraServices);
     try {
       listener.server.start();
     } catch (IOException failure) {
@@ -127,24 +122,17 @@ public final class GrpcListener implements AutoCloseable {
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
     }
-    eventLoops.shutdownGracefully(0, SHUTDOWN_TIMEOUT_MILLIS, MILLISECONDS);
   }
 
-  private static EventLoopGroup createEventLoops() {
-    int processorCount = Runtime.getRuntime().availableProcessors();
-    return new MultiThreadIoEventLoopGroup(
-        Math.clamp(processorCount / PROCESSORS_PER_THREAD, 1, MAX_THREAD_COUNT),
-        new DefaultThreadFactory("grpc", /* daemon= */ true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-  }
-
-  private NettyServerBuilder createBuilder(InetSocketAddress address) {
+  private NettyServerBuilder createBuilder(InetSocketAddress address, EventLoopGroup eventLoops) {
     return NettyServerBuilder.forAddress(address)
         .bossEventLoopGroup(eventLoops)
         .workerEventLoopGroup(eventLoops)
-        .channelType(
-            Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .channelType(SystemSockets.getServerChannelClass())
         .directExecutor()
+        .decompressorRegistry(
+            DecompressorRegistry.getDefaultInstance()
+                .with(new GzipDecompressor(), /* advertised= */ true))
         .addTransportFilter(BufferBudget.createTransportFilter())
         .addStreamTracerFactory(RequestMeter.FACTORY)
         .maxInboundMessageSize(MAX_FRAME_BYTES)

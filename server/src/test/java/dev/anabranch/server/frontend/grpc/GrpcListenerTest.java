@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.ThreadedRuntime;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.ClientMessages;
 import dev.anabranch.server.frontend.ApiDispatcher;
@@ -43,6 +44,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -58,10 +60,22 @@ class GrpcListenerTest {
   private ManagedChannel channel;
   private WorkflowServiceGrpc.WorkflowServiceBlockingStub stub;
 
+  @AutoClose
+  private final ThreadedRuntime runtime =
+      ThreadedRuntime.start(
+          ThreadedRuntime.Settings.forDataLoops(1), new SimpleMeterRegistry(), (_, _) -> {});
+
   @BeforeEach
   void startListener() throws IOException {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    listener = GrpcListener.start(address, null, dispatcher, new ManualClock(), List.of());
+    listener =
+        GrpcListener.start(
+            address,
+            runtime.startSocketLoops("grpc", 2),
+            null,
+            dispatcher,
+            new ManualClock(),
+            List.of());
     channel =
         ManagedChannelBuilder.forAddress(address.getHostString(), listener.getPort())
             .usePlaintext()

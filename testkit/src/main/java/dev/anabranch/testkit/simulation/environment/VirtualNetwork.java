@@ -277,7 +277,8 @@ public final class VirtualNetwork {
     }
 
     @Override
-    public boolean send(NodeId target, TrafficClass trafficClass, ByteString frame) {
+    public boolean send(
+        NodeId target, TrafficClass trafficClass, int stripeIndex, ByteString frame) {
       if (process.isAlive()) {
         frameCount++;
         scheduler.addToTrace(frame.size());
@@ -295,7 +296,8 @@ public final class VirtualNetwork {
     }
 
     void receiveFrame(Route route, ByteString content) {
-      notifyReceiver(target -> target.receiveFrame(route.source(), route.trafficClass(), content));
+      notifyReceiver(
+          target -> target.receiveFrame(route.source(), route.trafficClass(), 0, content));
     }
 
     void notifyReceiver(Consumer<Receiver> notification) {

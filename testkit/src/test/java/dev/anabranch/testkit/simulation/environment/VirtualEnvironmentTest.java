@@ -121,10 +121,10 @@ final class VirtualEnvironmentTest {
     PeerNetwork west = startEndpoint(WEST);
     NetworkFault hold = environment.getNetwork().holdFrames(Route.matchReplication());
     environment.getNetwork().cutRoutes(Route.matchOneWay(WEST, EAST));
-    east.send(WEST, TrafficClass.BULK, ByteString.copyFromUtf8("first"));
-    east.send(WEST, TrafficClass.BULK, ByteString.copyFromUtf8("second"));
-    east.send(WEST, TrafficClass.CONTROL, ByteString.copyFromUtf8("lease"));
-    west.send(EAST, TrafficClass.CONTROL, ByteString.copyFromUtf8("dropped"));
+    east.send(WEST, TrafficClass.BULK, 0, ByteString.copyFromUtf8("first"));
+    east.send(WEST, TrafficClass.BULK, 0, ByteString.copyFromUtf8("second"));
+    east.send(WEST, TrafficClass.CONTROL, 0, ByteString.copyFromUtf8("lease"));
+    west.send(EAST, TrafficClass.CONTROL, 0, ByteString.copyFromUtf8("dropped"));
     scheduler.runFor(SECOND);
     hold.heal();
     scheduler.runFor(SECOND);
@@ -136,7 +136,7 @@ final class VirtualEnvironmentTest {
     PeerNetwork west = startEndpoint(WEST);
     startEndpoint(EAST);
     machine.cutPower();
-    west.send(EAST, TrafficClass.DATA, ByteString.EMPTY);
+    west.send(EAST, TrafficClass.DATA, 0, ByteString.EMPTY);
     scheduler.runFor(SECOND);
     assertThat(events).isEmpty();
     startEndpoint(EAST);
@@ -150,7 +150,8 @@ final class VirtualEnvironmentTest {
     endpoint.start(
         new PeerNetwork.Receiver() {
           @Override
-          public void receiveFrame(NodeId source, TrafficClass trafficClass, ByteString frame) {
+          public void receiveFrame(
+              NodeId source, TrafficClass trafficClass, int stripeIndex, ByteString frame) {
             events.add(frame.toStringUtf8());
           }
 

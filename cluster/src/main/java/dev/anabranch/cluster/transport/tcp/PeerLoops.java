@@ -1,0 +1,37 @@
+package dev.anabranch.cluster.transport.tcp;
+
+import dev.anabranch.cluster.runtime.ThreadedRuntime;
+import dev.anabranch.cluster.transport.TrafficClass;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.util.List;
+
+/**
+ * Assigns each connection to the loop that produces and consumes its frames, so that no frame needs
+ * a wake-up of a second thread. Large transfers have threads of their own, where they delay neither
+ * leases nor commits. See journal/peer-transport.md.
+ */
+final class PeerLoops {
+  private final EventLoop controlLoop;
+  private final List<EventLoop> dataLoops;
+  private final EventLoopGroup transferLoops;
+
+  PeerLoops(ThreadedRuntime runtime, int transferThreadCount) {
+    controlLoop = runtime.getControlSocketLoop();
+    dataLoops = runtime.getDataSocketLoops();
+    transferLoops = runtime.startSocketLoops("peer-network", transferThreadCount);
+  }
+
+  /** Returns the loops that accept connections and read their preambles. */
+  EventLoopGroup getAcceptLoops() {
+    return transferLoops;
+  }
+
+  EventLoop selectLoop(TrafficClass trafficClass, int stripeIndex) {
+    return switch (trafficClass) {
+      case CONTROL -> controlLoop;
+      case DATA -> dataLoops.get(stripeIndex % dataLoops.size());
+      case REPLICATION, BULK -> transferLoops.next();
+    };
+  }
+}

@@ -1,0 +1,90 @@
+package dev.anabranch.server.frontend.grpc;
+
+import io.grpc.Decompressor;
+import io.grpc.KnownLength;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.zip.CRC32;
+import java.util.zip.DataFormatException;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.Inflater;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decompresses requests, which SDKs gzip by default. Creating a {@link GZIPInputStream} costs more
+ * than inflating a small request, so the usual form, one small member without optional fields, uses
+ * the thread's own inflater. Every other input, an invalid one included, goes to the JDK's stream.
+ */
+final class GzipDecompressor implements Decompressor {
+  /** The magic number, the method "deflate", and no flags. */
+  private static final byte[] PLAIN_HEADER_PREFIX = {0x1f, (byte) 0x8b, 8, 0};
+
+  private static final int HEADER_BYTES = 10;
+  private static final int TRAILER_BYTES = 8;
+  private static final int MAX_SMALL_REQUEST_BYTES = 64 << 10;
+  private static final int STREAM_BUFFER_BYTES = 32 << 10;
+  private static final ThreadLocal<Inflater> INFLATERS =
+      ThreadLocal.withInitial(() -> new Inflater(/* nowrap= */ true));
+
+  @Override
+  public String getMessageEncoding() {
+    return "gzip";
+  }
+
+  /** {@code source} is a complete message that grpc-java has buffered. */
+  @Override
+  public InputStream decompress(InputStream source) throws IOException {
+    if (!(source instanceof KnownLength) || source.available() > MAX_SMALL_REQUEST_BYTES) {
+      return new GZIPInputStream(source, STREAM_BUFFER_BYTES);
+    }
+    byte[] compressed;
+    try (source) {
+      compressed = source.readNBytes(source.available());
+    }
+    byte[] request = tryInflate(compressed);
+    return request != null
+        ? new ByteArrayInputStream(request)
+        : new GZIPInputStream(new ByteArrayInputStream(compressed), STREAM_BUFFER_BYTES);
+  }
+
+  private static byte @Nullable [] tryInflate(byte[] compressed) {
+    int deflatedBytes = compressed.length - HEADER_BYTES - TRAILER_BYTES;
+    int prefixBytes = PLAIN_HEADER_PREFIX.length;
+    if (deflatedBytes <= 0
+        || !Arrays.equals(compressed, 0, prefixBytes, PLAIN_HEADER_PREFIX, 0, prefixBytes)) {
+      return null;
+    }
+    ByteBuffer trailer =
+        ByteBuffer.wrap(compressed, HEADER_BYTES + deflatedBytes, TRAILER_BYTES)
+            .order(ByteOrder.LITTLE_ENDIAN);
+    int expectedChecksum = trailer.getInt();
+    int requestBytes = trailer.getInt();
+    if (requestBytes < 0 || requestBytes > MAX_SMALL_REQUEST_BYTES) {
+      return null;
+    }
+    byte[] request = new byte[requestBytes];
+    Inflater inflater = INFLATERS.get();
+    try {
+      inflater.setInput(compressed, HEADER_BYTES, deflatedBytes);
+      boolean isComplete =
+          inflater.inflate(request) == requestBytes
+              && inflater.finished()
+              && inflater.getRemaining() == 0;
+      return isComplete && computeChecksum(request) == expectedChecksum ? request : null;
+    } catch (DataFormatException _) {
+      return null;
+    } finally {
+      inflater.reset();
+    }
+  }
+
+  private static int computeChecksum(byte[] bytes) {
+    CRC32 checksum = new CRC32();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+}
