@@ -77,12 +77,15 @@ public final class ApiDispatcher {
         () -> admitCall(method, request, context).messageHandler().handleCall(request, context));
   }
 
-  /** Like {@link #call}, and returns the serialized response. */
+  /**
+   * Like {@link #call}, and returns the serialized response. {@code request} was parsed from {@code
+   * requestBytes}.
+   */
   public <Q extends Message, R extends Message> CompletableFuture<ByteString> callSerialized(
-      MethodDescriptor<Q, R> method, Q request, CallContext context) {
-    return serveCall(
-        method,
-        () -> admitCall(method, request, context).bytesHandler().handleCall(request, context));
+      MethodDescriptor<Q, R> method, Q request, ByteString requestBytes, CallContext context) {
+    Supplier<CompletableFuture<ByteString>> call =
+        () -> admitCall(method, request, context).bytesHandler().handleCall(request, context);
+    return context.runWithWireRequest(request, requestBytes, () -> serveCall(method, call));
   }
 
   /** Like {@link #call}, without the filters. For calls that the server makes on its own behalf. */

@@ -1,10 +1,13 @@
 package dev.anabranch.server.frontend;
 
 import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import dev.anabranch.cluster.runtime.NodeClock;
 import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The deadline, cancellation state and headers of one client call. Thread-safe. */
@@ -17,6 +20,9 @@ public final class CallContext {
   private final CallHeaders headers;
   private final @Nullable SocketAddress clientAddress;
   private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
+  private volatile @Nullable WireRequest wireRequest;
+
+  private record WireRequest(Message request, ByteString bytes) {}
 
   /** Creates the context of a call that ends {@code timeout} from now on the serving node. */
   public CallContext(NodeClock clock, Duration timeout, CallHeaders headers) {
@@ -34,6 +40,28 @@ public final class CallContext {
     this.deadlineNanos = clock.getMonotonicNanos() + timeout.toNanos();
     this.replyMarginNanos = Math.min(timeout.toNanos() / 16, MAX_REPLY_MARGIN.toNanos());
     this.headers = headers;
+  }
+
+  /**
+   * Runs {@code handler}, which can forward {@code request} as the {@code bytes} that the client
+   * sent. Both are released afterwards, so that a parked poll does not retain them.
+   */
+  <T> T runWithWireRequest(Message request, ByteString bytes, Supplier<T> handler) {
+    wireRequest = new WireRequest(request, bytes);
+    try {
+      return handler.get();
+    } finally {
+      wireRequest = null;
+    }
+  }
+
+  /** Returns the client's own bytes if {@code request} is the message that was parsed from them. */
+  @SuppressWarnings("ReferenceEquality") // Comparing by value would cost more than serializing.
+  ByteString serializeRequest(Message request) {
+    WireRequest received = wireRequest;
+    return received != null && received.request() == request
+        ? received.bytes()
+        : request.toByteString();
   }
 
   public CallHeaders getHeaders() {

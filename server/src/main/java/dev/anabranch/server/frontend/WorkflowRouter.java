@@ -153,8 +153,9 @@ public final class WorkflowRouter {
       CallContext context,
       List<QueueKey> expectedQueues) {
     NamespaceRecord namespace = siteSelector.getNamespace(key.namespaceId());
-    Runnable endCall = admission.admitCall(namespace, key, method, request.getSerializedSize());
-    RoutedCall call = new RoutedCall(method, key, request, context);
+    ByteString requestBytes = context.serializeRequest(request);
+    Runnable endCall = admission.admitCall(namespace, key, method, requestBytes.size());
+    RoutedCall call = new RoutedCall(method, key, requestBytes, context);
     call.result.whenComplete((reply, failure) -> endCall.run());
     call.sendAttempt(expectedQueues);
     return call.result.thenApply(WorkflowReply::getResponse);
@@ -171,7 +172,8 @@ public final class WorkflowRouter {
     private final CompletableFuture<WorkflowReply> result = new CompletableFuture<>();
     private Duration retryDelay = MIN_RETRY_DELAY;
 
-    RoutedCall(WorkflowMethod<?, ?> method, WorkflowKey key, Message request, CallContext context) {
+    RoutedCall(
+        WorkflowMethod<?, ?> method, WorkflowKey key, ByteString request, CallContext context) {
       this.method = method;
       this.key = key;
       this.group = key.getGroupId(topology.getPartitionCount());
@@ -181,7 +183,7 @@ public final class WorkflowRouter {
               .setNamespaceId(key.namespaceId())
               .setWorkflowId(key.workflowId())
               .setCallId(matcher.createClaimId())
-              .setRequest(request.toByteString());
+              .setRequest(request);
     }
 
     void sendAttempt(List<QueueKey> expectedQueues) {

@@ -12,6 +12,7 @@ import io.grpc.MethodDescriptor;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Arrays;
 
 /**
  * The undecoded request of a call. grpc-java answers a failure inside a marshaller with {@code
@@ -19,6 +20,7 @@ import java.io.OutputStream;
  */
 sealed interface RequestFrame {
   int MAX_REQUEST_BYTES = 4 * 1024 * 1024;
+  int TYPICAL_REQUEST_BYTES = 1024;
 
   MethodDescriptor.Marshaller<RequestFrame> MARSHALLER =
       new MethodDescriptor.Marshaller<>() {
@@ -37,25 +39,36 @@ sealed interface RequestFrame {
         }
       };
 
+  /** Returns the serialized request, or throws an {@link ApiException} that names the defect. */
+  default ByteString getBytes() {
+    return switch (this) {
+      case Accepted accepted -> accepted.bytes();
+      case Refused refused -> throw refused.error();
+    };
+  }
+
   /** Returns the request message, or throws an {@link ApiException} that names the defect. */
   default <Q> Q parseRequest(Parser<Q> parser) {
     try {
-      return switch (this) {
-        case Accepted accepted -> ClientMessages.parseMessage(parser, accepted.bytes());
-        case Refused refused -> throw refused.error();
-      };
+      return ClientMessages.parseMessage(parser, getBytes());
     } catch (InvalidProtocolBufferException failure) {
       throw createMalformedError(failure);
     }
   }
 
   private static RequestFrame readFrame(InputStream stream) throws IOException {
-    int sizeBound = stream instanceof KnownLength ? stream.available() : Integer.MAX_VALUE;
-    byte[] bytes = stream.readNBytes(Math.min(sizeBound, MAX_REQUEST_BYTES + 1));
-    if (bytes.length <= MAX_REQUEST_BYTES) {
-      return new Accepted(UnsafeByteOperations.unsafeWrap(bytes));
+    // The length of a compressed request is unknown. The extra byte reveals the end of the stream.
+    int expectedBytes = stream instanceof KnownLength ? stream.available() : TYPICAL_REQUEST_BYTES;
+    byte[] bytes = new byte[Math.min(expectedBytes, MAX_REQUEST_BYTES) + 1];
+    int byteCount = stream.readNBytes(bytes, 0, bytes.length);
+    while (byteCount == bytes.length && byteCount <= MAX_REQUEST_BYTES) {
+      bytes = Arrays.copyOf(bytes, Math.min(2 * byteCount, MAX_REQUEST_BYTES + 1));
+      byteCount += stream.readNBytes(bytes, byteCount, bytes.length - byteCount);
     }
-    long size = bytes.length + stream.transferTo(OutputStream.nullOutputStream());
+    if (byteCount <= MAX_REQUEST_BYTES) {
+      return new Accepted(UnsafeByteOperations.unsafeWrap(bytes, 0, byteCount));
+    }
+    long size = byteCount + stream.transferTo(OutputStream.nullOutputStream());
     // SDKs match the prefix of this message, which is that of grpc-go, and then do not retry.
     String message =
         "grpc: received message larger than max (%d vs. %d)".formatted(size, MAX_REQUEST_BYTES);

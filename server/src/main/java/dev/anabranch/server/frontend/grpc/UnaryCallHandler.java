@@ -122,9 +122,9 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
       hasRequest = true;
       try {
         budget.requireCapacity();
+        Q request = frame.parseRequest(requestParser);
         openCalls
-            .trackCall(
-                dispatcher.callSerialized(method, frame.parseRequest(requestParser), context))
+            .trackCall(dispatcher.callSerialized(method, request, frame.getBytes(), context))
             .whenComplete(this::endCall);
       } catch (ApiException error) {
         sendError(error);
