@@ -4,12 +4,12 @@ import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,12 +46,20 @@ final class FileLogOutput implements LogOutput {
       // Outside Linux, O_DSYNC does not always flush the device's cache.
       return "Linux".equals(System.getProperty("os.name"))
               && BLOCK_BYTES % Files.getFileStore(file).getBlockSize() == 0
-          ? new FileLogOutput(FileChannel.open(file, READ, WRITE, DSYNC, ExtendedOpenOption.DIRECT))
+          ? new FileLogOutput(FileChannel.open(file, READ, WRITE, DSYNC, getDirectOption()))
           : null;
-    } catch (IOException | UnsupportedOperationException exception) {
+    } catch (IOException | ReflectiveOperationException | UnsupportedOperationException exception) {
       LOGGER.debug("Writing {} through the page cache: {}", file, exception.toString());
       return null;
     }
+  }
+
+  /**
+   * The JDK exports this option, but a direct reference gets a warning that cannot be suppressed.
+   */
+  private static OpenOption getDirectOption() throws ReflectiveOperationException {
+    return (OpenOption)
+        Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
   }
 
   @Override
