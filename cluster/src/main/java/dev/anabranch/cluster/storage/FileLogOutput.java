@@ -17,7 +17,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A {@link LogOutput} that bypasses the page cache. With {@code O_DIRECT} and {@code O_DSYNC}, one
- * system call writes whole blocks and makes them durable. See journal/write-ahead-log.md.
+ * system call writes whole blocks and makes them durable. A batch that exceeds the buffer is
+ * written in parts and then synced, so that it too waits for the device only once. See
+ * journal/write-ahead-log.md.
  *
  * <p>A write that starts inside a block writes that block's earlier bytes again, unchanged, as the
  * page cache would.
@@ -29,15 +31,26 @@ final class FileLogOutput implements LogOutput {
   private static final byte[] ZERO_BLOCK = new byte[BLOCK_BYTES];
 
   private final FileChannel channel;
-  private final Arena arena = Arena.ofShared();
+  private final FileChannel synchronousChannel;
+  private final Arena arena;
 
-  /** Between writes it starts with the bytes of the block that precede {@link #endPosition}. */
-  private final ByteBuffer buffer = arena.allocate(BUFFER_BYTES, BLOCK_BYTES).asByteBuffer();
+  /** Holds the bytes before {@link #endPosition}, from the start of a block. */
+  private final ByteBuffer buffer;
 
   private long endPosition;
+  private boolean hasBufferedWrite;
+  private boolean hasUnsyncedBlocks;
 
-  private FileLogOutput(FileChannel channel) {
-    this.channel = channel;
+  private FileLogOutput(Path file, OpenOption directOption) throws IOException {
+    channel = FileChannel.open(file, READ, WRITE, directOption);
+    try {
+      synchronousChannel = FileChannel.open(file, WRITE, DSYNC, directOption);
+    } catch (IOException exception) {
+      channel.close();
+      throw exception;
+    }
+    arena = Arena.ofShared();
+    buffer = arena.allocate(BUFFER_BYTES, BLOCK_BYTES).asByteBuffer();
   }
 
   /** Returns null unless the file system of {@code file} supports direct, synchronous writes. */
@@ -46,7 +59,7 @@ final class FileLogOutput implements LogOutput {
       // Outside Linux, O_DSYNC does not always flush the device's cache.
       return "Linux".equals(System.getProperty("os.name"))
               && BLOCK_BYTES % Files.getFileStore(file).getBlockSize() == 0
-          ? new FileLogOutput(FileChannel.open(file, READ, WRITE, DSYNC, getDirectOption()))
+          ? new FileLogOutput(file, getDirectOption())
           : null;
     } catch (IOException | ReflectiveOperationException | UnsupportedOperationException exception) {
       LOGGER.debug("Writing {} through the page cache: {}", file, exception.toString());
@@ -65,35 +78,53 @@ final class FileLogOutput implements LogOutput {
   @Override
   public void write(long position, ByteBuffer source) throws IOException {
     if (position != endPosition) {
+      writeWithoutSync();
       readBlockPrefix(position);
     }
     while (source.hasRemaining()) {
+      if (!buffer.hasRemaining()) {
+        writeWithoutSync();
+      }
       int byteCount = Math.min(source.remaining(), buffer.remaining());
-      long startPosition = endPosition - buffer.position();
       buffer.put(source.slice(source.position(), byteCount));
       source.position(source.position() + byteCount);
-      writeBlocks(startPosition);
       endPosition += byteCount;
+      hasBufferedWrite = true;
     }
   }
 
   @Override
-  public void sync() {
-    // Each write was durable when it returned.
+  public void sync() throws IOException {
+    if (hasUnsyncedBlocks) {
+      writeWithoutSync();
+      channel.force(false);
+      hasUnsyncedBlocks = false;
+    } else if (hasBufferedWrite) {
+      writeBlocks(synchronousChannel);
+    }
   }
 
+  /** Discards writes that have not been synced and are still in the buffer. */
   @Override
   public void close() throws IOException {
     if (channel.isOpen()) {
-      try (arena) {
+      try (arena;
+          synchronousChannel) {
         channel.close();
       }
     }
   }
 
+  private void writeWithoutSync() throws IOException {
+    if (hasBufferedWrite) {
+      hasUnsyncedBlocks = true;
+      writeBlocks(channel);
+    }
+  }
+
   private void readBlockPrefix(long position) throws IOException {
     int prefixBytes = (int) (position % BLOCK_BYTES);
-    buffer.clear().put(0, ZERO_BLOCK).limit(BLOCK_BYTES);
+    buffer.clear().limit(BLOCK_BYTES);
     if (prefixBytes > 0 && channel.read(buffer, position - prefixBytes) < prefixBytes) {
       throw new IOException("position " + position + " is beyond the end of the log file");
     }
@@ -102,12 +133,14 @@ final class FileLogOutput implements LogOutput {
   }
 
   /** Writes the buffer, padded with zeros, and keeps its incomplete last block. */
-  private void writeBlocks(long startPosition) throws IOException {
+  private void writeBlocks(FileChannel target) throws IOException {
     int dataBytes = buffer.position();
+    long startPosition = endPosition - dataBytes;
     buffer.put(ZERO_BLOCK, 0, Math.floorMod(-dataBytes, BLOCK_BYTES)).flip();
     while (buffer.hasRemaining()) {
-      channel.write(buffer, startPosition + buffer.position());
+      target.write(buffer, startPosition + buffer.position());
     }
     buffer.limit(dataBytes).position(dataBytes - dataBytes % BLOCK_BYTES).compact();
+    hasBufferedWrite = false;
   }
 }
