@@ -86,6 +86,8 @@ deployment shapes and fault mixes.
 | 645139 | e3d6fa2 | A standby listed a deleted run that had started and ended in one transition. |
 | 2220341 and 7 more | 555e2f5 | The fix for 507034 missed a run that had been superseded. |
 | 2231763 | 555e2f5 | A paused node kept a started task, and gave it to a later poll after a retry of the step had been saved. The leader now confirms such a task first. |
+| 4223441 and 6 more | dd34b59 (500151, 514311) | A site that had a purge boundary learned nothing of a losing branch before it from a namespace copy, yet adopted its watermark. The rest of that tail would have waited for ever. The copy now carries the tree and the pending inputs. |
+| 4245723 | before a5db9fd | The active site switched branches after a Core worker had cached a query's replay, and the worker still counted as evicted. See [worker-caches.md](worker-caches.md). |
 | 7 seeds | e3d6fa2 | With one voter down, a member that began a state transfer lost its vote, and a node with a stalled disk let its witnesses' notes lapse. |
 
 The frequent ones were in features that connect workflows. Those in the rebuild and salvage of one
@@ -141,9 +143,32 @@ build's seeds.
 
 ## Review of the narrowed checks
 
-A second model read the changes under "False alarms". These findings are open:
+A second model read the changes under "False alarms". It found that 507034 was a real defect, and that four checks had
+been weakened more than their false alarms required.
 
-- The late-acknowledgement check exempts any write that another site has, also without a relay.
-- Every partial outage waits for stalled disks, although only a whole-site power cut needs that.
-- The final comparison skips a replica whose state transfer is stuck.
-- Simulated history and describe calls forbid redirection, so relayed reads have only a scripted test.
+| Check | Was | Is |
+| --- | --- | --- |
+| Late acknowledgement | Exempt if any other site had the write | `RelayLog` matches requests and responses in the frames between sites. The check applies to the site that answered, and has no exemption |
+| Partial outage | Waited for every stalled disk | Waits only for the disks of a site that is about to lose power |
+| Replica comparison | Skipped a replica in a state transfer, and nodes that were not ready | Every member must catch up, and a former member must be empty. The metadata groups are compared too |
+| Reads | Forbade redirection, and descriptions were not checked during a run | Both can be relayed, and are compared with the site that answered |
+
+The stricter checks passed 8,000 seeds without finding a defect. Two first attempts at them were wrong. The metadata groups are never
+idle, so their replicas may be four entries apart. A wait for the result of the current run stays with that run, and so can end with
+its rollback.
+
+Agreement on the term of each applied index is now checked at every batch. It is reset when a script replaces most disks of a site.
+
+## Reaching the limits
+
+The steady workload has at most nine workflow IDs and short histories, so it never filled a backlog window of 64 tasks, a rebuild
+slice of 256 transitions or a replication segment of 128 KiB. Making some thirty constants configurable would test sizes that
+production never uses, and would miss each new constant. One seed in eight instead adds bursts that exceed the real sizes. The
+workflow cache, the checkpoint interval and the timer batch already vary by seed.
+
+Counting what the seeds exercise showed that 100 seeds made no full copy of a namespace, although a fifth of them had a log limit of
+1 KiB. Trimming needs a minute, and no fault lasted that long. A lost site now stays down for 65 s in those seeds, and 100 seeds
+make 8 copies. That found the defect of seed 4223441 at once.
+
+A run counts as out of order when the transition that starts it arrives before its parent. That is a lower bound, since a stream
+waits at the first missing parent.

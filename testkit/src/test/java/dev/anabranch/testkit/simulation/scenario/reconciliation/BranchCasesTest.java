@@ -15,6 +15,7 @@ import dev.anabranch.protocol.reconciliation.RollbackKind;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.reconciliation.RunEventRange;
 import dev.anabranch.testkit.simulation.client.RequestFactory;
+import dev.anabranch.testkit.simulation.client.TextPayloads;
 import dev.anabranch.testkit.simulation.environment.NetworkFault;
 import dev.anabranch.testkit.simulation.scenario.Scenario;
 import dev.anabranch.testkit.simulation.scenario.SimulatedSite;
@@ -175,6 +176,25 @@ class BranchCasesTest extends ThreeSiteFixture {
   }
 
   @Test
+  void clientThatWaitsAcrossASwitchGetsTheResultOfTheWinner() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    String stranded = sendSignal(east, "stranded");
+    var waiter = awaitCloseEvent(east, runId);
+    central.getClient().failOverByForce();
+    String rival = sendSignal(central, "rival");
+    finishScenario();
+    central.startWorker();
+    String release = sendSignal(central, "release");
+
+    HistoryEvent closeEvent = scenario.getScheduler().awaitResult(waiter).getHistory().getEvents(0);
+    assertThat(
+            TextPayloads.decodeText(
+                closeEvent.getWorkflowExecutionCompletedEventAttributes().getResult()))
+        .isEqualTo(String.join(",", rival, stranded, release));
+  }
+
+  @Test
   void laterRunStaysInvisibleUntilTheEarlierRunHasArrived() {
     String firstRunId = startReplicated(AWAIT_RELEASE);
     holdReplication(east, west);
@@ -199,6 +219,7 @@ class BranchCasesTest extends ThreeSiteFixture {
             WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING,
             WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED);
     assertThat(getCurrentRunId(west)).isEqualTo(secondRunId);
+    assertThat(west.getCounterTotal("anabranch.reconciliation.runs.early")).isPositive();
   }
 
   @Test

@@ -8,6 +8,7 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_U
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.protocol.ApiException;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every input that a losing branch accepted ends in exactly one record on the winner (R7). */
 class InputCasesTest extends ThreeSiteFixture {
+  private static final int LARGE_PAYLOAD_BYTES = 1 << 20;
 
   @Test
   void signalBufferedBehindAWorkflowTaskIsDeliveredOnce() {
@@ -234,6 +236,23 @@ class InputCasesTest extends ThreeSiteFixture {
   }
 
   @Test
+  void reinjectionIgnoresTheHistorySizeLimit() {
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    int signalCount =
+        (int) (WorkflowLimits.DEFAULTS.maxHistoryBytes() / LARGE_PAYLOAD_BYTES / 2) + 1;
+    IntStream.range(0, signalCount).forEach(_ -> sendLargeSignal(east));
+    central.getClient().failOverByForce();
+    IntStream.range(0, signalCount).forEach(_ -> sendLargeSignal(central));
+    scenario.healFaults();
+    scenario.waitUntil("the re-injection", () -> countReinjected() == signalCount);
+
+    assertThat(getSignals(central)).hasSize(2 * signalCount);
+    assertThat(describeRun(central, "").getHistorySizeBytes())
+        .isGreaterThan(WorkflowLimits.DEFAULTS.maxHistoryBytes());
+  }
+
+  @Test
   void signalToAStrandedStartIsNotFoundAndNamesTheLagWindow() {
     east.holdReplication();
     east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
@@ -296,6 +315,15 @@ class InputCasesTest extends ThreeSiteFixture {
   private static String forkAt(SimulatedSite site) {
     site.getClient().failOverByForce();
     return sendSignal(site, "rival");
+  }
+
+  private void sendLargeSignal(SimulatedSite site) {
+    var request = scenario.getRequests().createSignal(WORKFLOW_ID, "large").toBuilder();
+    request
+        .getInputBuilder()
+        .addPayloadsBuilder()
+        .setData(ByteString.copyFrom(new byte[LARGE_PAYLOAD_BYTES]));
+    site.getClient().sendSignal(request.build());
   }
 
   private long countReinjected() {

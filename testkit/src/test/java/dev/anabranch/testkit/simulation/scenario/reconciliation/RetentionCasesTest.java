@@ -11,6 +11,8 @@ import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.testkit.simulation.client.RequestFactory;
+import dev.anabranch.testkit.simulation.environment.NetworkFault;
+import dev.anabranch.testkit.simulation.environment.Route;
 import dev.anabranch.testkit.simulation.environment.VirtualClock;
 import dev.anabranch.testkit.simulation.ledger.PartitionRows;
 import dev.anabranch.testkit.simulation.scenario.Scenario;
@@ -24,6 +26,7 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -183,6 +186,37 @@ class RetentionCasesTest extends ThreeSiteFixture {
     assertThat(listed.getExecutionsList())
         .extracting(info -> info.getExecution().getRunId())
         .doesNotContain(deletedRunId);
+  }
+
+  @Test
+  void siteThatGetsACopyAcceptsTheRestOfALosingTailWhoseStartWasFreed() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    AtomicBoolean isEastCut = new AtomicBoolean();
+    scenario
+        .getNetwork()
+        .cutRoutes(Route.matchReplication().and(Route.matchSite("east")).and(_ -> isEastCut.get()));
+    holdReplication(east, west);
+    NetworkFault firstSignalHold = holdReplication(east, central);
+    sendSignal(east, "reaches central late");
+    scenario.runFor(Duration.ofSeconds(1));
+    isEastCut.set(true);
+    sendSignal(east, "stranded");
+    central.getClient().failOverByForce();
+    deleteRun(central, runId);
+    scenario.runFor(Duration.ofSeconds(1));
+    NetworkFault westCut =
+        scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchSite("west")));
+    firstSignalHold.heal();
+    fallBehindTheLog();
+    scenario.waitUntil(
+        "a purge at central", () -> central.getCounterTotal("anabranch.retention.purges") > 0);
+    westCut.heal();
+    scenario.waitUntil(
+        "the copy at west", () -> scenario.getLedger().getTree("filler").findTip("west") != null);
+    finishScenario();
+
+    assertThat(central.getCounterTotal("anabranch.replication.copies")).isPositive();
+    assertThat(scenario.getLedger().getTree(WORKFLOW_ID).getLosingTransitions()).hasSize(2);
   }
 
   @Test

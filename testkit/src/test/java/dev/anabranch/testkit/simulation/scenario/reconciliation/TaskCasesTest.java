@@ -66,6 +66,30 @@ class TaskCasesTest extends ThreeSiteFixture {
   }
 
   @Test
+  void retryOfALosingBranchIsNotDispatchedAfterFailback() {
+    startReplicated(AWAIT_RELEASE, new Step.RunActivities(1, Duration.ofMillis(10), 20, false));
+    east.holdReplication();
+    SimulatedWorker worker = east.startWorker();
+    sendSignal(east, "release");
+    east.getClient()
+        .pollUntil(
+            "the third attempt",
+            () -> east.getClient().describeRun(WORKFLOW_ID, "").getPendingActivitiesList(),
+            activities -> !activities.isEmpty() && activities.getFirst().getAttempt() == 3);
+    worker.kill();
+    central.getClient().failOverByForce();
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    scenario.healFaults();
+    east.getClient().failOverGracefully();
+    finishScenario();
+
+    int transitionCount = scenario.getLedger().getTransitionCount();
+    east.startWorker();
+    scenario.runFor(Duration.ofSeconds(30));
+    assertThat(scenario.getLedger().getTransitionCount()).isEqualTo(transitionCount);
+  }
+
+  @Test
   void tokenOfALosingBranchCannotCompleteTheWinnersStep() {
     startReplicated(AWAIT_RELEASE);
     east.holdReplication();
