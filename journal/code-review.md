@@ -39,8 +39,6 @@ These come from reading, and were not reproduced.
   still closes the partition's session. The complete fix splits large rows over several entries.
 - **Incomplete requests are not counted.** grpc-java buffers up to 32 MiB per call, for 10,000 calls
   per connection, before authentication and admission see anything.
-- **Exclusions of a schedule can be slow.** One time can take 10,000 steps over 100 exclusions, and
-  one call computes up to 1,000 times on a loop.
 - **Cancelling or firing a timer scans the pending ones.** Tens of thousands at once are quadratic.
 - **A failure that nests over 80 messages is refused, not shortened.** Its task times out and runs again.
 - **`RocksStore` takes any "No such file or directory" for corruption.** `createCheckpoint` into a

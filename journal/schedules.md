@@ -31,3 +31,10 @@ of the target's workflow ID.
   pause on failure. Otherwise it looks just before the next action, and describe looks for itself.
 - An edit of a schedule is not an input, so it is not re-injected after a rollback. Re-injecting an
   update over a later update needs a conflict rule that no SDK expects.
+
+## The cost of a spec
+
+A review found that one time could take 10,000 steps over 100 exclusions of 128 ranges each, and that one call computed 1,000 times on a
+loop. A limit on excluded candidates does not bound this, since each step also searches up to 100 calendars. Calendars are now bit sets,
+and the limit counts comparisons: 500,000 for one time, after which a call also stops asking for further times. A step that stops early
+continues in the next one, so no time is skipped. Moving the search off the loop was rejected, because it runs inside a decision.

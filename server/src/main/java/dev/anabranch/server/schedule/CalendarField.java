@@ -7,6 +7,7 @@ import dev.anabranch.protocol.ApiException;
 import io.temporal.api.schedule.v1.Range;
 import java.time.DayOfWeek;
 import java.time.Month;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 
@@ -23,7 +24,7 @@ enum CalendarField {
   /** In text, 7 also means Sunday. */
   private static final int SUNDAY_ALIAS = 7;
 
-  /** Above the number of values of any field. Matching a time scans the ranges on a loop. */
+  /** Above the number of values of any field. */
   private static final int MAX_RANGE_COUNT = 128;
 
   private final int minimum;
@@ -36,29 +37,19 @@ enum CalendarField {
     this.defaultText = defaultText;
   }
 
-  static boolean containsValue(List<Range> ranges, int value) {
+  static BitSet toValues(List<Range> ranges) {
+    BitSet values = new BitSet();
     for (Range range : ranges) {
-      if (value >= range.getStart()
-          && value <= Math.max(range.getStart(), range.getEnd())
-          && (value - range.getStart()) % Math.max(1, range.getStep()) == 0) {
-        return true;
+      int last = Math.max(range.getStart(), range.getEnd());
+      for (long value = range.getStart(); value <= last; value += Math.max(1, range.getStep())) {
+        values.set((int) value);
       }
     }
-    return false;
+    return values;
   }
 
   int getMaximum() {
     return maximum;
-  }
-
-  /** Returns whether {@code ranges} contain every value of this field. */
-  boolean isCoveredBy(List<Range> ranges) {
-    for (int value = minimum; value <= maximum; value++) {
-      if (!containsValue(ranges, value)) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /** Parses a list such as {@code 1,5-9,10-30/5} or {@code Mon-Fri}. Any year is no range. */
@@ -123,7 +114,7 @@ enum CalendarField {
       return List.of(sunday);
     }
     Range otherDays = range.toBuilder().setEnd(maximum).build();
-    return containsValue(List.of(range), SUNDAY_ALIAS)
+    return toValues(List.of(range)).get(SUNDAY_ALIAS)
         ? List.of(sunday, otherDays)
         : List.of(otherDays);
   }

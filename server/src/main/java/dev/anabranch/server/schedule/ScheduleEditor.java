@@ -122,14 +122,14 @@ final class ScheduleEditor {
 
   /** Buffers a bounded number of the times that are due, and of the times of backfills. */
   void bufferDueActions(long nowMillis) {
-    SpecTimes times = getTimes();
     if (isEnabled()) {
-      bufferRegularActions(times, nowMillis);
+      bufferRegularActions(getTimes(), nowMillis);
     } else {
       skipTimesThrough(nowMillis);
     }
     if (canAdvanceBackfill()) {
-      advanceBackfill(times);
+      // A budget of its own, so that the regular times cannot starve the backfill.
+      advanceBackfill(getTimes());
     }
   }
 
@@ -174,7 +174,7 @@ final class ScheduleEditor {
 
   private void bufferRegularActions(SpecTimes times, long nowMillis) {
     long catchUpMillis = Times.toMillis(definition.getSchedule().getPolicies().getCatchupWindow());
-    for (int count = 0; count < MAX_TIMES_PER_CALL; count++) {
+    for (int count = 0; count < MAX_TIMES_PER_CALL && !times.isOverBudget(); count++) {
       long nominalMillis = times.getNextTime(progress.getProcessedThroughMillis());
       long dueMillis = times.addJitter(nominalMillis);
       if (dueMillis > nowMillis) {
@@ -222,7 +222,7 @@ final class ScheduleEditor {
 
   private void advanceBackfill(SpecTimes times) {
     PendingBackfill.Builder backfill = progress.getBackfillsBuilder(0);
-    for (int count = 0; count < MAX_TIMES_PER_CALL; count++) {
+    for (int count = 0; count < MAX_TIMES_PER_CALL && !times.isOverBudget(); count++) {
       long nominalMillis = times.getNextTime(backfill.getAfterMillis());
       if (nominalMillis > backfill.getEndMillis()) {
         progress.removeBackfills(0);

@@ -3,7 +3,7 @@ package dev.anabranch.server.schedule;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Timestamp;
-import dev.anabranch.engine.state.Times;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.job.ScheduleDefinition;
 import io.temporal.api.schedule.v1.Schedule;
 import io.temporal.api.schedule.v1.ScheduleInfo;
@@ -70,7 +70,15 @@ final class ScheduleViews {
   /** Returns the times after {@code afterMillis} and up to {@code endMillis}, with jitter. */
   static List<Timestamp> listMatchingTimes(
       ScheduleEditor schedule, long afterMillis, long endMillis) {
-    return listTimes(schedule.getTimes(), afterMillis, endMillis, MAX_MATCHING_TIME_COUNT);
+    SpecTimes times = schedule.getTimes();
+    List<Timestamp> matchingTimes =
+        times.listTimes(afterMillis, endMillis, MAX_MATCHING_TIME_COUNT);
+    if (times.isOverBudget()) {
+      throw Errors.createInvalidArgument(
+          "The schedule's spec needs too many comparisons for this range of times; %d were found. Use a shorter range.",
+          matchingTimes.size());
+    }
+    return matchingTimes;
   }
 
   private static List<Timestamp> listFutureTimes(
@@ -80,17 +88,6 @@ final class ScheduleViews {
         state.getLimitedActions() ? Math.clamp(state.getRemainingActions(), 0, maxCount) : maxCount;
     long afterMillis =
         schedule.isEnabled() ? schedule.getProgress().getProcessedThroughMillis() : nowMillis;
-    return listTimes(schedule.getTimes(), afterMillis, SpecTimes.NEVER, count);
-  }
-
-  private static List<Timestamp> listTimes(
-      SpecTimes times, long afterMillis, long endMillis, long maxCount) {
-    return times
-        .streamTimes(afterMillis)
-        .limit(maxCount)
-        .takeWhile(nominalMillis -> nominalMillis <= endMillis)
-        .map(times::addJitter)
-        .mapToObj(Times::toTimestamp)
-        .toList();
+    return schedule.getTimes().listTimes(afterMillis, SpecTimes.NEVER, count);
   }
 }

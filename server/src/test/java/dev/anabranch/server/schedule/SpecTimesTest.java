@@ -9,6 +9,7 @@ import dev.anabranch.protocol.ApiException;
 import io.temporal.api.schedule.v1.ScheduleSpec;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,22 @@ final class SpecTimesTest {
   }
 
   @Test
+  void costlyExclusionsEndAListWithoutSkippingATime() {
+    // Only the first second of each day remains, after 86,399 excluded candidates.
+    ScheduleSpec.Builder spec = createSpec("@every 1s");
+    for (String cron : List.of("1-59 * * * * * *", "0 1-59 * * * * *", "0 0 1-23 * * * *")) {
+      spec.addExcludeStructuredCalendar(
+          SpecNormalizer.normalizeSpec(createSpec(cron).build()).getStructuredCalendar(0));
+    }
+
+    assertThat(listTimes(spec, Instant.EPOCH, 1_000))
+        .containsExactly(
+            Instant.parse("1970-01-02T00:00:00Z"),
+            Instant.parse("1970-01-03T00:00:00Z"),
+            Instant.parse("1970-01-04T00:00:00Z"));
+  }
+
+  @Test
   void dateThatDoesNotExistNeverMatches() {
     assertThat(listTimes(createSpec("0 0 30 2 *"), Instant.EPOCH, 1)).isEmpty();
   }
@@ -82,8 +99,7 @@ final class SpecTimesTest {
     SpecTimes times = new SpecTimes(spec, "nightly");
 
     List<Long> jitters =
-        times
-            .streamTimes(0)
+        LongStream.iterate(times.getNextTime(0), times::getNextTime)
             .limit(50)
             .map(nominal -> times.addJitter(nominal) - nominal)
             .boxed()
@@ -120,9 +136,8 @@ final class SpecTimesTest {
 
   private static List<Instant> listTimes(ScheduleSpec.Builder spec, Instant after, int maxCount) {
     return new SpecTimes(SpecNormalizer.normalizeSpec(spec.build()), "nightly")
-        .streamTimes(after.toEpochMilli())
-        .limit(maxCount)
-        .mapToObj(Instant::ofEpochMilli)
-        .toList();
+        .listTimes(after.toEpochMilli(), SpecTimes.NEVER, maxCount).stream()
+            .map(time -> Instant.ofEpochMilli(Timestamps.toMillis(time)))
+            .toList();
   }
 }
