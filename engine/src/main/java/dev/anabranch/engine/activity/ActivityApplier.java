@@ -32,13 +32,15 @@ public final class ActivityApplier {
       // The timeouts of an activity that a reset inherits count from the reset.
       timeMillis = run.getResetTimeMillis();
     }
+    long delayMillis = run.getOrigin().getStandaloneActivity().getStartDelayMillis();
     run.setLastStepKey(stepKey)
         .addActivities(
             PendingActivity.newBuilder()
                 .setScheduledEventId(event.getEventId())
                 .setAttributes(attributes)
-                .setScheduledTimeMillis(timeMillis)
-                .setAttemptTimeMillis(timeMillis)
+                .setScheduledTimeMillis(timeMillis + delayMillis)
+                .setAttemptTimeMillis(timeMillis + delayMillis)
+                .setInBackoff(delayMillis > 0)
                 .setStepKey(stepKey)
                 .setAttempt(1));
   }
@@ -58,6 +60,12 @@ public final class ActivityApplier {
   public static void applyClosed(RunState.Builder run, HistoryEvent event) {
     int index = Activities.findIndex(run, EventReferences.getInitiatingEventId(event));
     if (index >= 0) {
+      if (StandaloneActivityHandler.isStandalone(run)) {
+        run.setStandaloneActivity(
+            run.getStandaloneActivity().toBuilder()
+                .setLastState(run.getActivities(index))
+                .setOutcome(event));
+      }
       run.removeActivities(index);
     }
   }

@@ -37,8 +37,6 @@ public final class ActivityPollResponses {
         PollActivityTaskQueueResponse.newBuilder()
             .setTaskToken(token.toByteString())
             .setWorkflowNamespace(namespaceName)
-            .setWorkflowType(run.getStart().getWorkflowType())
-            .setWorkflowExecution(Runs.toExecution(state.getWorkflowId(), run.getRunId()))
             .setActivityType(attributes.getActivityType())
             .setActivityId(attributes.getActivityId())
             .setHeader(attributes.getHeader())
@@ -52,6 +50,13 @@ public final class ActivityPollResponses {
             .setRetryPolicy(attributes.getRetryPolicy())
             .setPriority(
                 Priorities.inheritPriority(run.getStart().getPriority(), attributes.getPriority()));
+    if (StandaloneActivityHandler.isStandalone(run)) {
+      response.setActivityRunId(run.getRunId());
+    } else {
+      response
+          .setWorkflowType(run.getStart().getWorkflowType())
+          .setWorkflowExecution(Runs.toExecution(state.getWorkflowId(), run.getRunId()));
+    }
     if (attributes.hasInput()) {
       response.setInput(attributes.getInput());
     }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.engine.activity.StandaloneActivityHandler;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
@@ -86,7 +87,7 @@ public final class RunApplier {
           run.setSignalCount(run.getSignalCount() + 1);
         }
       }
-      case EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED -> run.setCancelRequested(true);
+      case EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED -> applyCancelRequested(run, event);
       case EVENT_TYPE_WORKFLOW_EXECUTION_OPTIONS_UPDATED -> applyOptionsUpdated(run, event);
       case EVENT_TYPE_UPSERT_WORKFLOW_SEARCH_ATTRIBUTES -> {
         var upserted =
@@ -135,6 +136,14 @@ public final class RunApplier {
     }
   }
 
+  private static void applyCancelRequested(RunState.Builder run, HistoryEvent event) {
+    run.setCancelRequested(true);
+    if (StandaloneActivityHandler.isStandalone(run)) {
+      String reason = event.getWorkflowExecutionCancelRequestedEventAttributes().getCause();
+      run.setStandaloneActivity(run.getStandaloneActivity().toBuilder().setCancelReason(reason));
+    }
+  }
+
   private static void applyOptionsUpdated(RunState.Builder run, HistoryEvent event) {
     String requestId =
         event.getWorkflowExecutionOptionsUpdatedEventAttributes().getAttachedRequestId();
@@ -149,6 +158,10 @@ public final class RunApplier {
   }
 
   private static void applyClosed(RunState.Builder run, HistoryEvent event) {
+    if (StandaloneActivityHandler.isStandalone(run) && run.getActivitiesCount() > 0) {
+      run.setStandaloneActivity(
+          run.getStandaloneActivity().toBuilder().setLastState(run.getActivities(0)));
+    }
     for (PendingActivity activity : run.getActivitiesList()) {
       run.addAbandonedActivities(
           activity.toBuilder()

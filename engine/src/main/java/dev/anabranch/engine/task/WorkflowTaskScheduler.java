@@ -4,6 +4,7 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_SCHEDU
 import static io.temporal.api.enums.v1.TaskQueueKind.TASK_QUEUE_KIND_STICKY;
 import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_FORCE_CLOSE_COMMAND;
 
+import dev.anabranch.engine.activity.StandaloneActivityHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
@@ -34,7 +35,9 @@ public final class WorkflowTaskScheduler {
   /** Ensures that a workflow task delivers the events that were just added or buffered. */
   public static void notifyWorkflow(Decision decision) {
     RunState run = decision.getRun();
-    if (isBufferFull(run)) {
+    if (StandaloneActivityHandler.isStandalone(run)) {
+      StandaloneActivityHandler.advanceRun(decision);
+    } else if (isBufferFull(run)) {
       WorkflowTaskFailures.failTask(decision, WORKFLOW_TASK_FAILED_CAUSE_FORCE_CLOSE_COMMAND);
       scheduleTask(decision);
     } else if (Runs.isOpen(run) && !run.hasWorkflowTask() && run.getFirstTaskTimeMillis() == 0) {
@@ -57,7 +60,9 @@ public final class WorkflowTaskScheduler {
   /** Schedules a transient task for admitted updates, unless a task is pending or not yet due. */
   public static void scheduleSpeculativeTask(Decision decision) {
     RunState run = decision.getRun();
-    if (!run.hasWorkflowTask() && run.getFirstTaskTimeMillis() == 0) {
+    if (!run.hasWorkflowTask()
+        && run.getFirstTaskTimeMillis() == 0
+        && !StandaloneActivityHandler.isStandalone(run)) {
       scheduleTransientTask(decision, 1);
     }
   }

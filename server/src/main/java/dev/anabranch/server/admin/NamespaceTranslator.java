@@ -129,6 +129,7 @@ final class NamespaceTranslator {
                 .setSyncUpdate(true)
                 .setAsyncUpdate(true)
                 .setPollerAutoscaling(true)
+                .setStandaloneActivities(true)
                 .setWorkerHeartbeats(true))
         .setLimits(
             NamespaceInfo.Limits.newBuilder()

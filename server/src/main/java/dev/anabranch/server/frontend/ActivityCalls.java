@@ -2,7 +2,9 @@ package dev.anabranch.server.frontend;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import dev.anabranch.engine.activity.StandaloneActivityHandler;
 import dev.anabranch.engine.state.TaskTokens;
+import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.partition.WorkflowKey;
@@ -191,10 +193,15 @@ final class ActivityCalls {
                     .build());
   }
 
+  /** An empty {@code workflowId} names a standalone activity. */
   private ByteString createToken(
       String namespace, String workflowId, String runId, String activityId) {
-    WorkflowKey key = router.resolveWorkflow(namespace, workflowId);
-    return TaskTokens.forActivityId(key.namespaceId(), workflowId, runId, activityId)
+    WorkflowLimits.DEFAULTS.checkRequiredId("ActivityId", activityId);
+    WorkflowKey key =
+        router.resolveWorkflow(
+            namespace,
+            workflowId.isEmpty() ? StandaloneActivityHandler.toWorkflowId(activityId) : workflowId);
+    return TaskTokens.forActivityId(key.namespaceId(), key.workflowId(), runId, activityId)
         .toByteString();
   }
 }

@@ -32,6 +32,7 @@ import dev.anabranch.server.replication.ReplicationContext;
 import dev.anabranch.server.replication.ReplicationMetrics;
 import dev.anabranch.server.schedule.ScheduleCalls;
 import dev.anabranch.server.schedule.ScheduleStep;
+import dev.anabranch.server.standalone.StandaloneActivityCalls;
 import dev.anabranch.server.update.UpdateCalls;
 import dev.anabranch.server.visibility.VisibilityCalls;
 import java.io.IOException;
@@ -117,6 +118,7 @@ public final class Node implements AutoCloseable {
     ServerCalls calls = new ServerCalls(api, clock, directory);
     new ScheduleCalls(directory, workflowApi, calls, clock).registerCalls(api);
     new BatchCalls(workflowApi, calls).registerCalls(api);
+    new StandaloneActivityCalls(workflowApi, calls).registerCalls(api);
     Function<JobType, JobStep> steps =
         type ->
             switch (type) {

@@ -152,7 +152,7 @@ final class FilterTranslator {
     }
     String name = column.getFullyQualifiedName().replace("`", "");
     IndexedValueType type = SearchAttributeTypes.findType(namespace, name);
-    if (type == null && name.equals(SearchAttributeTypes.SCHEDULE_ID)) {
+    if (type == null && SearchAttributeTypes.HIDDEN_RUN_KEYWORDS.contains(name)) {
       return new QueryAttribute(name, IndexedValueType.INDEXED_VALUE_TYPE_KEYWORD);
     }
     if (type == null) {

@@ -7,6 +7,7 @@ import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_KEYWO
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
@@ -25,6 +26,13 @@ public final class SearchAttributeTypes {
 
   /** Set on the run that stores a schedule. A query can name it without registration. */
   public static final String SCHEDULE_ID = "ScheduleId";
+
+  public static final String ACTIVITY_ID = "ActivityId";
+  public static final String ACTIVITY_TYPE = "ActivityType";
+
+  /** The keywords by which schedules and standalone activities are listed. */
+  static final ImmutableSet<String> HIDDEN_RUN_KEYWORDS =
+      ImmutableSet.of(SCHEDULE_ID, ACTIVITY_ID, ACTIVITY_TYPE);
 
   /** The attributes that SDKs and the server set without registration. */
   private static final ImmutableMap<String, IndexedValueType> PREDEFINED_TYPES =

@@ -27,7 +27,6 @@ import io.temporal.api.command.v1.ScheduleActivityTaskCommandAttributes;
 import io.temporal.api.common.v1.ActivityType;
 import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.history.v1.HistoryEvent;
-import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
@@ -357,16 +356,6 @@ class TaskCasesTest extends ThreeSiteFixture {
                         .setScheduleActivityTaskCommandAttributes(attributes))
                 .build());
     return pollActivityTask(site);
-  }
-
-  private static PollActivityTaskQueueResponse pollActivityTask(SimulatedSite site) {
-    return site.getClient()
-        .callOnce(
-            WorkflowServiceGrpc.getPollActivityTaskQueueMethod(),
-            PollActivityTaskQueueRequest.newBuilder()
-                .setNamespace(Scenario.NAMESPACE)
-                .setTaskQueue(RequestFactory.TASK_QUEUE)
-                .build());
   }
 
   private long retrySteps(RetryStepsRequest.Builder request) {

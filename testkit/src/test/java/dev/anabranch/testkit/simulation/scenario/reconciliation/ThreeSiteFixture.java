@@ -24,6 +24,8 @@ import dev.anabranch.testkit.simulation.worker.Step;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -130,6 +132,16 @@ abstract class ThreeSiteFixture {
 
   static ReconciliationStatus getStatus(SimulatedSite site) {
     return site.getClient().describeNamespace().getReconciliation();
+  }
+
+  static PollActivityTaskQueueResponse pollActivityTask(SimulatedSite site) {
+    return site.getClient()
+        .callOnce(
+            WorkflowServiceGrpc.getPollActivityTaskQueueMethod(),
+            PollActivityTaskQueueRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskQueue(RequestFactory.TASK_QUEUE)
+                .build());
   }
 
   static PollWorkflowTaskQueueResponse pollWorkflowTask(SimulatedSite site) {
