@@ -1,5 +1,7 @@
 package dev.anabranch.server.visibility;
 
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
+
 import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.visibility.Filter;
 import dev.anabranch.protocol.visibility.FilterList;
@@ -74,6 +76,12 @@ final class Filters {
       case TEXT -> false;
       case KIND_NOT_SET -> true;
     };
+  }
+
+  /** Returns whether the status alone rules out that an open run matches {@code filter}. */
+  static boolean excludesOpenRuns(Filter filter) {
+    var openRun = WorkflowExecutionInfo.newBuilder().setStatus(WORKFLOW_EXECUTION_STATUS_RUNNING);
+    return dependsOnlyOnStatus(filter) && !matchesRun(filter, openRun.build());
   }
 
   /** Returns the parts of {@code filter} that a run must all match. */

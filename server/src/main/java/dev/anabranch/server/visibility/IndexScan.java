@@ -166,6 +166,9 @@ final class IndexScan {
       end = cursor;
     }
     for (Filter conjunct : conjuncts) {
+      if (order.getByCloseTime() && Filters.excludesOpenRuns(conjunct)) {
+        end = Comparators.min(end, Terms.OPEN_CLOSE_TIME, Terms.ORDER);
+      }
       if (conjunct.getRange().getAttribute().equals(sortField.getAttributeName())) {
         start = Comparators.max(start, conjunct.getRange().getStart(), Terms.ORDER);
         end = Comparators.min(end, conjunct.getRange().getEnd(), Terms.ORDER);

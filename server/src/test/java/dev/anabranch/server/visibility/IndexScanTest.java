@@ -106,6 +106,19 @@ final class IndexScanTest {
   }
 
   @Test
+  void closedRunsByCloseTimeAreListedWithoutReadingOpenRuns() {
+    long readCount = ROWS.getReadCount();
+    listAllPages(
+        "CloseTime > '1970-01-01T00:00:00Z' AND ExecutionStatus != 'Running' ORDER BY CloseTime DESC");
+    long boundedReadCount = ROWS.getReadCount() - readCount;
+
+    listAllPages("ExecutionStatus != 'Running' ORDER BY CloseTime DESC");
+
+    assertThat(ROWS.getReadCount() - readCount - boundedReadCount)
+        .isLessThanOrEqualTo(boundedReadCount);
+  }
+
+  @Test
   void changedAndRemovedRunLeavesNoRows() {
     MemoryRows rows = new MemoryRows();
     WorkflowExecutionInfo open = createRun(1);
