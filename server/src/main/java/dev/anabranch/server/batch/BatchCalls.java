@@ -52,7 +52,9 @@ public final class BatchCalls {
         START,
         (call, request) ->
             call.makeDecision(decision -> BatchJobs.startBatch(decision, request, call.isRetry())));
-    endpoint.register(STOP, (call, _) -> call.makeDecision(BatchJobs::stopBatch));
+    endpoint.register(
+        STOP,
+        (call, _) -> call.makeDecision(decision -> BatchJobs.stopBatch(decision, call.isRetry())));
     endpoint.register(
         DESCRIBE,
         (call, _) ->

@@ -51,13 +51,15 @@ final class BatchJobs {
     return StartBatchOperationResponse.getDefaultInstance();
   }
 
-  /** Stops the batch operation after its current page. A finished one is left as it is. */
-  static StopBatchOperationResponse stopBatch(Decision decision) {
+  /** Stops the batch operation after its current page. Throws {@code NOT_FOUND} if it has ended. */
+  static StopBatchOperationResponse stopBatch(Decision decision, boolean isRetry) {
     Job job = loadJob(decision.getRun());
     if (decision.hasOpenRun()) {
       BatchProgress stopped =
           job.progress().getBatch().toBuilder().setState(BATCH_OPERATION_STATE_FAILED).build();
       saveBatch(decision, job.definition(), stopped, 0);
+    } else if (!isRetry) {
+      throw Errors.createNotFound("The batch operation has already ended.");
     }
     return StopBatchOperationResponse.getDefaultInstance();
   }

@@ -17,6 +17,8 @@ public final class SystemInfo {
                   .setActivityFailureIncludeHeartbeat(true)
                   .setEncodedFailureAttributes(true)
                   .setUpsertMemo(true)
+                  .setSupportsSchedules(true)
+                  .setCountGroupByExecutionStatus(true)
                   .setEagerWorkflowStart(true)
                   .setSdkMetadata(true))
           .build();

@@ -120,8 +120,7 @@ final class ActivityIndex {
             .setStateTransitionCount(run.getStateTransitionCount());
     Fields.copyIfSet(run.getCloseTime(), summary::setCloseTime);
     Fields.copyIfSet(run.getExecutionDuration(), summary::setExecutionDuration);
-    Fields.copyIfSet(removeIndexFields(run.getSearchAttributes()), summary::setSearchAttributes);
-    return summary.build();
+    return summary.setSearchAttributes(removeIndexFields(run.getSearchAttributes())).build();
   }
 
   private static Payload createKeyword(String value) {

@@ -106,17 +106,12 @@ final class StandaloneActivityHandlers {
             });
   }
 
+  /** Always includes the last failure and heartbeat, which older SDKs expect without asking. */
   private static DescribeActivityExecutionResponse describeRun(
       RunState run, DescribeActivityExecutionRequest request) {
     ActivityExecutionInfo.Builder info = StandaloneActivityDescriptions.describeActivity(run);
-    Fields.copyIfSet(
-        ActivityIndex.removeIndexFields(run.getSearchAttributes()), info::setSearchAttributes);
-    if (!request.getIncludeHeartbeatDetails()) {
-      info.clearHeartbeatDetails();
-    }
-    if (!request.getIncludeLastFailure()) {
-      info.clearLastFailure();
-    }
+    // The Go SDK dereferences this field without a check.
+    info.setSearchAttributes(ActivityIndex.removeIndexFields(run.getSearchAttributes()));
     var response =
         DescribeActivityExecutionResponse.newBuilder().setRunId(run.getRunId()).setInfo(info);
     if (request.getIncludeInput()) {

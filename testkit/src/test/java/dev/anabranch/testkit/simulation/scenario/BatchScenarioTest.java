@@ -86,14 +86,16 @@ final class BatchScenarioTest {
     client.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
     scenario.runFor(Duration.ofMillis(2_500));
 
-    client.call(
-        WorkflowServiceGrpc.getStopBatchOperationMethod(),
+    var stopMethod = WorkflowServiceGrpc.getStopBatchOperationMethod();
+    var stop =
         StopBatchOperationRequest.newBuilder()
             .setNamespace(Scenario.NAMESPACE)
             .setJobId(JOB_ID)
-            .build());
+            .build();
+    client.call(stopMethod, stop);
     scenario.runFor(Duration.ofSeconds(20));
 
+    assertThatThrownBy(() -> client.call(stopMethod, stop)).hasMessageContaining("already ended");
     assertThat(awaitEnd(client).getState()).isEqualTo(BATCH_OPERATION_STATE_FAILED);
     assertThat(WORKFLOW_IDS)
         .filteredOn(id -> client.describeRun(id, "").getWorkflowExecutionInfo().hasCloseTime())

@@ -52,7 +52,8 @@ class StandaloneActivityTest extends ThreeSiteFixture {
     assertThat(TextPayloads.decodeText(awaitOutcome(east).getResult())).isEqualTo("accepted");
     DescribeActivityExecutionResponse description = describeActivity(east);
     assertThat(description.getInfo().getStatus()).isEqualTo(ACTIVITY_EXECUTION_STATUS_COMPLETED);
-    assertThat(description.getInfo().hasSearchAttributes()).isFalse();
+    assertThat(description.getInfo().hasSearchAttributes()).isTrue();
+    assertThat(description.getInfo().getSearchAttributes().getIndexedFieldsMap()).isEmpty();
     assertThat(TextPayloads.decodeText(description.getInput())).isEqualTo("declaration");
     assertThat(listActivityIds("")).containsExactly(ACTIVITY_ID);
     assertThat(listActivityIds("ActivityType = 'Book' OR ActivityId = 'filing'")).hasSize(1);
