@@ -46,7 +46,7 @@ final class FilterTranslator {
 
   Filter translateCondition(Expression expression) {
     return switch (expression) {
-      case AndExpression and -> Filters.matchAllOf(translateOperands(and));
+      case AndExpression and -> Filters.matchAllOf(Filters.intersectRanges(translateOperands(and)));
       case OrExpression or -> Filters.matchAnyOf(translateOperands(or));
       case NotExpression not -> Filters.negateFilter(translateCondition(not.getExpression()));
       case ParenthesedExpressionList<?> group when group.size() == 1 ->

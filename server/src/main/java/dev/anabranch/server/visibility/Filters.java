@@ -2,13 +2,16 @@ package dev.anabranch.server.visibility;
 
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.visibility.Filter;
 import dev.anabranch.protocol.visibility.FilterList;
 import dev.anabranch.protocol.visibility.TermRange;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Builds, evaluates and analyzes filters. */
@@ -84,6 +87,25 @@ final class Filters {
     return dependsOnlyOnStatus(filter) && !matchesRun(filter, openRun.build());
   }
 
+  /**
+   * Replaces the ranges on one attribute by their intersection, so that two bounds select as few
+   * postings as {@code BETWEEN}. Equalities stay, because a list can satisfy several.
+   */
+  static List<Filter> intersectRanges(List<Filter> conjuncts) {
+    List<Filter> result = new ArrayList<>();
+    Map<String, Filter> rangesByAttribute = new LinkedHashMap<>();
+    for (Filter conjunct : conjuncts) {
+      if (conjunct.hasRange() && !isEquality(conjunct.getRange())) {
+        rangesByAttribute.merge(
+            conjunct.getRange().getAttribute(), conjunct, Filters::intersectPair);
+      } else {
+        result.add(conjunct);
+      }
+    }
+    result.addAll(rangesByAttribute.values());
+    return result;
+  }
+
   /** Returns the parts of {@code filter} that a run must all match. */
   static List<Filter> listConjuncts(Filter filter) {
     return filter.hasAllOf()
@@ -126,6 +148,13 @@ final class Filters {
       union.addAll(ranges.get());
     }
     return Optional.of(union);
+  }
+
+  private static Filter intersectPair(Filter first, Filter second) {
+    return matchRange(
+        first.getRange().getAttribute(),
+        Comparators.max(first.getRange().getStart(), second.getRange().getStart(), Terms.ORDER),
+        Comparators.min(first.getRange().getEnd(), second.getRange().getEnd(), Terms.ORDER));
   }
 
   private static boolean containsTerm(TermRange range, ByteString term) {

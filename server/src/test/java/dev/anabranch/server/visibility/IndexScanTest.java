@@ -60,6 +60,9 @@ final class IndexScanTest {
             run -> run == 7 || Math.abs(run - 1_500) <= 2),
         expectRuns("Weight > 0 AND NOT (Urgent = true)", run -> run > 1_500 && run % 7 != 0),
         expectRuns("Price >= 1498.5", run -> run >= 2_997),
+        expectRuns("Weight >= 0 AND Weight <= 0", run -> run == 1_500),
+        expectRuns("Weight > 5 AND Weight < 1", _ -> false),
+        expectRuns("Ports = 'p0' AND Ports = 'p4' AND Ports IS NOT NULL", run -> run % 20 == 4),
         expectRuns("Price <= 1", run -> run <= 2),
         expectRuns("Ports = 'p3'", run -> run % 4 == 3 || run % 5 == 3),
         expectRuns("Note = 'FRAGILE glass'", run -> run % 100 == 0),
@@ -96,6 +99,7 @@ final class IndexScanTest {
         "WorkflowId IN ('w1', 'w2') ORDER BY CloseTime",
         "StartTime < '1970-01-01T00:00:09Z'",
         "WorkflowId STARTS_WITH 'w17'",
+        "Weight >= 0 AND Weight < 10",
       })
   void indexedQueryDoesNotReadEveryRun(String query) {
     long readCount = ROWS.getReadCount();
