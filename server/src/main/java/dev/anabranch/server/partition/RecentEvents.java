@@ -66,9 +66,10 @@ record RecentEvents(ImmutableList<ByteString> events, int byteCount, boolean kee
 
   /** Returns the events that follow the last completed workflow task of {@code run}. */
   RecentEvents getUnseenEvents(RunState run) {
+    // The default run of a deleted workflow gives -1.
     long unseenCount = run.getNextEventId() - 1 - run.getPreviousStartedEventId();
     return copyEvents(
-        events.subList((int) Math.max(0, events.size() - unseenCount), events.size()));
+        events.subList(Math.clamp(events.size() - unseenCount, 0, events.size()), events.size()));
   }
 
   private RecentEvents appendEvents(List<ByteString> added) {
