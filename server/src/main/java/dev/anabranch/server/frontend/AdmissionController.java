@@ -2,9 +2,11 @@ package dev.anabranch.server.frontend;
 
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.matching.ResourceErrors;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.workflow.WorkflowMethod;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,7 +50,11 @@ final class AdmissionController {
    * @throws ApiException {@code RESOURCE_EXHAUSTED}, which names the limit
    */
   Runnable admitCall(
-      NamespaceRecord namespace, WorkflowKey key, WorkflowMethod<?, ?> method, int requestSize) {
+      NamespaceRecord namespace,
+      WorkflowKey key,
+      WorkflowMethod<?, ?> method,
+      int requestSize,
+      List<QueueKey> expectedQueues) {
     CallPriority priority = CallPriority.forMethod(method);
     NamespaceLimits limits =
         limitsByNamespace.computeIfAbsent(namespace.getId(), id -> new NamespaceLimits());
@@ -56,6 +62,9 @@ final class AdmissionController {
         "bytes of requests in progress on this node",
         requestBytes.get(),
         priority.getShare(MAX_REQUEST_BYTES));
+    if (priority == CallPriority.START) {
+      overloadDetector.checkStart(expectedQueues);
+    }
     int workflowIndex = Math.floorMod(key.workflowId().hashCode(), WORKFLOW_COUNTER_COUNT);
     if (method.isLongPoll()) {
       ResourceErrors.requireBelowLimit(
@@ -87,9 +96,6 @@ final class AdmissionController {
   }
 
   private void checkCapacity(CallPriority priority, NamespaceLimits limits, int workflowIndex) {
-    if (priority == CallPriority.START) {
-      overloadDetector.checkStart();
-    }
     long freeCount = Math.max(0, priority.getShare(MAX_CALL_COUNT) - callCount.get());
     ResourceErrors.requireBelowLimit(
         "calls of this namespace in progress on this node", limits.getCallCount().get(), freeCount);

@@ -4,9 +4,11 @@ import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.matching.IntervalMean;
+import dev.anabranch.server.matching.QueueKey;
 import io.temporal.api.enums.v1.ResourceExhaustedCause;
 import java.time.Duration;
-import java.util.function.DoubleSupplier;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -16,6 +18,7 @@ import java.util.random.RandomGenerator;
  */
 final class OverloadDetector {
   static final Duration SLOW_RESULT_LATENCY = Duration.ofMillis(100);
+  static final int MIN_RESULT_COUNT = 100;
 
   /**
    * The share of refused starts rises from none to all between these mean waits. A single threshold
@@ -30,15 +33,18 @@ final class OverloadDetector {
 
   private final NodeClock clock;
   private final RandomGenerator random;
-  private final DoubleSupplier backlogWaitMillis;
+  private final ToDoubleFunction<QueueKey> backlogWaitMillis;
   private final IntervalMean slowResultShare;
 
-  /** {@code backlogWaitMillis} returns the mean time that tasks wait for saturated nodes. */
-  OverloadDetector(NodeClock clock, RandomGenerator random, DoubleSupplier backlogWaitMillis) {
+  /**
+   * {@code backlogWaitMillis} returns the mean time that a queue's tasks wait for saturated nodes.
+   */
+  OverloadDetector(
+      NodeClock clock, RandomGenerator random, ToDoubleFunction<QueueKey> backlogWaitMillis) {
     this.clock = clock;
     this.random = random;
     this.backlogWaitMillis = backlogWaitMillis;
-    this.slowResultShare = new IntervalMean(clock.getMonotonicNanos());
+    this.slowResultShare = new IntervalMean(MIN_RESULT_COUNT, clock.getMonotonicNanos());
   }
 
   void recordResultLatency(long latencyNanos) {
@@ -46,17 +52,18 @@ final class OverloadDetector {
         latencyNanos > SLOW_RESULT_LATENCY.toNanos() ? 1 : 0, clock.getMonotonicNanos());
   }
 
-  /** Throws {@code RESOURCE_EXHAUSTED} if this start is to be refused. */
-  void checkStart() {
+  /** Throws {@code RESOURCE_EXHAUSTED} if a start on {@code queues} is to be refused. */
+  void checkStart(List<QueueKey> queues) {
     if (slowResultShare.getMean(clock.getMonotonicNanos()) > MAX_SLOW_RESULT_SHARE) {
       throw createRefusal(
           "most task results take over %d ms to store".formatted(SLOW_RESULT_LATENCY.toMillis()));
     }
-    double waitMillis = backlogWaitMillis.getAsDouble();
+    double waitMillis = queues.stream().mapToDouble(backlogWaitMillis).max().orElse(0);
     if (waitMillis > MIN_REFUSAL_WAIT_MILLIS
         && waitMillis > random.nextDouble(MIN_REFUSAL_WAIT_MILLIS, FULL_REFUSAL_WAIT_MILLIS)) {
       throw createRefusal(
-          "tasks wait %d ms on average for saturated nodes".formatted(Math.round(waitMillis)));
+          "the tasks of their queue wait %d ms on average for saturated nodes"
+              .formatted(Math.round(waitMillis)));
     }
   }
 

@@ -111,22 +111,32 @@ final class PollCalls {
     }
     Poll poll = matcher.addPoll(request);
     context.addCancellationListener(poll::cancelPoll);
-    return poll.getResult().thenApply(task -> addScalingDecision(request.queue(), poll, task));
+    return poll.getResult().thenApply(task -> addPollerAdvice(request.queue(), poll, task));
   }
 
-  /** Workers with poller autoscaling follow the decision, and others ignore it. */
-  private static ByteString addScalingDecision(QueueKey queue, Poll poll, StartedTask task) {
-    int change = task.getResponse().isEmpty() ? 0 : poll.suggestPollerChange();
-    if (change == 0) {
+  /**
+   * Workers with poller autoscaling follow the scaling decision. Others stop taking new workflows
+   * while the backlog count of their sticky queue exceeds their poller count.
+   */
+  private static ByteString addPollerAdvice(QueueKey queue, Poll poll, StartedTask task) {
+    if (task.getResponse().isEmpty()) {
+      return task.getResponse();
+    }
+    int change = poll.suggestPollerChange();
+    int backlogCount = queue.isActivityQueue() ? 0 : poll.reportBacklogCount();
+    if (change == 0 && backlogCount == 0) {
       return task.getResponse();
     }
     var decision = PollerScalingDecision.newBuilder().setPollRequestDeltaSuggestion(change);
-    Message field =
+    Message fields =
         queue.isActivityQueue()
             ? PollActivityTaskQueueResponse.newBuilder().setPollerScalingDecision(decision).build()
-            : PollWorkflowTaskQueueResponse.newBuilder().setPollerScalingDecision(decision).build();
+            : PollWorkflowTaskQueueResponse.newBuilder()
+                .setPollerScalingDecision(decision)
+                .setBacklogCountHint(backlogCount)
+                .build();
     // Concatenated protobuf messages parse as their merge.
-    return task.getResponse().concat(field.toByteString());
+    return task.getResponse().concat(fields.toByteString());
   }
 
   private CompletableFuture<ShutdownWorkerResponse> shutDownWorker(

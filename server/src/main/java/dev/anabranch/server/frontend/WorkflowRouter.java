@@ -74,7 +74,7 @@ public final class WorkflowRouter {
         new AdmissionController(
             runtime.getClock(),
             new OverloadDetector(
-                runtime.getClock(), runtime.getRandom(), matcher::getBacklogWaitMillis));
+                runtime.getClock(), runtime.getRandom(), matcher.getBacklogWaits()::getWaitMillis));
   }
 
   /** Validates the names that a request gives for its workflow, and returns the workflow's key. */
@@ -154,7 +154,7 @@ public final class WorkflowRouter {
       List<QueueKey> expectedQueues) {
     NamespaceRecord namespace = siteSelector.getNamespace(key.namespaceId());
     ByteString requestBytes = context.serializeRequest(request);
-    Runnable endCall = admission.admitCall(namespace, key, method, requestBytes.size());
+    Runnable endCall = admission.admitCall(namespace, key, method, requestBytes.size(), expectedQueues);
     RoutedCall call = new RoutedCall(method, key, requestBytes, context);
     call.result.whenComplete((reply, failure) -> endCall.run());
     call.sendAttempt(expectedQueues);

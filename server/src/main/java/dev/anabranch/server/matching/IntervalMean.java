@@ -5,14 +5,15 @@ import java.time.Duration;
 /** The mean of the samples of the last complete interval, or 0 if it had too few. Thread-safe. */
 public final class IntervalMean {
   public static final Duration INTERVAL = Duration.ofMillis(500);
-  public static final int MIN_SAMPLE_COUNT = 100;
 
+  private final int minSampleCount;
   private long intervalStartNanos;
   private int sampleCount;
   private long sampleSum;
   private double mean;
 
-  public IntervalMean(long nowNanos) {
+  public IntervalMean(int minSampleCount, long nowNanos) {
+    this.minSampleCount = minSampleCount;
     this.intervalStartNanos = nowNanos;
   }
 
@@ -31,7 +32,7 @@ public final class IntervalMean {
     long elapsedNanos = nowNanos - intervalStartNanos;
     if (elapsedNanos >= INTERVAL.toNanos()) {
       boolean isRecent = elapsedNanos < 2 * INTERVAL.toNanos();
-      mean = isRecent && sampleCount >= MIN_SAMPLE_COUNT ? (double) sampleSum / sampleCount : 0;
+      mean = isRecent && sampleCount >= minSampleCount ? (double) sampleSum / sampleCount : 0;
       intervalStartNanos = nowNanos;
       sampleCount = 0;
       sampleSum = 0;

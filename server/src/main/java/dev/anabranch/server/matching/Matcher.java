@@ -9,7 +9,6 @@ import dev.anabranch.protocol.matching.AnnounceTasksResponse;
 import dev.anabranch.protocol.matching.AssignTasksResponse;
 import dev.anabranch.protocol.matching.QueueDescription;
 import dev.anabranch.protocol.matching.QueueId;
-import dev.anabranch.protocol.matching.StartTaskRequest;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskBatch;
 import dev.anabranch.protocol.matching.TaskHint;
@@ -27,13 +26,10 @@ public final class Matcher {
   private static final int MAX_POLL_COUNT = 250_000;
   private static final int MAX_QUEUE_COUNT = 250_000;
 
-  /** Keeps a few very old tasks from dominating the mean. */
-  private static final long MAX_RECORDED_WAIT_MILLIS = 1_000;
-
   private final MatchingContext context;
   private final LeaderClient leaderClient;
   private final Rendezvous rendezvous;
-  private final IntervalMean backlogWaitMillis;
+  private final BacklogWaits backlogWaits;
   private final Map<QueueKey, PollQueue> queues = new ConcurrentHashMap<>();
   private final AtomicInteger pollCount = new AtomicInteger();
   private final AtomicInteger offeredTaskCount = new AtomicInteger();
@@ -47,7 +43,7 @@ public final class Matcher {
     RendezvousSelector selector = new RendezvousSelector(topology, transport, runtime.getClock());
     context = new MatchingContext(runtime, topology, transport, authority, selector);
     leaderClient = new LeaderClient(context, router);
-    backlogWaitMillis = new IntervalMean(context.getNowNanos());
+    backlogWaits = new BacklogWaits(runtime.getClock(), context::isSaturated);
     rendezvous = new Rendezvous(context);
     transport.register(MatchingMethods.ASSIGN_TASKS, this::assignTasks);
     transport.register(MatchingMethods.ANNOUNCE_TASKS, this::receiveAnnouncement);
@@ -74,22 +70,8 @@ public final class Matcher {
     return queue == null ? null : queue.reservePoll();
   }
 
-  /**
-   * Records how long a task of a partition that this node leads has waited in its backlog. The wait
-   * counts only if this node or the poll's is saturated. Otherwise its queue has too few workers.
-   */
-  public void recordBacklogWait(StartTaskRequest request) {
-    long waitMillis =
-        context.runtime().getClock().getWallClockMillis() - request.getHint().getReadyTimeMillis();
-    boolean isSaturated = context.isSaturated() || request.getIsSenderSaturated();
-    backlogWaitMillis.addSample(
-        isSaturated ? Math.clamp(waitMillis, 0, MAX_RECORDED_WAIT_MILLIS) : 0,
-        context.getNowNanos());
-  }
-
-  /** Returns the recent mean of those waits. Each leader sees a sample of all queues. */
-  public double getBacklogWaitMillis() {
-    return backlogWaitMillis.getMean(context.getNowNanos());
+  public BacklogWaits getBacklogWaits() {
+    return backlogWaits;
   }
 
   /** Offers one task that has no backlog row. The caller repeats the offer while the task waits. */

@@ -28,6 +28,11 @@ public final class Poll {
     return queue.suggestPollerChange(this);
   }
 
+  /** Returns about how many tasks wait in the poll's queue, for the response to this poll. */
+  public int reportBacklogCount() {
+    return queue.reportBacklogCount();
+  }
+
   /** Ends the poll. No start of a task begins for it afterwards. */
   public void cancelPoll() {
     queue.cancelPoll(this);

@@ -65,6 +65,8 @@ final class PollQueue {
   private OptionalDouble maxTasksPerSecond = OptionalDouble.empty();
   private boolean isFetching;
   private boolean hasBacklog;
+  private int fetchedBacklogCount;
+  private int reportedBacklogCount;
   private boolean wasLastPollCancelled;
   private boolean isRemoved;
   private long lastActivityNanos;
@@ -167,6 +169,11 @@ final class PollQueue {
       return maxTasksPerSecond.isEmpty() ? 1 : 0;
     }
     return endedPoll.hasStartedBy(context.getNowNanos() - SURPLUS_POLL_WAIT_NANOS) ? -1 : 0;
+  }
+
+  synchronized int reportBacklogCount() {
+    reportedBacklogCount = fetchedHints.getCount() + (hasBacklog ? fetchedBacklogCount : 0);
+    return reportedBacklogCount;
   }
 
   synchronized void describeQueue(QueueDescription.Builder description) {
@@ -370,12 +377,33 @@ final class PollQueue {
         sources.add(source);
       }
       hasBacklog = batch.getHasBacklog() && !sources.isEmpty();
+      fetchedBacklogCount = batch.getBacklogCount();
       if (batch.getHintsCount() > 0) {
         fetchedHints.addHints(source, batch.getHintsList(), context.getNowNanos());
         context.getLoop(key).schedule(FetchedHints.TIMEOUT, this::returnUnusedHints);
       }
     }
+    if (batch.getHintsCount() == 0) {
+      withdrawBacklogReport();
+    }
     serveIdlePolls();
+  }
+
+  /**
+   * The reported tasks can all have been obsolete. Their worker would then keep every poll on this
+   * queue until one expires, so an empty response tells it that the backlog is gone.
+   */
+  private void withdrawBacklogReport() {
+    Poll poll;
+    synchronized (this) {
+      if (hasBacklog || polls.getIdleCount() == 0 || reportedBacklogCount <= polls.getIdleCount()) {
+        return;
+      }
+      reportedBacklogCount = 0;
+      poll = polls.getFirstIdlePoll();
+      polls.endPoll(poll);
+    }
+    poll.getResult().complete(StartedTasks.NONE);
   }
 
   private void returnUnusedHints() {

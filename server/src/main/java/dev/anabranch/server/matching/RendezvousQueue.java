@@ -119,7 +119,10 @@ final class RendezvousQueue {
     for (int index = 0; index < count; index++) {
       batch.addHints(offerNanosByHint.pollFirstEntry().getKey());
     }
-    return batch.setHasBacklog(!offerNanosByHint.isEmpty()).build();
+    return batch
+        .setHasBacklog(!offerNanosByHint.isEmpty())
+        .setBacklogCount(offerNanosByHint.size())
+        .build();
   }
 
   private void assignTasks() {

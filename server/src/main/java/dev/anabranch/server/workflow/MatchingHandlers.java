@@ -44,7 +44,7 @@ final class MatchingHandlers {
     if (!hint.getQueryId().isEmpty()) {
       return leader.queries().startQueryTask(key, hint.getQueryId(), poller);
     }
-    leader.matcher().recordBacklogWait(request);
+    leader.matcher().getBacklogWaits().recordWait(request);
     return leader
         .partition()
         .updateWorkflow(key, update -> leader.taskStarter().startHintedTask(update, hint, poller))

@@ -10,6 +10,7 @@ import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.matching.IntervalMean;
+import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import java.time.Duration;
@@ -25,7 +26,7 @@ class AdmissionControllerTest {
   private double backlogWaitMillis;
   private final AdmissionController admission =
       new AdmissionController(
-          clock, new OverloadDetector(clock, new SplittableRandom(1), () -> backlogWaitMillis));
+          clock, new OverloadDetector(clock, new SplittableRandom(1), _ -> backlogWaitMillis));
   private final List<Runnable> callsInProgress = new ArrayList<>();
 
   @Test
@@ -118,7 +119,7 @@ class AdmissionControllerTest {
 
   private void recordInterval(int slowPercent) {
     long slowNanos = OverloadDetector.SLOW_RESULT_LATENCY.toNanos() + 1;
-    for (int index = 0; index < IntervalMean.MIN_SAMPLE_COUNT; index++) {
+    for (int index = 0; index < OverloadDetector.MIN_RESULT_COUNT; index++) {
       long latencyNanos = index % 100 < slowPercent ? slowNanos : 0;
       admission.recordLatency(COMPLETE_ACTIVITY, latencyNanos);
     }
@@ -139,7 +140,13 @@ class AdmissionControllerTest {
   private void admitCall(
       NamespaceRecord namespace, String workflowId, WorkflowMethod<?, ?> method) {
     WorkflowKey key = new WorkflowKey(namespace.getId(), workflowId);
-    callsInProgress.add(admission.admitCall(namespace, key, method, 100));
+    callsInProgress.add(
+        admission.admitCall(
+            namespace,
+            key,
+            method,
+            100,
+            List.of(QueueKey.forWorkflowTasks(namespace.getId(), "queue"))));
   }
 
   private static NamespaceRecord.Builder createNamespace(String name) {

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 public final class ManualClock implements NodeClock {
   private long nowNanos;
 
-  void advanceTime(Duration duration) {
+  public void advanceTime(Duration duration) {
     nowNanos += duration.toNanos();
   }
 

@@ -82,9 +82,10 @@ final class ProtocolWorker implements BenchWorker {
             .maximumSize(settings.cacheSize())
             .<String, ScriptReplayer>build()
             .asMap();
-    for (int index = 0; index < Math.max(2, settings.pollerCount()); index++) {
-      TaskQueue workflowQueue = index % 2 == 0 ? stickiness.getWorkerTaskQueue() : normalQueue;
-      startPoller(() -> pollWorkflowTask(workflowQueue));
+    int pollerCount = Math.max(2, settings.pollerCount());
+    PollBalancer balancer = new PollBalancer(pollerCount);
+    for (int index = 0; index < pollerCount; index++) {
+      startPoller(() -> pollWorkflowTask(balancer));
       startPoller(this::pollActivityTask);
     }
   }
@@ -127,17 +128,27 @@ final class ProtocolWorker implements BenchWorker {
     }
   }
 
-  private void pollWorkflowTask(TaskQueue queue) {
-    PollWorkflowTaskQueueResponse task =
-        service.pollWorkflowTaskQueue(
-            PollWorkflowTaskQueueRequest.newBuilder()
-                .setNamespace(client.getNamespace())
-                .setTaskQueue(queue)
-                .setIdentity(identity)
-                .build());
-    if (!task.getTaskToken().isEmpty()) {
-      threads.execute(() -> runCalls(() -> executeWorkflowTask(task)));
+  private void pollWorkflowTask(PollBalancer balancer) {
+    boolean isSticky = balancer.beginPoll();
+    PollWorkflowTaskQueueResponse task = PollWorkflowTaskQueueResponse.getDefaultInstance();
+    try {
+      task =
+          service.pollWorkflowTaskQueue(
+              PollWorkflowTaskQueueRequest.newBuilder()
+                  .setNamespace(client.getNamespace())
+                  .setTaskQueue(isSticky ? stickiness.getWorkerTaskQueue() : normalQueue)
+                  .setIdentity(identity)
+                  .build());
+    } finally {
+      balancer.endPoll(isSticky, task.getBacklogCountHint());
     }
+    if (!task.getTaskToken().isEmpty()) {
+      startWorkflowTask(task);
+    }
+  }
+
+  private void startWorkflowTask(PollWorkflowTaskQueueResponse task) {
+    threads.execute(() -> runCalls(() -> executeWorkflowTask(task)));
   }
 
   private void pollActivityTask() {

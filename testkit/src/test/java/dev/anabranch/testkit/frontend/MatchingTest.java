@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -223,6 +224,23 @@ class MatchingTest {
 
     var decision = scenario.getScheduler().awaitResult(firstPoll).getPollerScalingDecision();
     assertThat(decision.getPollRequestDeltaSuggestion()).isEqualTo(-1);
+  }
+
+  @Test
+  void workerIsToldOfAWorkflowTaskBacklogAndOfItsEnd() {
+    List<String> workflowIds =
+        IntStream.range(0, 10).mapToObj(index -> "shipment-" + index).toList();
+    workflowIds.forEach(east.getClient()::startWorkflow);
+    scenario.runFor(Duration.ofSeconds(1));
+    assertThat(worker.pollWorkflowTask(RequestFactory.TASK_QUEUE).getBacklogCountHint())
+        .isEqualTo(9);
+
+    workflowIds.forEach(east.getClient()::terminateWorkflow);
+    long startNanos = scenario.getScheduler().getNowNanos();
+
+    assertThat(worker.pollWorkflowTask(RequestFactory.TASK_QUEUE).getTaskToken()).isEmpty();
+    assertThat(Duration.ofNanos(scenario.getScheduler().getNowNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(1));
   }
 
   @Test

@@ -1,16 +1,18 @@
 package dev.anabranch.testkit.check.scenario;
 
+import dev.anabranch.examples.shipment.ShipmentMain;
 import dev.anabranch.testkit.bench.AdjustableLoad;
 import dev.anabranch.testkit.check.CheckRun;
 import dev.anabranch.testkit.check.workload.Deployment;
 import dev.anabranch.testkit.client.Parallel;
-import dev.anabranch.testkit.client.SiteClient;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import io.temporal.serviceclient.WorkflowServiceStubs;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -33,6 +35,7 @@ enum Interference {
   private static final int HOT_QUEUE_POLLER_COUNT = 2;
   private static final int LARGE_SIGNAL_BYTES = 1_000_000;
   private static final int READ_INTERVAL_MILLIS = 5;
+  private static final int STALLED_WINDOW_BYTES = 64 << 10;
 
   /** Runs {@code measurement} while this client calls {@code site}. */
   void runDuring(CheckRun run, String site, double stepsPerSecond, CheckRun.Action measurement)
@@ -92,24 +95,32 @@ enum Interference {
             .setNamespace(deployment.namespace())
             .setExecution(WorkflowExecution.newBuilder().setWorkflowId(workflow.workflowId()))
             .build();
-    try (SiteClient client =
-            new SiteClient(deployment.getAddresses(site).getFirst(), deployment.namespace());
-        ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor()) {
+    // With its default, growing window the client library would receive and buffer every response.
+    WorkflowServiceStubs service =
+        WorkflowServiceStubs.newServiceStubs(
+            ShipmentMain.createConnectionOptions(deployment.getAddresses(site).getFirst())
+                .setChannelInitializer(
+                    channel ->
+                        ((NettyChannelBuilder) channel).flowControlWindow(STALLED_WINDOW_BYTES))
+                .build());
+    try (ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor()) {
       scheduler.scheduleAtFixedRate(
-          () -> sendWithoutReading(client, request),
+          () -> sendWithoutReading(service, request),
           0,
           READ_INTERVAL_MILLIS,
           TimeUnit.MILLISECONDS);
       measurement.run();
+    } finally {
+      service.shutdownNow();
     }
   }
 
   /** A call that requests no message never returns its flow-control window. */
   private static void sendWithoutReading(
-      SiteClient client, GetWorkflowExecutionHistoryRequest request) {
+      WorkflowServiceStubs service, GetWorkflowExecutionHistoryRequest request) {
     var call =
-        client
-            .getWorkflowService()
+        service
+            .blockingStub()
             .getChannel()
             .newCall(
                 WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), CallOptions.DEFAULT);

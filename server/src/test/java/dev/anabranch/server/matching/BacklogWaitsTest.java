@@ -1,0 +1,65 @@
+package dev.anabranch.server.matching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.protocol.matching.StartTaskRequest;
+import dev.anabranch.server.frontend.ManualClock;
+import org.junit.jupiter.api.Test;
+
+class BacklogWaitsTest {
+  private static final QueueKey QUEUE = QueueKey.forWorkflowTasks("namespace", "shipments");
+  private static final QueueKey STICKY_QUEUE = QueueKey.forWorkflowTasks("namespace", "sticky");
+
+  private final ManualClock clock = new ManualClock();
+  private boolean isSaturated;
+  private final BacklogWaits waits = new BacklogWaits(clock, () -> isSaturated);
+
+  @Test
+  void countsWaitOnlyIfEitherNodeIsSaturated() {
+    recordWaits(QUEUE, 10, 400, /* isSenderSaturated= */ false);
+    assertThat(finishInterval(QUEUE)).isZero();
+
+    recordWaits(QUEUE, 10, 400, /* isSenderSaturated= */ true);
+    assertThat(finishInterval(QUEUE)).isEqualTo(400);
+
+    isSaturated = true;
+    recordWaits(QUEUE, 10, 300, /* isSenderSaturated= */ false);
+    assertThat(finishInterval(QUEUE)).isEqualTo(300);
+    assertThat(finishInterval(QUEUE)).isZero();
+  }
+
+  @Test
+  void fastStickyTasksDoNotHideWaitOfNewWorkflows() {
+    recordWaits(STICKY_QUEUE, 500, 20, /* isSenderSaturated= */ true);
+    recordWaits(QUEUE, 10, 400, /* isSenderSaturated= */ true);
+
+    assertThat(finishInterval(QUEUE)).isEqualTo(400);
+  }
+
+  @Test
+  void stickyBacklogCountsOnlyForItsNormalQueue() {
+    recordWaits(STICKY_QUEUE, 10, 400, /* isSenderSaturated= */ true);
+
+    assertThat(finishInterval(QUEUE)).isEqualTo(400);
+    assertThat(waits.getWaitMillis(QueueKey.forWorkflowTasks("namespace", "billing"))).isZero();
+  }
+
+  private void recordWaits(
+      QueueKey polledQueue, int taskCount, long waitMillis, boolean isSenderSaturated) {
+    StartTaskRequest.Builder request =
+        StartTaskRequest.newBuilder().setIsSenderSaturated(isSenderSaturated);
+    request.getPollerBuilder().setQueue(polledQueue.toProto());
+    request
+        .getHintBuilder()
+        .setNormalQueue(QUEUE.name())
+        .setReadyTimeMillis(clock.getWallClockMillis() - waitMillis);
+    for (int index = 0; index < taskCount; index++) {
+      waits.recordWait(request.build());
+    }
+  }
+
+  private double finishInterval(QueueKey queue) {
+    clock.advanceTime(IntervalMean.INTERVAL);
+    return waits.getWaitMillis(queue);
+  }
+}
