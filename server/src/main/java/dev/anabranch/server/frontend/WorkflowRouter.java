@@ -154,7 +154,8 @@ public final class WorkflowRouter {
       List<QueueKey> expectedQueues) {
     NamespaceRecord namespace = siteSelector.getNamespace(key.namespaceId());
     ByteString requestBytes = context.serializeRequest(request);
-    Runnable endCall = admission.admitCall(namespace, key, method, requestBytes.size(), expectedQueues);
+    Runnable endCall =
+        admission.admitCall(namespace, key, method, requestBytes.size(), expectedQueues);
     RoutedCall call = new RoutedCall(method, key, requestBytes, context);
     call.result.whenComplete((reply, failure) -> endCall.run());
     call.sendAttempt(expectedQueues);
