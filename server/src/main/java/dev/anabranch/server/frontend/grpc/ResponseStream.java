@@ -4,13 +4,15 @@ import com.google.protobuf.ByteString;
 import io.grpc.Drainable;
 import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
-import java.io.ByteArrayInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 
 /** A serialized response, in the form that grpc-java frames without an intermediate buffer. */
-final class ResponseStream extends ByteArrayInputStream implements KnownLength, Drainable {
+final class ResponseStream extends FilterInputStream implements KnownLength, Drainable {
+  private static final int MAX_CHUNK_BYTES = 4096;
+
   static final MethodDescriptor.Marshaller<ByteString> MARSHALLER =
       new MethodDescriptor.Marshaller<>() {
         @Override
@@ -25,11 +27,17 @@ final class ResponseStream extends ByteArrayInputStream implements KnownLength, 
       };
 
   private ResponseStream(ByteString response) {
-    super(response.toByteArray());
+    super(response.newInput());
   }
 
   @Override
   public int drainTo(OutputStream target) throws IOException {
-    return (int) transferTo(target);
+    // transferTo would first copy the whole response, which can be a history.
+    int byteCount = available();
+    byte[] chunk = new byte[Math.clamp(byteCount, 1, MAX_CHUNK_BYTES)];
+    for (int length = read(chunk); length > 0; length = read(chunk)) {
+      target.write(chunk, 0, length);
+    }
+    return byteCount;
   }
 }
