@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
  * @param workflowIndex identifies the workflow to the {@link StepLedger}
  * @param markerCount side effects that only lengthen the history
  * @param dueTimeMillis the wall-clock time until which to sleep before one more step
- * @param waitsForSignals whether to run a step for each signal, up to the final signal
+ * @param waitsForSignals whether to run a step for each signal but the final one
  */
 record Plan(
     int workflowIndex,

@@ -81,8 +81,9 @@ final class Script {
     signalChecksum += (signal.signalIndex() + 1L) * (signal.signalIndex() + 1L);
     if (signal.isFinal()) {
       finalSignalCount = signal.signalIndex() + 1;
+    } else {
+      wakeTimesMicros.add(signal.intendedTimeMicros());
     }
-    wakeTimesMicros.add(signal.intendedTimeMicros());
   }
 
   boolean hasActions() {

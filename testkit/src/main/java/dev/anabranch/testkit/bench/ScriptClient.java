@@ -98,7 +98,7 @@ final class ScriptClient {
         plan.sequentialStepCount()
             + plan.parallelStepCount()
             + (plan.dueTimeMillis() == 0 ? 0 : 1)
-            + signalCount;
+            + Math.max(0, signalCount - 1);
     int stepCount = ledger.isShared() ? plannedStepCount : workflow.entry().getExecutedStepCount();
     boolean hasFixedStepCount = plan.waitsForSignals() || !workflow.entry().isSequenceEnded();
     ScriptResult expected =

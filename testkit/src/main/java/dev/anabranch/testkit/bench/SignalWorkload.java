@@ -1,5 +1,7 @@
 package dev.anabranch.testkit.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.anabranch.testkit.client.Parallel;
 import dev.anabranch.testkit.client.Zipf;
 import dev.anabranch.testkit.cluster.Polling;
@@ -7,6 +9,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +22,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class SignalWorkload implements Workload {
   /**
-   * The busiest workflows get their initial history from steps. The others get it from markers,
-   * which one call records: a million histories of steps would take 25 million steps.
+   * The busiest workflows get initial histories of steps, with this many events in total. The
+   * others get markers, which one call records: a million histories of steps would take 25 million
+   * steps.
    */
-  private static final int STEP_HISTORY_WORKFLOW_COUNT = 10_000;
+  private static final int STEP_HISTORY_EVENT_COUNT = 1_500_000;
+
+  /**
+   * Signals continue while a successor starts, until the history exceeds its limit by this factor.
+   */
+  private static final double MAX_OVERRUN_FACTOR = 1.4;
 
   private static final int START_EVENT_COUNT = 4;
   private static final int EVENTS_PER_STEP = 6;
@@ -84,11 +95,11 @@ final class SignalWorkload implements Workload {
           int eventCount = ThreadLocalRandom.current().nextInt(maxInitialEventCount + 1);
           int addedCount = Math.max(1, eventCount - START_EVENT_COUNT);
           Slot slot = slots.get(rank);
-          if (rank < STEP_HISTORY_WORKFLOW_COUNT) {
-            slot.getOrStartWorkflow(Math.ceilDiv(addedCount, EVENTS_PER_STEP));
+          if ((long) rank * maxInitialEventCount / 2 < STEP_HISTORY_EVENT_COUNT) {
+            slot.startIfEmpty(() -> startWorkflow(Math.ceilDiv(addedCount, EVENTS_PER_STEP)));
             waitForSteps(slot);
           } else {
-            slot.startWithMarkersIfEmpty(addedCount);
+            slot.startIfEmpty(() -> client.startWithMarkers(addedCount));
           }
         });
   }
@@ -96,10 +107,17 @@ final class SignalWorkload implements Workload {
   @Override
   public void runOperation(long intendedMicros) {
     Slot slot = slots.get(Zipf.sampleIndex(ThreadLocalRandom.current(), slots.size()));
-    Reservation reservation = slot.reserveSignal(false);
-    sendSignal(reservation, intendedMicros);
-    if (reservation.isFinal()) {
-      slot.getOrStartWorkflow(0);
+    Reservation reservation = slot.reserveSignal();
+    while (reservation == null) {
+      slot.replacementLock.lock();
+      replaceAndUnlock(slot);
+      reservation = slot.reserveSignal();
+    }
+    client.sendSignal(
+        reservation.workflow(),
+        new SignalPayload(reservation.signalIndex(), intendedMicros, false));
+    if (slot.isFull() && slot.replacementLock.tryLock()) {
+      replaceAndUnlock(slot);
     }
   }
 
@@ -109,48 +127,61 @@ final class SignalWorkload implements Workload {
     Parallel.runForEach(
         slots.stream().filter(Slot::hasSignals).toList(),
         PREPARATION_CONCURRENCY,
-        slot ->
-            client.runRecordingFailure(
-                () -> sendSignal(slot.reserveSignal(true), StepLedger.getWallTimeMicros())));
+        slot -> client.runRecordingFailure(() -> completeWorkflow(slot.removeWorkflow())));
   }
 
-  private void sendSignal(Reservation reservation, long intendedMicros) {
-    client.sendSignal(
-        reservation.workflow(),
-        new SignalPayload(reservation.signalIndex(), intendedMicros, reservation.isFinal()));
-    if (reservation.isFinal()) {
-      client.checkResult(reservation.workflow(), reservation.signalIndex() + 1);
+  private ScriptClient.Started startWorkflow(int stepCount) {
+    return client.startWorkflow(
+        index -> new Plan(index, 0, stepCount, 0, 0, true), StepLedger.getWallTimeMicros());
+  }
+
+  private void replaceAndUnlock(Slot slot) {
+    Reservation last;
+    try {
+      if (!slot.isFull()) {
+        return;
+      }
+      last = slot.replaceWorkflow(startWorkflow(0));
+    } finally {
+      slot.replacementLock.unlock();
     }
+    completeWorkflow(last);
+  }
+
+  /** The final signal causes no step. */
+  private void completeWorkflow(Reservation last) {
+    client.sendSignal(
+        last.workflow(),
+        new SignalPayload(last.signalIndex(), StepLedger.getWallTimeMicros(), true));
+    client.checkResult(last.workflow(), last.signalIndex() + 1);
   }
 
   private static void waitForSteps(Slot slot) throws IOException {
     Population.Member member = slot.toMember();
-    StepLedger.Entry entry = slot.getOrStartWorkflow(0).entry();
+    StepLedger.Entry entry = slot.getWorkflow().entry();
     Polling.waitUntil(
         member.getStepCount() + " steps of workflow " + entry.workflowIndex,
         STEP_WAIT_TIMEOUT,
         () -> entry.getExecutedStepCount() == member.getStepCount());
   }
 
-  private record Reservation(ScriptClient.Started workflow, int signalIndex, boolean isFinal) {}
+  private record Reservation(ScriptClient.Started workflow, int signalIndex) {}
 
   /** One rank of the Zipf distribution, and the workflow that currently has it. */
   private final class Slot {
+    /** Held while the successor of a full workflow starts. */
+    final Lock replacementLock = new ReentrantLock();
+
     private ScriptClient.@Nullable Started workflow;
     private int signalCount;
 
-    synchronized ScriptClient.Started getOrStartWorkflow(int stepCount) {
-      if (workflow == null) {
-        workflow =
-            client.startWorkflow(
-                index -> new Plan(index, 0, stepCount, 0, 0, true), StepLedger.getWallTimeMicros());
-      }
-      return workflow;
+    synchronized ScriptClient.Started getWorkflow() {
+      return requireNonNull(workflow, "the slot has no workflow");
     }
 
-    synchronized void startWithMarkersIfEmpty(int markerCount) {
+    synchronized void startIfEmpty(Supplier<ScriptClient.Started> starter) {
       if (workflow == null) {
-        workflow = client.startWithMarkers(markerCount);
+        workflow = starter.get();
       }
     }
 
@@ -160,27 +191,43 @@ final class SignalWorkload implements Workload {
     }
 
     synchronized Population.Member toMember() {
-      return new Population.Member(getOrStartWorkflow(0).plan(), signalCount);
+      return new Population.Member(getWorkflow().plan(), signalCount);
     }
 
     synchronized boolean hasSignals() {
       return signalCount > 0;
     }
 
-    synchronized Reservation reserveSignal(boolean isFinal) {
-      ScriptClient.Started target = getOrStartWorkflow(0);
-      int signalIndex = signalCount++;
-      int eventCount =
-          target.plan().markerCount()
-              + target.plan().sequentialStepCount() * EVENTS_PER_STEP
-              + signalCount * EVENTS_PER_SIGNAL;
-      Reservation reservation =
-          new Reservation(target, signalIndex, isFinal || eventCount >= maxEventCount);
-      if (reservation.isFinal()) {
-        workflow = null;
-        signalCount = 0;
-      }
-      return reservation;
+    synchronized boolean isFull() {
+      return estimateEventCount() >= maxEventCount;
+    }
+
+    /** Returns null if the workflow must be replaced first. */
+    synchronized @Nullable Reservation reserveSignal() {
+      return estimateEventCount() > MAX_OVERRUN_FACTOR * maxEventCount
+          ? null
+          : new Reservation(getWorkflow(), signalCount++);
+    }
+
+    /** Returns the reservation of the removed workflow's final signal. */
+    synchronized Reservation removeWorkflow() {
+      Reservation last = new Reservation(getWorkflow(), signalCount);
+      workflow = null;
+      signalCount = 0;
+      return last;
+    }
+
+    synchronized Reservation replaceWorkflow(ScriptClient.Started successor) {
+      Reservation last = removeWorkflow();
+      workflow = successor;
+      return last;
+    }
+
+    private int estimateEventCount() {
+      Plan plan = getWorkflow().plan();
+      return plan.markerCount()
+          + plan.sequentialStepCount() * EVENTS_PER_STEP
+          + signalCount * EVENTS_PER_SIGNAL;
     }
   }
 }
