@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.storage;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.micrometer.core.instrument.Gauge;
@@ -98,9 +99,8 @@ public final class RocksStore implements KeyValueStore, MeterBinder {
 
   @Override
   public void write(Consumer<KeyValueWriter> batch) {
-    var writes = new RocksBatch();
-    batch.accept(writes);
-    try (WriteBatch writeBatch = writes.buildNativeBatch()) {
+    try (WriteBatch writeBatch = new WriteBatch()) {
+      batch.accept(new BatchWriter(writeBatch));
       runOnDatabase(() -> database.write(writeOptions, writeBatch));
     }
   }
@@ -247,6 +247,39 @@ public final class RocksStore implements KeyValueStore, MeterBinder {
 
   private interface DatabaseAction {
     void run() throws RocksDBException;
+  }
+
+  private final class BatchWriter implements KeyValueWriter {
+    private final WriteBatch batch;
+
+    BatchWriter(WriteBatch batch) {
+      this.batch = batch;
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+      addOperation(() -> batch.put(key, value));
+    }
+
+    @Override
+    public void delete(byte[] key) {
+      addOperation(() -> batch.delete(key));
+    }
+
+    @Override
+    public void deleteRange(byte[] startKey, byte[] endKey) {
+      checkArgument(Arrays.compareUnsigned(startKey, endKey) <= 0, "endKey precedes startKey");
+      addOperation(() -> batch.deleteRange(startKey, endKey));
+    }
+
+    private void addOperation(DatabaseAction operation) {
+      checkState(batch.isOwningHandle(), "the batch has been written");
+      try {
+        operation.run();
+      } catch (RocksDBException exception) {
+        throw directory.convertException(exception);
+      }
+    }
   }
 
   /** Calls are synchronized, so that a close cannot release the snapshot under a running read. */
