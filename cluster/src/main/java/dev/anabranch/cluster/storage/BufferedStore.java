@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Collects batches in memory, and writes them to another store as one sorted batch, before a read
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * buffered if that write fails, and every later read then repeats it.
  */
 public final class BufferedStore implements KeyValueStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BufferedStore.class);
   private static final int MAX_BUFFERED_BYTES = 256 << 10;
 
   private final KeyValueStore target;
@@ -80,11 +83,15 @@ public final class BufferedStore implements KeyValueStore {
     target.flush();
   }
 
+  /** Also closes a target that refuses writes, as a corrupt one does. That equals a crash. */
   @Override
   public void close() {
-    try (target) {
+    try {
       drainBuffer();
+    } catch (RuntimeException exception) {
+      LOGGER.warn("Closing the store without its buffered batches: {}", exception.toString());
     }
+    target.close();
   }
 
   private void drainBuffer() {

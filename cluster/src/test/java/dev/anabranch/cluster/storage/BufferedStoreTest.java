@@ -2,6 +2,7 @@ package dev.anabranch.cluster.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Ints;
 import java.io.IOException;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,14 +56,24 @@ class BufferedStoreTest {
   }
 
   @Test
-  void keepsBatchesThatTargetRefuses() {
+  void failsReadsUntilTargetAcceptsBufferedBatches() {
+    var failingTarget = new FailingStore(target);
+    store = new BufferedStore(failingTarget);
     store.write(writer -> writer.put(KEY, VALUE));
-    target.close();
-
-    // A store that had dropped the batch would have nothing to write the second time.
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertThatIllegalStateException().isThrownBy(store::close).withMessageContaining("closed");
+      assertThatThrownBy(() -> store.get(KEY)).isInstanceOf(StorageCorruptionException.class);
     }
+
+    failingTarget.isFailing = false;
+    assertThat(store.get(KEY)).isEqualTo(VALUE);
+  }
+
+  @Test
+  void closesTargetThatRefusesWrites() {
+    store = new BufferedStore(new FailingStore(target));
+    store.write(writer -> writer.put(KEY, VALUE));
+    store.close();
+    assertThatIllegalStateException().isThrownBy(target::flush).withMessageContaining("closed");
   }
 
   @Test
@@ -84,6 +97,54 @@ class BufferedStoreTest {
       try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
         assertThat(snapshot.get(key)).isEqualTo(value);
       }
+    }
+  }
+
+  /** Refuses writes, as RocksDB does after a compaction has met a corrupt block. */
+  private static final class FailingStore implements KeyValueStore {
+    private final KeyValueStore delegate;
+    private boolean isFailing = true;
+
+    FailingStore(KeyValueStore delegate) {
+      this.delegate = delegate;
+    }
+
+    @Override
+    public void write(Consumer<KeyValueWriter> batch) {
+      if (isFailing) {
+        throw new StorageCorruptionException("block checksum mismatch");
+      }
+      delegate.write(batch);
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return delegate.get(key);
+    }
+
+    @Override
+    public void scan(byte[] startKey, byte[] endKey, RowVisitor visitor) {
+      delegate.scan(startKey, endKey, visitor);
+    }
+
+    @Override
+    public void scanReverse(byte[] startKey, byte[] endKey, RowVisitor visitor) {
+      delegate.scanReverse(startKey, endKey, visitor);
+    }
+
+    @Override
+    public void flush() {
+      delegate.flush();
+    }
+
+    @Override
+    public Snapshot openSnapshot() {
+      return delegate.openSnapshot();
+    }
+
+    @Override
+    public void close() {
+      delegate.close();
     }
   }
 }
