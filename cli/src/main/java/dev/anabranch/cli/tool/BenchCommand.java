@@ -116,6 +116,12 @@ public final class BenchCommand implements Callable<Integer> {
   private int meanEventCount = 150;
 
   @Option(
+      names = "--worker-cache",
+      paramLabel = "N",
+      description = "Workflows that a worker of cold caches. Default: 200, and forced misses.")
+  private int workerCacheSize;
+
+  @Option(
       names = "--population",
       paramLabel = "FILE",
       description = "Keep the workflows of cold open, list them in FILE, and reuse them next time.")
@@ -192,7 +198,7 @@ public final class BenchCommand implements Callable<Integer> {
             duration,
             phasesPerRate,
             pollerCount,
-            new BenchOptions.Cold(meanEventCount, populationFile),
+            new BenchOptions.Cold(meanEventCount, workerCacheSize, populationFile),
             new BenchOptions.Background(
                 openWorkflowCount,
                 fleetSize,

@@ -47,11 +47,15 @@ public record BenchOptions(
    * The parameters of the cold workload.
    *
    * @param meanEventCount the mean length of a history
+   * @param workerCacheSize if positive, the workflows that each worker caches, with no forced
+   *     misses
    * @param populationFile if set, the workflows stay open after the run and are listed in this
    *     file, and a run that finds the file continues with them
    */
-  public record Cold(int meanEventCount, @Nullable Path populationFile) {
+  public record Cold(int meanEventCount, int workerCacheSize, @Nullable Path populationFile) {
     public Cold {
+      checkArgument(
+          workerCacheSize >= 0, "the worker cache size must not be negative: %s", workerCacheSize);
       checkArgument(
           meanEventCount >= 10 && meanEventCount <= 10_000,
           "the mean history must have 10 to 10000 events: %s",

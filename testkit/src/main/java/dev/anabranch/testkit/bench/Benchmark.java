@@ -114,9 +114,14 @@ public final class Benchmark {
   }
 
   private BenchWorker.Settings getWorkerSettings() {
-    boolean isCold = options.workload() == WorkloadKind.COLD;
-    return new BenchWorker.Settings(
-        taskQueue, options.pollerCount(), isCold ? COLD_CACHE_SIZE : WARM_CACHE_SIZE, isCold);
+    int pollerCount = options.pollerCount();
+    if (options.workload() != WorkloadKind.COLD) {
+      return new BenchWorker.Settings(taskQueue, pollerCount, WARM_CACHE_SIZE, false);
+    }
+    int cacheSize = options.cold().workerCacheSize();
+    return cacheSize > 0
+        ? new BenchWorker.Settings(taskQueue, pollerCount, cacheSize, false)
+        : new BenchWorker.Settings(taskQueue, pollerCount, COLD_CACHE_SIZE, true);
   }
 
   private List<BenchReport.Phase> measureWorkload() throws IOException {
