@@ -32,17 +32,9 @@ activities end or a task flushes the buffer, and SDKs retry `RESOURCE_EXHAUSTED`
 
 ## Not fixed
 
-These come from reading, and were not reproduced.
+These come from reading, and were not reproduced. [Bounds and repair](bounds-and-repair.md) has those that were fixed later.
 
-- **The state limit has exemptions.** Growth of up to 4 KiB per call, re-injected inputs and resets
-  are not checked, and the rows of several large workflows can share one entry. An oversized entry
-  still closes the partition's session. The complete fix splits large rows over several entries.
-- **Incomplete requests are not counted.** grpc-java buffers up to 32 MiB per call, for 10,000 calls
-  per connection, before authentication and admission see anything.
-- **Cancelling or firing a timer scans the pending ones.** Tens of thousands at once are quadratic.
 - **A failure that nests over 80 messages is refused, not shortened.** Its task times out and runs again.
-- **`RocksStore` takes any "No such file or directory" for corruption.** `createCheckpoint` into a
-  missing parent directory would mark a sound store. Only a test calls that method.
 
 ## Wrong guesses
 

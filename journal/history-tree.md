@@ -62,8 +62,4 @@ That alone lets a dead site stop all reclamation. So a site that has fallen off 
 is ignored, if the deletion is in the current failover version: every tail of that site is lower and
 loses. Input IDs are kept in that case, so that only the tail's unmatched signals are re-injected.
 
-**Not done: dropping the tombstone.** Sites would drop it at different times. A start can then
-arrive without a parent where the tombstone exists, or with one where it does not. The first looks
-like a rival start, and would re-inject old signals. A sound version needs each root to carry the
-highest transition ID that its writer had dropped, and a tree operation that cuts off everything up
-to that ID. Until then each deleted workflow ID keeps three small rows.
+[Tombstones](tombstones.md) describes how the rest is reclaimed.

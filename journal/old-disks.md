@@ -46,6 +46,26 @@ A witness whose own disk was stalled at a power cut has an old observation and c
 Letting another site's witness attest would cover many such cases. It was rejected, because a connection
 between sites can close while both nodes run.
 
+## A power cut during a catch-up
+
+A recovering replica used to become attestable only when it had caught up. A copy of the rows can
+take an hour, and a power cut in that hour with one dead node needed an operator.
+
+The leader's grant already proves that its log has whatever the member forgot. Once the end of that
+log is committed, the member stores it as a vote floor, and from then on its disk is as good as any
+other. The floor must be committed: one that was lost with the leader would make the member refuse
+every candidate, even with all nodes up. It is a separate field, because a floor beyond the log
+otherwise means that the disk has lost entries.
+
+The waits that remain have surviving disks identical to those of the hard case, so they stay.
+
+## A leader that cannot receive
+
+It stepped down after 2.5 s, and its followers only then began their 2 s of silence: 4.5 s. A shorter
+timeout alone would leave over 3 s. Its request for a pre-vote already tells them that it has stepped
+down, so they now campaign at once and do not yield to it. With a timeout of 2 s, the pause in 150
+simulated groups is below 3 s.
+
 ## Five voters
 
 With three voters, the majority that confirms a leader is everyone else. With five it can miss a candidate

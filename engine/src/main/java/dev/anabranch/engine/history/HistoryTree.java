@@ -128,6 +128,32 @@ public final class HistoryTree {
     return new HistoryTree(kept);
   }
 
+  /** Returns whether the tree can have a transition at or before {@code id}. */
+  public boolean startsBy(TransitionId id) {
+    return !isEmpty() && !TransitionIds.isAfter(getRange(segments.getFirst()).getFirstId(), id);
+  }
+
+  /**
+   * Returns the tree of the transitions after {@code id}. Those that lose their parent are roots.
+   */
+  public HistoryTree removeThrough(TransitionId id) {
+    List<HistorySegment> kept = new ArrayList<>();
+    for (HistorySegment segment : segments) {
+      if (!TransitionIds.isAfter(getLastId(segment), id)) {
+        continue;
+      }
+      HistorySegment.Builder remainder = segment.toBuilder();
+      if (!TransitionIds.isAfter(segment.getParentId(), id)) {
+        remainder.clearParentId();
+      }
+      if (!TransitionIds.isAfter(getRange(segment).getFirstId(), id)) {
+        remainder.setFirstSequence(id.getOriginSequence() + 1);
+      }
+      kept.add(remainder.build());
+    }
+    return new HistoryTree(kept);
+  }
+
   /** Returns the union with another site's tree of the same workflow ID. */
   public HistoryTree merge(HistoryTree other) {
     Map<Long, HistorySegment> longest = new TreeMap<>();

@@ -31,6 +31,11 @@ public final class TransitionIds {
         && first.getOriginSequence() == second.getOriginSequence();
   }
 
+  /** Returns whether {@code id} follows {@code other} in {@link #ORDER}. */
+  public static boolean isAfter(TransitionId id, TransitionId other) {
+    return ORDER.compare(id, other) > 0;
+  }
+
   /** Returns {@code version:sequence}. */
   public static String formatId(TransitionId id) {
     return id.getFailoverVersion() + ":" + id.getOriginSequence();

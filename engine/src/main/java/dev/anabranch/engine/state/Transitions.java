@@ -125,4 +125,9 @@ public final class Transitions {
               "A record of kind %s has no event".formatted(record.getKindCase()));
     };
   }
+
+  /** Returns {@code transition}, whose parent has been reclaimed, as the root that follows it. */
+  public static Transition convertToRoot(Transition transition) {
+    return transition.toBuilder().setFloorId(transition.getParentId()).clearParentId().build();
+  }
 }

@@ -71,7 +71,8 @@ public record NodeConfig(
   /**
    * Both switches are on by default, and exist to measure their gains: journal/paced-rebuilds.md.
    */
-  public record Reconciliation(boolean pacing, boolean rebuildFromCheckpoints) {}
+  public record Reconciliation(
+      boolean pacing, boolean rebuildFromCheckpoints, Duration tombstoneRetention) {}
 
   public record Log(LogFormat format, LogLevel level) {}
 

@@ -89,6 +89,7 @@ public final class Node implements AutoCloseable {
             environment
                 .partitionOptions()
                 .withPacing(config.reconciliation().pacing())
+                .withTombstoneRetention(config.reconciliation().tombstoneRetention())
                 .withRebuildFromCheckpoints(config.reconciliation().rebuildFromCheckpoints()));
     workflowApi =
         new WorkflowApi(

@@ -24,6 +24,7 @@ public record PartitionMetrics(
     Counter refusedInputs,
     Counter salvagedSteps,
     Counter purges,
+    Counter reclaimedTrees,
     AtomicLong rebuildingWorkflows,
     AtomicLong pendingInputs) {
 
@@ -44,6 +45,7 @@ public record PartitionMetrics(
         registry.counter("anabranch.reconciliation.inputs.refused"),
         registry.counter("anabranch.reconciliation.steps.salvaged"),
         registry.counter("anabranch.retention.purges"),
+        registry.counter("anabranch.retention.trees.reclaimed"),
         createGauge(registry, "anabranch.reconciliation.backlog"),
         createGauge(registry, "anabranch.reconciliation.inputs.pending"));
   }

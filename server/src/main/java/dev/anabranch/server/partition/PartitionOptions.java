@@ -1,5 +1,7 @@
 package dev.anabranch.server.partition;
 
+import java.time.Duration;
+
 /**
  * The settings that all partitions of a node share.
  *
@@ -10,29 +12,51 @@ package dev.anabranch.server.partition;
  *     it gains; see journal/paced-rebuilds.md
  * @param rebuildFromCheckpoints whether a rebuild starts at a checkpoint instead of the first
  *     transition. Turn it off only to measure what it gains; see journal/paced-rebuilds.md
+ * @param tombstoneRetention how long the IDs of a deleted run and of its inputs are kept
  */
 public record PartitionOptions(
     long cacheBytes,
     int checkpointIntervalBytes,
     int timerBatchSize,
     boolean pacing,
-    boolean rebuildFromCheckpoints) {
+    boolean rebuildFromCheckpoints,
+    Duration tombstoneRetention) {
 
   public static final PartitionOptions DEFAULTS =
-      new PartitionOptions(128L << 20, 64 << 10, 1024, true, true);
+      new PartitionOptions(128L << 20, 64 << 10, 1024, true, true, Duration.ofHours(24));
 
   public PartitionOptions withCacheBytes(long bytes) {
     return new PartitionOptions(
-        bytes, checkpointIntervalBytes, timerBatchSize, pacing, rebuildFromCheckpoints);
+        bytes,
+        checkpointIntervalBytes,
+        timerBatchSize,
+        pacing,
+        rebuildFromCheckpoints,
+        tombstoneRetention);
   }
 
   public PartitionOptions withPacing(boolean enabled) {
     return new PartitionOptions(
-        cacheBytes, checkpointIntervalBytes, timerBatchSize, enabled, rebuildFromCheckpoints);
+        cacheBytes,
+        checkpointIntervalBytes,
+        timerBatchSize,
+        enabled,
+        rebuildFromCheckpoints,
+        tombstoneRetention);
   }
 
   public PartitionOptions withRebuildFromCheckpoints(boolean enabled) {
     return new PartitionOptions(
-        cacheBytes, checkpointIntervalBytes, timerBatchSize, pacing, enabled);
+        cacheBytes, checkpointIntervalBytes, timerBatchSize, pacing, enabled, tombstoneRetention);
+  }
+
+  public PartitionOptions withTombstoneRetention(Duration retention) {
+    return new PartitionOptions(
+        cacheBytes,
+        checkpointIntervalBytes,
+        timerBatchSize,
+        pacing,
+        rebuildFromCheckpoints,
+        retention);
   }
 }

@@ -32,6 +32,8 @@ public enum PartitionTable {
   RETENTION(0x18),
   /** (namespace ID, transition ID, workflow ID): a deletion whose history is still stored. */
   PURGE(0x19),
+  /** (namespace ID, time, workflow ID): the purge boundary of a tombstone at that time. */
+  TOMBSTONE(0x1a),
   /** Origin logs. The replication package defines the keys. */
   REPLICATION_LOG(0x20),
   /** The descriptor of each origin log. The replication package defines the keys. */

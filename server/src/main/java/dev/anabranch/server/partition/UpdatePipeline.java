@@ -12,6 +12,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.replication.SerializedTransition;
 import dev.anabranch.server.replication.WriteGate;
 import dev.anabranch.server.visibility.SearchAttributeTypes;
@@ -154,7 +155,8 @@ public final class UpdatePipeline {
     Decision decision = update.getDecision();
     CompletableFuture<Void> commit;
     if (decision.hasRecords()) {
-      var transition = SerializedTransition.serializeMessage(decision.toTransition());
+      var transition =
+          SerializedTransition.serializeMessage(createTransition(namespaceId, decision));
       List<RunState> supersededRuns = decision.getSupersededRuns();
       gate.appendTransition(namespaceId, transition);
       writer.appendTransition(
@@ -176,6 +178,17 @@ public final class UpdatePipeline {
             });
     Futures.forwardResult(confirmed, update.getCommit());
     return update.getCommit().thenApply(_ -> result);
+  }
+
+  private Transition createTransition(String namespaceId, Decision decision) {
+    Transition transition = decision.toTransition();
+    if (transition.hasParentId()) {
+      return transition;
+    }
+    TransitionId floorId = gate.getFloors().getFloorId(namespaceId);
+    return TransitionIds.isNone(floorId)
+        ? transition
+        : transition.toBuilder().setFloorId(floorId).build();
   }
 
   private static long getFailoverVersion(WorkflowUpdate update) {

@@ -23,7 +23,10 @@ import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -209,9 +212,13 @@ public final class WorkflowRows {
     return occurrences;
   }
 
-  /** Returns the occurrences of all inputs in transitions before {@code id}. */
-  public List<PurgedInput> readInputsBefore(TransitionId id) {
-    List<PurgedInput> inputs = new ArrayList<>();
+  /** Returns the newest input occurrences before {@code id} that fit in {@code maxBytes}. */
+  public List<PurgedInput> readInputsBefore(TransitionId id, int maxBytes) {
+    Queue<PurgedInput> oldestFirst =
+        new PriorityQueue<>(
+            Comparator.comparing(
+                input -> input.getOccurrence().getTransitionId(), TransitionIds.ORDER));
+    long[] byteCount = {0};
     KeyBuilder prefix = PartitionTable.INPUT.startKey(key);
     byte[] startKey = prefix.build();
     reader.scan(
@@ -219,17 +226,22 @@ public final class WorkflowRows {
         prefix.buildPrefixEnd(),
         (rowKey, value) -> {
           InputOccurrence occurrence = StoredRows.parseRow(InputOccurrence.parser(), value);
-          if (TransitionIds.ORDER.compare(occurrence.getTransitionId(), id) < 0) {
+          if (TransitionIds.isAfter(id, occurrence.getTransitionId())) {
             byte[] suffix = Arrays.copyOfRange(rowKey, startKey.length, rowKey.length);
-            inputs.add(
+            PurgedInput input =
                 PurgedInput.newBuilder()
                     .setInputId(new KeyParser(suffix).readString())
                     .setOccurrence(occurrence)
-                    .build());
+                    .build();
+            oldestFirst.add(input);
+            byteCount[0] += input.getSerializedSize();
+          }
+          while (byteCount[0] > maxBytes) {
+            byteCount[0] -= oldestFirst.remove().getSerializedSize();
           }
           return true;
         });
-    return inputs;
+    return List.copyOf(oldestFirst);
   }
 
   public @Nullable WorkflowInput findLateSignal(String inputId) {

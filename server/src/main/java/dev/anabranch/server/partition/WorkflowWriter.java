@@ -1,6 +1,7 @@
 package dev.anabranch.server.partition;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
@@ -187,6 +188,9 @@ public final class WorkflowWriter {
     Transition transition = serialized.message();
     session.put(
         WorkflowRows.getTransitionKey(entry.getKey(), transition.getId()), serialized.bytes());
+    if (TransitionIds.isAfter(transition.getFloorId(), entry.getHead().getFloorId())) {
+      entry.getHead().setFloorId(transition.getFloorId());
+    }
     if (!entry.isPinned()) {
       entry.getStagedInputs().removeCommittedRows();
     }
@@ -253,7 +257,12 @@ public final class WorkflowWriter {
 
   private void writeChangedHeads() {
     for (WorkflowEntry entry : changedHeads.values()) {
-      session.put(WorkflowRows.getHeadKey(entry.getKey()), entry.buildHeadRow().toByteArray());
+      byte[] headKey = WorkflowRows.getHeadKey(entry.getKey());
+      if (entry.getTree().isEmpty() && !entry.getHead().getReconciling()) {
+        session.delete(headKey);
+      } else {
+        session.put(headKey, entry.buildHeadRow().toByteArray());
+      }
       entry.resetBytesSinceHead();
     }
     changedHeads.clear();

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Lists and delivers the signals that no run received. A row counts while the last record of its
  * input on the winning branch says that it is late.
  */
-final class LateSignals {
+public final class LateSignals {
   private static final int PAGE_SIZE = 256;
 
   private LateSignals() {}
@@ -102,7 +102,7 @@ final class LateSignals {
             .formatted(key.workflowId(), inputId));
   }
 
-  static boolean isLate(WorkflowRows rows, WorkflowInput input) {
+  public static boolean isLate(WorkflowRows rows, WorkflowInput input) {
     return isLate(
         InputLookup.selectOccurrence(
             rows.readInputOccurrences(input.getReceipt().getInputId()),

@@ -28,9 +28,12 @@ final class NamespaceExport {
   private static final int PAGE_SIZE = 2048;
   private static final int PAGE_COST = 256;
 
+  /** About 300,000 input IDs. With its state, a boundary must fit in one frame. */
+  private static final int MAX_INPUT_BYTES = 16 << 20;
+
   private final KeyValueReader reader;
   private final List<Transition> transitions = new ArrayList<>();
-  private String workflowId = "";
+  private final List<String> workflowIds = new ArrayList<>();
   private WorkflowHead head = WorkflowHead.getDefaultInstance();
 
   private NamespaceExport(KeyValueReader reader) {
@@ -55,13 +58,13 @@ final class NamespaceExport {
     ByteString nextCursor =
         new NamespaceScan(reader, PartitionTable.TRANSITION, namespaceId)
             .scanPage(cursor, PAGE_SIZE, this::addRow);
-    return new ExportPage(transitions, nextCursor);
+    return new ExportPage(transitions, workflowIds, nextCursor);
   }
 
   private void addRow(WorkflowKey key, byte[] value) {
     WorkflowRows rows = new WorkflowRows(reader, key);
-    if (!key.workflowId().equals(workflowId)) {
-      workflowId = key.workflowId();
+    if (workflowIds.isEmpty() || !key.workflowId().equals(workflowIds.getLast())) {
+      workflowIds.add(key.workflowId());
       head = Objects.requireNonNull(rows.findHead(), "a stored transition has no head row");
     }
     Transition transition = StoredRows.parseRow(Transition.parser(), value);
@@ -69,10 +72,10 @@ final class NamespaceExport {
     if (order > 0) {
       transitions.add(transition);
     } else if (order == 0) {
+      Transition.Builder boundary =
+          transition.toBuilder().setPurgedHistory(readPurgedHistory(key, rows).toByteString());
       transitions.add(
-          transition.toBuilder()
-              .setPurgedHistory(readPurgedHistory(key, rows).toByteString())
-              .build());
+          (head.hasFloorId() ? boundary.setFloorId(head.getFloorId()) : boundary).build());
     }
   }
 
@@ -82,7 +85,7 @@ final class NamespaceExport {
     return PurgedHistory.newBuilder()
         .addAllSegments(tree.getSegments())
         .setState(rows.readLatestCheckpoint(tree.getWinningBranch()))
-        .addAllInputs(rows.readInputsBefore(boundaryId))
+        .addAllInputs(rows.readInputsBefore(boundaryId, MAX_INPUT_BYTES))
         .addAllPendingInputs(readPendingInputsBefore(key, boundaryId))
         .build();
   }

@@ -2,6 +2,7 @@ package dev.anabranch.server.reconciliation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.transition.InputDisposition;
@@ -88,7 +89,7 @@ final class Reinjection {
   /** Completes with whether the pass continues. */
   private CompletableFuture<Boolean> processPage(
       WorkflowEntry entry, InputLookup lookup, PendingInputs.Page page) {
-    List<WorkflowInput> absentInputs = deletePresentRows(lookup, page.inputs());
+    List<WorkflowInput> absentInputs = deletePresentRows(entry, lookup, page.inputs());
     // After one row is skipped, re-injecting a later one would change the order.
     hasRemainingRows |=
         !absentInputs.isEmpty()
@@ -97,7 +98,7 @@ final class Reinjection {
     if (!absentInputs.isEmpty() && !hasRemainingRows) {
       decision =
           store.getPipeline().decide(entry, lookup, update -> reinjectInputs(update, absentInputs));
-      if (!deletePresentRows(lookup, absentInputs).isEmpty()) {
+      if (!deletePresentRows(entry, lookup, absentInputs).isEmpty()) {
         return decision.thenCompose(this::prepareRepetition);
       }
     }
@@ -110,10 +111,14 @@ final class Reinjection {
   }
 
   /** Deletes the rows of the inputs that the winning branch has, and returns the other inputs. */
-  private List<WorkflowInput> deletePresentRows(InputLookup lookup, List<WorkflowInput> inputs) {
+  private List<WorkflowInput> deletePresentRows(
+      WorkflowEntry entry, InputLookup lookup, List<WorkflowInput> inputs) {
     List<WorkflowInput> absentInputs = new ArrayList<>();
     for (WorkflowInput input : inputs) {
-      if (lookup.findOccurrence(getInputId(input)) == null) {
+      // A tree is reclaimed only when its winner has all its inputs.
+      if (lookup.findOccurrence(getInputId(input)) == null
+          && TransitionIds.isAfter(
+              input.getReceipt().getOriginId(), entry.getHead().getFloorId())) {
         absentInputs.add(input);
       } else {
         pendingInputs.deleteRow(key, input);

@@ -12,6 +12,7 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.PurgedHistory;
 import dev.anabranch.protocol.partition.RunFate;
 import dev.anabranch.protocol.partition.RunRecord;
+import dev.anabranch.protocol.replication.WorkflowListing;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
@@ -28,6 +29,7 @@ import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.WorkflowWriter;
 import dev.anabranch.server.replication.SerializedTransition;
 import dev.anabranch.server.replication.TransitionSink;
+import dev.anabranch.server.retention.UnlistedWorkflows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +57,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
   private final PendingInputs pendingInputs;
   private final RollbackLog rollbackLog;
   private final PreparedReads preparedReads;
+  private final FloorFilter floorFilter;
   private final Lookahead lookahead = new Lookahead(this::startReads);
   private int unpacedCost;
 
@@ -66,6 +69,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
     this.pendingInputs = reconciler.getPendingInputs();
     this.rollbackLog = rollbackLog;
     this.preparedReads = new PreparedReads(store);
+    this.floorFilter = new FloorFilter(store);
   }
 
   @Override
@@ -90,10 +94,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
       return new StoreResult.Deferred(
           store.getCache().useEntry(key, _ -> CompletableFuture.completedFuture(null)));
     }
-    StoreResult result =
-        transition.getPurgedHistory().isEmpty()
-            ? storeInTree(entry, serialized)
-            : storePurgeBoundary(entry, transition);
+    StoreResult result = floorFilter.filterTransition(entry, serialized, this::storeInTree);
     if (result instanceof StoreResult.Stored) {
       metrics.replicatedTransitions().increment();
       long ageMillis = store.getContext().getWallClockMillis() - transition.getTimestampMillis();
@@ -114,8 +115,17 @@ final class ReplicatedTransitionStore implements TransitionSink {
     return Duration.ofNanos(store.getPacer().chargeCost(transitionCount / READS_PER_COST_UNIT));
   }
 
+  @Override
+  public CompletableFuture<Void> removeUnlistedWorkflows(
+      String namespaceId, WorkflowListing listing) {
+    return UnlistedWorkflows.cutTrees(store, namespaceId, listing);
+  }
+
   private StoreResult storeInTree(WorkflowEntry entry, SerializedTransition serialized) {
     Transition transition = serialized.message();
+    if (!transition.getPurgedHistory().isEmpty()) {
+      return storePurgeBoundary(entry, transition);
+    }
     return switch (entry.getTree().getPlacement(transition.getId(), transition.getParentId())) {
       case DUPLICATE -> STORED;
       case MISSING_PARENT -> {

@@ -109,6 +109,7 @@ final class OriginLog {
 
   /** Moves past entries whose transitions have arrived in a full copy. */
   void skipTo(LogDescriptor copiedLog) {
+    raiseFloor(copiedLog.getFloorSequence());
     if (copiedLog.getTrimmedThrough().getSequence() <= staged.getSequence()) {
       return;
     }
@@ -118,6 +119,12 @@ final class OriginLog {
     trimEntries(staged);
     Watermark end = staged;
     session.runAfterCommit(() -> advanceCommitted(end));
+  }
+
+  void raiseFloor(long sequence) {
+    if (sequence > descriptor.getFloorSequence()) {
+      storeDescriptor(descriptor.toBuilder().setFloorSequence(sequence).build());
+    }
   }
 
   void setOverflowedSites(List<String> sites) {

@@ -33,6 +33,7 @@ final class PartitionWriteGate implements WriteGate {
   private final OriginLogs logs;
   private final PeerSites peers;
   private final FenceTable fences;
+  private final ReclamationFloors floors;
   private final Activator activator;
   private final ConditionWaiters waiters;
   private final List<Consumer<String>> writableListeners = new ArrayList<>();
@@ -44,6 +45,7 @@ final class PartitionWriteGate implements WriteGate {
     this.logs = logs;
     this.peers = peers;
     this.fences = fences;
+    this.floors = new ReclamationFloors(logs);
     this.activator = new Activator(session, logs, peers);
     this.waiters = new ConditionWaiters(session);
   }
@@ -91,6 +93,11 @@ final class PartitionWriteGate implements WriteGate {
             .setTransition(UnsafeByteOperations.unsafeWrap(transition.bytes()))
             .build();
     log.appendTransition(entry, transition.message());
+  }
+
+  @Override
+  public ReclamationFloors getFloors() {
+    return floors;
   }
 
   @Override

@@ -36,7 +36,12 @@ final class SeedReceiver {
     pagesInProgress.removeIf(CompletableFuture::isDone);
     pagesInProgress.add(stored);
     sink.prefetchWorkflows(namespaceId, page.getTransitionsList());
-    session.leader().getLoop().execute(() -> storeFrom(0, namespaceId, page, stored));
+    session.continueWith(
+        page.hasListing()
+            ? sink.removeUnlistedWorkflows(namespaceId, page.getListing())
+            : CompletableFuture.<Void>completedFuture(null),
+        _ -> storeFrom(0, namespaceId, page, stored),
+        stored::completeExceptionally);
     return stored.thenCompose(value -> confirmAndRespond(namespaceId));
   }
 

@@ -1,6 +1,8 @@
 package dev.anabranch.server.replication;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.replication.LogDescriptor;
 import dev.anabranch.protocol.replication.SeedPage;
 import dev.anabranch.protocol.replication.SeedRequest;
@@ -67,22 +69,37 @@ final class SeedSender {
             .toList();
     copyFrom(
         ByteString.EMPTY,
-        new Copy(receiver, logs.listCommittedWatermarks(namespaceId), copiedLogs));
+        "",
+        new Copy(
+            receiver,
+            logs.listCommittedWatermarks(namespaceId),
+            copiedLogs,
+            new ReclamationFloors(logs).getFloorId(namespaceId)));
   }
 
-  private void copyFrom(ByteString cursor, Copy copy) {
+  private void copyFrom(ByteString cursor, String previousWorkflowId, Copy copy) {
     session.continueWith(
         sink.exportPage(namespaceId, cursor),
         exported -> {
           SeedPage.Builder page =
               SeedPage.newBuilder().setSessionId(copy.receiver().getSessionId());
           exported.transitions().stream().filter(copy::includes).forEach(page::addTransitions);
+          if (!TransitionIds.isNone(copy.floorId())) {
+            page.getListingBuilder()
+                .setFloorId(copy.floorId())
+                .setPreviousWorkflowId(previousWorkflowId)
+                .addAllWorkflowIds(exported.workflowIds())
+                .setLast(exported.nextCursor().isEmpty());
+          }
           if (exported.nextCursor().isEmpty()) {
             sendPage(
                 page.addAllLogs(copy.logs()).build(),
                 response -> result.complete(response.getWatermarksList()));
           } else {
-            sendPage(page.build(), response -> copyFrom(exported.nextCursor(), copy));
+            sendPage(
+                page.build(),
+                response ->
+                    copyFrom(exported.nextCursor(), exported.workflowIds().getLast(), copy));
           }
         },
         result::completeExceptionally);
@@ -100,7 +117,8 @@ final class SeedSender {
         result::completeExceptionally);
   }
 
-  private record Copy(SeedResponse receiver, List<Watermark> end, List<LogDescriptor> logs) {
+  private record Copy(
+      SeedResponse receiver, List<Watermark> end, List<LogDescriptor> logs, TransitionId floorId) {
     boolean includes(Transition transition) {
       // A receiver that has a purge boundary can still lack a losing branch before it.
       return Watermarks.contains(end, transition.getId())

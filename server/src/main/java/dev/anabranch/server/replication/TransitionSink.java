@@ -1,6 +1,7 @@
 package dev.anabranch.server.replication;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.replication.WorkflowListing;
 import dev.anabranch.protocol.transition.Transition;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +31,11 @@ public interface TransitionSink {
   /** Counts a read of stored transitions as background work. Returns the pause before the next. */
   Duration chargeRead(int transitionCount);
 
+  /**
+   * Removes what the sender of a copy has reclaimed. A site that was restored can still have it.
+   */
+  CompletableFuture<Void> removeUnlistedWorkflows(String namespaceId, WorkflowListing listing);
+
   /** The outcome of {@link #storeReplicatedTransition}. */
   sealed interface StoreResult {
     record Stored() implements StoreResult {}
@@ -42,5 +48,6 @@ public interface TransitionSink {
   }
 
   /** {@code nextCursor} is empty on the last page. */
-  record ExportPage(List<Transition> transitions, ByteString nextCursor) {}
+  record ExportPage(
+      List<Transition> transitions, List<String> workflowIds, ByteString nextCursor) {}
 }

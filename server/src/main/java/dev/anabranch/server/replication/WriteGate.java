@@ -31,6 +31,9 @@ public interface WriteGate {
   /** Stages {@code transition} in the origin log. It is shipped once it has committed. */
   void appendTransition(String namespaceId, SerializedTransition transition);
 
+  /** Returns the floors that each new root must carry. */
+  ReclamationFloors getFloors();
+
   /** Throws {@code UNAVAILABLE} unless the site still has the lease for {@code failoverVersion}. */
   void requireLease(String namespaceId, long failoverVersion);
 

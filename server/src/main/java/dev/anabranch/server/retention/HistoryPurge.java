@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * of the winning segment, at or after the deletion, has settled: then every transition that can
  * still arrive and win descends from it. The head row, with the version history, stays as the
  * parent of the next start. The input IDs of the winning branch stay too, so that a retry is
- * recognized and only the unmatched inputs of a losing tail are re-injected (R7).
+ * recognized and only the unmatched inputs of a losing tail are re-injected (R7). {@link
+ * TombstoneQueue} reclaims both.
  *
  * <p>The boundary and its checkpoint commit first. Nothing reads a row before the boundary, so the
  * rows are then deleted in paced slices, and a repeated purge finishes an interrupted one. Each row
@@ -52,6 +53,8 @@ final class HistoryPurge {
   private final LeaderSession session;
   private final WorkflowKey key;
   private final Function<TransitionId, Settlement> settlements;
+  private final TombstoneQueue tombstones;
+  private TransitionId floorId = TransitionIds.NONE;
   private TransitionId settledId = TransitionIds.NONE;
 
   enum Outcome {
@@ -63,7 +66,11 @@ final class HistoryPurge {
   }
 
   HistoryPurge(
-      WorkflowStore store, WorkflowKey key, Function<TransitionId, Settlement> settlements) {
+      WorkflowStore store,
+      WorkflowKey key,
+      Function<TransitionId, Settlement> settlements,
+      TombstoneQueue tombstones) {
+    this.tombstones = tombstones;
     this.store = store;
     this.session = store.getSession();
     this.key = key;
@@ -82,6 +89,7 @@ final class HistoryPurge {
     if (entry.getTree().isEmpty()) {
       return completedFuture(Outcome.FINISHED);
     }
+    floorId = entry.getHead().getFloorId();
     TransitionId segmentStartId =
         entry.getTree().getWinningBranch().ranges().getLast().getFirstId();
     settledId = Collections.max(List.of(requestId, segmentStartId), TransitionIds.ORDER);
@@ -101,11 +109,19 @@ final class HistoryPurge {
             plan ->
                 foldBranch(snapshot.getBranch().truncateAfter(plan.boundaryId()), null)
                     .thenCompose(
-                        state -> store.getCache().useEntry(key, e -> applyPlan(e, plan, state))));
+                        fold -> store.getCache().useEntry(key, e -> applyPlan(e, plan, fold))));
+  }
+
+  /** A {@link TreeCut} has removed rows that this purge may have read. */
+  private boolean hasBeenCut(WorkflowEntry entry) {
+    return entry.getTree().isEmpty() || !entry.getHead().getFloorId().equals(floorId);
   }
 
   private @Nullable Outcome findObstacle(WorkflowEntry entry) {
     Branch winner = entry.getTree().getWinningBranch();
+    if (hasBeenCut(entry)) {
+      return Outcome.RETRY;
+    }
     if (entry.isQuarantined() || !winner.contains(entry.getHead().getPurgeBoundaryId())) {
       return Outcome.SKIPPED;
     }
@@ -123,7 +139,7 @@ final class HistoryPurge {
     return settlement == Settlement.ALL_SITES || isCurrentVersion ? null : Outcome.SKIPPED;
   }
 
-  private CompletableFuture<WorkflowState> foldBranch(Branch branch, @Nullable WorkflowState base) {
+  private CompletableFuture<BranchFold> foldBranch(Branch branch, @Nullable WorkflowState base) {
     return store
         .readRows(
             key,
@@ -132,25 +148,26 @@ final class HistoryPurge {
                     .foldSlice(rows, branch))
         .thenCompose(
             fold -> {
-              verify(fold.getFailure().isEmpty(), "cannot purge %s: %s", key, fold.getFailure());
               return store
                   .getPacer()
                   .acquirePermit(fold.getTransitionCount())
                   .thenCompose(
                       _ ->
-                          fold.hasReached(branch)
-                              ? completedFuture(fold.getState())
+                          fold.hasReached(branch) || !fold.getFailure().isEmpty()
+                              ? completedFuture(fold)
                               : foldBranch(branch, fold.getState()));
             });
   }
 
   private CompletableFuture<Outcome> applyPlan(
-      WorkflowEntry entry, PurgePlan plan, WorkflowState boundaryState) {
+      WorkflowEntry entry, PurgePlan plan, BranchFold fold) {
     Outcome obstacle = findObstacle(entry);
     TransitionId boundaryId = plan.boundaryId();
     if (obstacle != null) {
       return completedFuture(obstacle);
     }
+    verify(fold.getFailure().isEmpty(), "cannot purge %s: %s", key, fold.getFailure());
+    WorkflowState boundaryState = fold.getState();
     if (TransitionIds.ORDER.compare(boundaryId, entry.getHead().getPurgeBoundaryId()) > 0) {
       entry.getHead().setPurgeBoundaryId(boundaryId);
       store.getWriter().writeCheckpoint(key, boundaryState);
@@ -160,6 +177,7 @@ final class HistoryPurge {
       }
     }
     plan.obsoleteRuns().forEach(record -> session.delete(WorkflowRows.getRunKey(key, record)));
+    tombstones.addTombstone(key, boundaryId);
     store.getContext().getMetrics().purges().increment();
     Branch winner = entry.getTree().getWinningBranch();
     return deleteSlices(winner, boundaryId).thenApply(_ -> Outcome.FINISHED);

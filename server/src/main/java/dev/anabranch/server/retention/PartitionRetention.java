@@ -24,6 +24,7 @@ public final class PartitionRetention {
   private final WorkflowStore store;
   private final LeaderSession session;
   private final RunExpiry expiry;
+  private final TombstoneQueue tombstones;
   private final PurgeQueue purges;
   private final RollbackExpiry rollbackExpiry;
   private final Set<String> droppedNamespaceIds = new HashSet<>();
@@ -35,12 +36,14 @@ public final class PartitionRetention {
     this.session = store.getSession();
     this.expiry = new RunExpiry(store);
     this.rollbackExpiry = new RollbackExpiry(store);
-    this.purges = new PurgeQueue(store, settlements);
+    this.tombstones = new TombstoneQueue(store, settlements);
+    this.purges = new PurgeQueue(store, settlements, tombstones);
   }
 
   /** Call it before the partition stores a transition. */
   public void start() {
     store.addStateListener(expiry::handleStateChange);
+    store.addStateListener(tombstones::handleStateChange);
     store.getWriter().setPurgeRequestHandler(purges::addRequest);
     session.getLoop().schedule(SWEEP_INTERVAL, this::sweepNamespaces);
   }
@@ -50,6 +53,7 @@ public final class PartitionRetention {
       if (!namespace.getDeleted()) {
         expiry.sweepNamespace(namespace.getId());
         purges.sweepNamespace(namespace.getId());
+        tombstones.sweepNamespace(namespace.getId());
         rollbackExpiry.sweepNamespace(namespace);
       } else if (droppedNamespaceIds.add(namespace.getId())) {
         dropNamespace(namespace.getId());

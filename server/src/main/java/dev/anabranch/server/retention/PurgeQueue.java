@@ -15,9 +15,14 @@ import java.util.function.BiFunction;
 final class PurgeQueue implements RowSweep.RowHandler {
   private final WorkflowStore store;
   private final BiFunction<String, TransitionId, Settlement> settlements;
+  private final TombstoneQueue tombstones;
   private final RowSweep sweep;
 
-  PurgeQueue(WorkflowStore store, BiFunction<String, TransitionId, Settlement> settlements) {
+  PurgeQueue(
+      WorkflowStore store,
+      BiFunction<String, TransitionId, Settlement> settlements,
+      TombstoneQueue tombstones) {
+    this.tombstones = tombstones;
     this.store = store;
     this.settlements = settlements;
     this.sweep = new RowSweep(store, PartitionTable.PURGE, this);
@@ -40,7 +45,8 @@ final class PurgeQueue implements RowSweep.RowHandler {
   public CompletableFuture<Boolean> processRow(String namespaceId, KeyParser fields) {
     TransitionId id = readId(fields);
     WorkflowKey key = new WorkflowKey(namespaceId, fields.readString());
-    return new HistoryPurge(store, key, settled -> settlements.apply(namespaceId, settled))
+    return new HistoryPurge(
+            store, key, settled -> settlements.apply(namespaceId, settled), tombstones)
         .purgeHistory(id)
         .thenApply(
             outcome -> {

@@ -68,7 +68,11 @@ final class RowSweep {
   }
 
   void addRow(String namespaceId, byte[] key) {
-    session.put(key, EMPTY_VALUE);
+    addRow(namespaceId, key, EMPTY_VALUE);
+  }
+
+  void addRow(String namespaceId, byte[] key, byte[] value) {
+    session.put(key, value);
     getCursor(namespaceId).moveBackTo(key);
   }
 

@@ -26,6 +26,7 @@ resources:
 reconciliation:
   pacing: true
   rebuild-from-checkpoints: true
+  tombstone-retention: 24h
 security:
   api-keys: []
 log:

@@ -48,7 +48,8 @@ final class DeploymentGenerator {
         drawUniformly(random, List.of(256, 2 << 10, 64 << 10)),
         drawUniformly(random, List.of(2, 1024)),
         true,
-        true);
+        true,
+        PartitionOptions.DEFAULTS.tombstoneRetention());
   }
 
   private static SettingsUpdate.Builder generateSettings(RandomGenerator random) {

@@ -15,8 +15,10 @@ import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -30,7 +32,7 @@ public final class InvariantMonitor implements WorkerListener {
   private final WinningBranchDispatchInvariant dispatchInvariant;
   private final ElectionSafetyInvariant electionInvariant = new ElectionSafetyInvariant();
   private final ReplicaAgreementInvariant agreementInvariant = new ReplicaAgreementInvariant();
-  private final boolean hasOneSite;
+  private final Set<String> intactSites;
   private final RelayLog relays = new RelayLog();
   private final EventCounter eventCounter = new EventCounter(relays);
   private final List<Invariant> invariants;
@@ -38,7 +40,7 @@ public final class InvariantMonitor implements WorkerListener {
 
   public InvariantMonitor(Scheduler scheduler, List<String> sites) {
     this.scheduler = scheduler;
-    this.hasOneSite = sites.size() == 1;
+    this.intactSites = new HashSet<>(sites);
     this.ledger = new TransitionLedger(scheduler);
     this.dispatchInvariant = new WinningBranchDispatchInvariant(ledger);
     this.invariants =
@@ -98,9 +100,11 @@ public final class InvariantMonitor implements WorkerListener {
 
   /**
    * Reports that most disks of {@code site} were replaced, so that its Raft logs can start again.
+   * So can the global log, once that has happened to every site.
    */
   public void observeMajorityLoss(String site) {
-    agreementInvariant.forgetLogs(site, /* includesGlobalGroup= */ hasOneSite);
+    intactSites.remove(site);
+    agreementInvariant.forgetLogs(site, /* includesGlobalGroup= */ intactSites.isEmpty());
   }
 
   public void observeStatus(NodeId node, ReplicaStatus status) {

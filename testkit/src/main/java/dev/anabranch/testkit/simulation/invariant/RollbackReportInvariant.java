@@ -2,6 +2,7 @@ package dev.anabranch.testkit.simulation.invariant;
 
 import static com.google.common.base.Verify.verify;
 
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.reconciliation.RollbackKind;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
@@ -54,11 +55,18 @@ final class RollbackReportInvariant implements Invariant {
         record.getInputsList().stream().map(RolledBackInput::getInputId).toList();
     return record.getKind() == RollbackKind.ROLLBACK_KIND_BRANCH_SWITCH
         && lostTransitions.contains(branchSwitch.oldTip())
-        && record.getForkId().equals(lostTransitions.getFirst().getTransition().getParentId())
+        && reportsFork(record, lostTransitions.getFirst())
         && record.getTransitionCount() == lostTransitions.size()
         && record.getStepsCount() == lostRecords.stream().filter(TransitionRecord::hasStep).count()
         && lostRecords.stream()
             .filter(TransitionRecord::hasInput)
             .allMatch(lostRecord -> reportedInputIds.contains(lostRecord.getInput().getInputId()));
+  }
+
+  /** The children of a reclaimed tombstone are roots. */
+  private static boolean reportsFork(RollbackRecord record, StoredTransition firstLost) {
+    TransitionId forkId = firstLost.getTransition().getParentId();
+    return record.getForkId().equals(forkId)
+        || (!record.hasForkId() && firstLost.getTree().isReclaimedTip(forkId));
   }
 }

@@ -19,7 +19,6 @@ import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 
 /** Every state that a site stores, in a head or a checkpoint, is the fold of its branch (R3). */
@@ -63,7 +62,7 @@ final class StateFoldInvariant implements Invariant {
     if (state.hasTipId()) {
       StoredTransition tip = ledger.getTree(state.getWorkflowId()).findTransition(state.getTipId());
       verify(
-          Objects.equals(state, foldedStates.get(tip)),
+          tip != null && matchesFold(state, tip),
           "%s stores a state that is not the fold of %s",
           site,
           tip);
@@ -85,6 +84,23 @@ final class StateFoldInvariant implements Invariant {
             tree.getWinningTip());
       }
     }
+  }
+
+  /** A site that has reclaimed a tombstone does not know the runs that it had deleted. */
+  private boolean matchesFold(WorkflowState state, StoredTransition tip) {
+    WorkflowState expected = foldedStates.get(tip);
+    if (expected == null) {
+      return false;
+    }
+    return state.equals(expected)
+        || (tip.getTree().hasReclaimedTip()
+            && !state.hasDeletedRun()
+            && state.equals(
+                expected.toBuilder()
+                    .clearDeletedRun()
+                    .clearDeletedRunId()
+                    .clearDeletedParentMessageId()
+                    .build()));
   }
 
   private static boolean matchesRun(DescribeWorkflowExecutionResponse description, RunState run) {

@@ -95,7 +95,9 @@ public final class TransitionLedger {
             ByteString.copyFrom(key), _ -> new Row(content, addTransition(site, key, content)));
     verify(
         row.value().equals(content)
-            || row.transition().getTransition().equals(parseTransition(content)),
+            || row.transition()
+                .getTransition()
+                .equals(row.transition().getTree().restoreParent(parseTransition(content))),
         "%s stores other content for %s",
         site,
         row.transition());
@@ -104,18 +106,21 @@ public final class TransitionLedger {
 
   /**
    * A transition before the purge boundary counts as stored if the head's tree contains it. Its row
-   * can have been freed by the sender, or in the batch that stored it.
+   * can have been freed by the sender, or in the batch that stored it. One up to the floor has been
+   * reclaimed.
    */
   private void recordPurgedHistory(
       String site, byte[] key, WorkflowHead head, List<StoredTransition> batch) {
-    if (!head.hasPurgeBoundaryId()) {
+    if (!head.hasPurgeBoundaryId() && !head.hasFloorId()) {
       return;
     }
     KeyParser fields = PartitionRows.parseKey(key);
     fields.readString();
     fields.readInt();
     for (StoredTransition transition : getTree(fields.readString()).getTransitions()) {
-      if (TransitionIds.ORDER.compare(transition.getId(), head.getPurgeBoundaryId()) < 0
+      if (!TransitionIds.isAfter(transition.getId(), head.getFloorId())) {
+        transition.addSite(site, scheduler.getNowNanos());
+      } else if (TransitionIds.ORDER.compare(transition.getId(), head.getPurgeBoundaryId()) < 0
           && !batch.contains(transition)
           && head.getSegmentsList().stream()
               .anyMatch(
@@ -136,6 +141,7 @@ public final class TransitionLedger {
             workflow.workflowId(),
             _ -> new WorkflowTree(workflow, PartitionRows.getPartitionIndex(key)));
     verify(tree.getKey().equals(workflow), "two namespaces have the ID %s", workflow.workflowId());
+    transition = tree.restoreParent(transition);
     StoredTransition parent = tree.findTransition(transition.getParentId());
     verify(
         parent != null || TransitionIds.isNone(transition.getParentId()),

@@ -1,7 +1,10 @@
 package dev.anabranch.testkit.simulation.ledger;
 
+import static com.google.common.base.Verify.verify;
+
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.testkit.simulation.environment.Scheduler;
@@ -25,6 +28,7 @@ public final class WorkflowTree {
   private final int partitionIndex;
   private final NavigableMap<TransitionId, StoredTransition> transitions =
       new TreeMap<>(TransitionIds.ORDER);
+  private final Set<TransitionId> reclaimedTipIds = new TreeSet<>(TransitionIds.ORDER);
   private final Map<String, List<TipChange>> tipChangesBySite = new HashMap<>();
 
   /** A site's winning tip became {@code tip}. */
@@ -113,6 +117,38 @@ public final class WorkflowTree {
     return transitions.values().stream()
         .map(stored -> Scheduler.formatTime(stored.getCommitNanos()) + " " + stored.formatRecords())
         .collect(Collectors.joining("\n"));
+  }
+
+  /**
+   * Returns whether some site has reclaimed the tree that ended at {@code id}, and reused its ID.
+   */
+  public boolean isReclaimedTip(TransitionId id) {
+    return reclaimedTipIds.contains(id);
+  }
+
+  public boolean hasReclaimedTip() {
+    return !reclaimedTipIds.isEmpty();
+  }
+
+  /** Returns {@code row} as it would be if no site reclaimed a tombstone. */
+  Transition restoreParent(Transition row) {
+    if (!row.hasFloorId()) {
+      return row;
+    }
+    Transition.Builder restored = row.toBuilder().clearFloorId();
+    Map.Entry<TransitionId, StoredTransition> tombstone = transitions.floorEntry(row.getFloorId());
+    if (tombstone != null) {
+      StoredTransition tip = tombstone.getValue();
+      verify(
+          tip.getDeletedRunIds().containsAll(tip.getRuns().keySet()),
+          "%s is reclaimed with a run that is not deleted",
+          tip);
+      reclaimedTipIds.add(tip.getId());
+      if (!row.hasParentId()) {
+        restored.setParentId(tip.getId());
+      }
+    }
+    return restored.build();
   }
 
   void addTransition(StoredTransition transition) {

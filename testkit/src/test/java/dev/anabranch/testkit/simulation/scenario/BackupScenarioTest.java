@@ -3,16 +3,8 @@ package dev.anabranch.testkit.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
-import dev.anabranch.cluster.storage.FileDisk;
-import dev.anabranch.protocol.backup.BackupChunkRequest;
 import dev.anabranch.protocol.backup.BackupManifest;
-import dev.anabranch.protocol.backup.BackupServiceGrpc;
-import dev.anabranch.protocol.backup.OpenBackupRequest;
 import dev.anabranch.protocol.backup.SnapshotId;
-import dev.anabranch.protocol.backup.SnapshotInfo;
-import dev.anabranch.protocol.consensus.StateChunk;
-import dev.anabranch.server.backup.BackupFiles;
 import dev.anabranch.server.backup.RestoreSource;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.testkit.simulation.worker.Step;
@@ -22,8 +14,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupScenarioTest {
   private static final ScenarioOptions THREE_SITES = ScenarioOptions.DEFAULT;
@@ -39,9 +35,9 @@ class BackupScenarioTest {
     startWorkflows(east.getClient());
 
     long initialVersion = getFailoverVersion(east.getClient());
-    downloadBackup(east.getClient(), openBackup(east.getClient()));
+    getBackup().downloadFiles(east.getClient(), SimulatedBackup.openBackup(east.getClient()));
 
-    restoreSite(east, ONE_SITE);
+    getBackup().restoreSite(east, ONE_SITE, false);
     east.getClient().awaitActive();
 
     assertThat(getFailoverVersion(east.getClient())).isGreaterThan(initialVersion);
@@ -56,12 +52,12 @@ class BackupScenarioTest {
     SimulatedSite east = scenario.getSite("east");
     startWorkflows(east.getClient());
     long initialVersion = getFailoverVersion(east.getClient());
-    BackupManifest manifest = openBackup(east.getClient());
+    BackupManifest manifest = SimulatedBackup.openBackup(east.getClient());
     east.getClient().signalWorkflow("shipment-0", "departed");
-    downloadBackup(east.getClient(), manifest);
+    getBackup().downloadFiles(east.getClient(), manifest);
     scenario.awaitReplication();
 
-    restoreSite(east, THREE_SITES);
+    getBackup().restoreSite(east, THREE_SITES, false);
     SimulatedSite west = scenario.getSite("west");
     scenario.runFor(Duration.ofSeconds(30));
     assertThat(getFailoverVersion(east.getClient())).isGreaterThan(initialVersion);
@@ -73,29 +69,66 @@ class BackupScenarioTest {
     scenario.finish();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void restoresAllSitesFromBackupsOfDifferentMoments(int nodeCount) throws IOException {
+    ScenarioOptions options = THREE_SITES.withNodesPerSite(nodeCount);
+    Scenario scenario = Scenario.start(options);
+    SimulatedSite east = scenario.getSite("east");
+    SimulatedSite west = scenario.getSite("west");
+    startWorkflows(east.getClient());
+    Map<String, SimulatedBackup> backups = new TreeMap<>();
+    for (SimulatedSite site : List.of(scenario.getSite("central"), west, east)) {
+      west.getClient().failOverGracefully();
+      west.getClient().signalWorkflow("shipment-0", "departed");
+      east.getClient().failOverGracefully();
+      scenario.awaitReplication();
+      var backup = new SimulatedBackup(Files.createDirectory(directory.resolve(site.getName())));
+      backup.downloadFiles(site.getClient(), SimulatedBackup.openBackup(site.getClient()));
+      backups.put(site.getName(), backup);
+    }
+    long lastVersion = getFailoverVersion(east.getClient());
+
+    scenario.getSites().forEach(SimulatedSite::killNodes);
+    scenario.runFor(Duration.ofSeconds(1));
+    for (SimulatedSite site : scenario.getSites()) {
+      backups.get(site.getName()).restoreSite(site, options, true);
+    }
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(getFailoverVersion(east.getClient())).isGreaterThan(lastVersion);
+    SimulatedSite central = scenario.getSite("central");
+    central.getClient().failOverGracefully();
+    finishWorkflows(central);
+    assertThat(central.getClient().awaitResult("shipment-0").split(",", -1)).hasSize(4);
+    scenario.finish();
+  }
+
   @Test
   void refusesDamagedOrForeignBackup() throws IOException {
     Scenario scenario = Scenario.start(ONE_SITE);
     SimulatedSite east = scenario.getSite("east");
-    BackupManifest manifest = openBackup(east.getClient());
-    assertThatThrownBy(() -> getFiles().readManifest()).hasMessageContaining("not a complete");
-    downloadBackup(east.getClient(), manifest);
+    BackupManifest manifest = SimulatedBackup.openBackup(east.getClient());
+    assertThatThrownBy(() -> getBackup().getFiles().readManifest())
+        .hasMessageContaining("not a complete");
+    getBackup().downloadFiles(east.getClient(), manifest);
     SnapshotId id = manifest.getSnapshots(0).getId();
     Path file = directory.resolve("partition-00000.chunks");
     byte[] content = Files.readAllBytes(file);
-    assertThat(getFiles().verifyGroup(id)).isEqualTo(content.length);
+    assertThat(getBackup().getFiles().verifyGroup(id)).isEqualTo(content.length);
 
     for (int index = 0; index < content.length; index++) {
       byte[] flipped = content.clone();
       flipped[index] ^= 1;
       for (byte[] damaged : List.of(flipped, Arrays.copyOf(content, index))) {
         Files.write(file, damaged);
-        assertThatThrownBy(() -> getFiles().verifyGroup(id)).hasMessageContaining("corrupt");
+        assertThatThrownBy(() -> getBackup().getFiles().verifyGroup(id))
+            .hasMessageContaining("corrupt");
       }
     }
     NodeConfig config =
         ONE_SITE.withPartitionCount(7).createConfig(east.getNodes().getFirst().getNodeId());
-    assertThatThrownBy(() -> RestoreSource.openBackup(getFiles(), config, false))
+    assertThatThrownBy(() -> RestoreSource.openBackup(getBackup().getFiles(), config, false))
         .hasMessageContaining("the configuration has 7");
   }
 
@@ -103,39 +136,14 @@ class BackupScenarioTest {
   void closesSnapshotsOfAbandonedBackup() {
     Scenario scenario = Scenario.start(ONE_SITE);
     SiteClient client = scenario.getSite("east").getClient();
-    BackupManifest manifest = openBackup(client);
+    BackupManifest manifest = SimulatedBackup.openBackup(client);
     scenario.runFor(Duration.ofMinutes(6));
-    assertThatThrownBy(() -> downloadBackup(client, manifest)).hasMessageContaining("has expired");
+    assertThatThrownBy(() -> getBackup().downloadFiles(client, manifest))
+        .hasMessageContaining("has expired");
   }
 
-  private BackupFiles getFiles() {
-    return new BackupFiles(new FileDisk(directory));
-  }
-
-  private static BackupManifest openBackup(SiteClient client) {
-    return client.call(
-        BackupServiceGrpc.getOpenBackupMethod(), OpenBackupRequest.getDefaultInstance());
-  }
-
-  private void downloadBackup(SiteClient client, BackupManifest manifest) throws IOException {
-    for (SnapshotInfo snapshot : manifest.getSnapshotsList()) {
-      var request =
-          BackupChunkRequest.newBuilder().setSnapshot(snapshot).setStartKey(ByteString.EMPTY);
-      StateChunk chunk =
-          client.callOnce(BackupServiceGrpc.getDownloadBackupChunkMethod(), request.build());
-      assertThat(chunk.getLast()).isTrue();
-      getFiles().writeChunk(snapshot.getId(), 0, chunk);
-    }
-    getFiles().writeManifest(manifest);
-  }
-
-  private void restoreSite(SimulatedSite site, ScenarioOptions options) throws IOException {
-    site.killNodes();
-    for (SimulatedNode node : site.getNodes()) {
-      node.getMachine().getDisk().wipe();
-      NodeConfig config = options.createConfig(node.getNodeId());
-      node.startFromBackup(RestoreSource.openBackup(getFiles(), config, false));
-    }
+  private SimulatedBackup getBackup() {
+    return new SimulatedBackup(directory);
   }
 
   private static long getFailoverVersion(SiteClient client) {

@@ -3,14 +3,12 @@ package dev.anabranch.testkit.simulation.scenario.reconciliation;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.PartitionTable;
-import dev.anabranch.testkit.simulation.client.RequestFactory;
 import dev.anabranch.testkit.simulation.environment.NetworkFault;
 import dev.anabranch.testkit.simulation.environment.Route;
 import dev.anabranch.testkit.simulation.environment.VirtualClock;
@@ -21,10 +19,8 @@ import dev.anabranch.testkit.simulation.worker.Step;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.operatorservice.v1.DeleteNamespaceRequest;
 import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
-import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -299,34 +295,5 @@ class RetentionCasesTest extends ThreeSiteFixture {
                     .filter(transition -> transition.getWorkflowId().equals(WORKFLOW_ID))
                     .count()
                 == 1);
-  }
-
-  private static void deleteRun(SimulatedSite site, String runId) {
-    site.getClient()
-        .call(
-            WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
-            DeleteWorkflowExecutionRequest.newBuilder()
-                .setNamespace(Scenario.NAMESPACE)
-                .setWorkflowExecution(RequestFactory.createExecution(WORKFLOW_ID, runId))
-                .build());
-  }
-
-  private static int countRows(SimulatedSite site, PartitionTable table) {
-    return readRows(site, table).size();
-  }
-
-  private static List<ByteString> readRows(SimulatedSite site, PartitionTable table) {
-    List<ByteString> values = new ArrayList<>();
-    site.getNodes()
-        .getFirst()
-        .getMachine()
-        .getDisk()
-        .getRows()
-        .scan(
-            new byte[] {0},
-            new byte[] {-1},
-            (key, value) ->
-                !PartitionRows.isInTable(key, table) || values.add(ByteString.copyFrom(value)));
-    return values;
   }
 }

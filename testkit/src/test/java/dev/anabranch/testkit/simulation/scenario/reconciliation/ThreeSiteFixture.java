@@ -5,6 +5,7 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLE
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.ListRollbacksRequest;
@@ -13,10 +14,12 @@ import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
+import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.testkit.simulation.client.RequestFactory;
 import dev.anabranch.testkit.simulation.client.TextPayloads;
 import dev.anabranch.testkit.simulation.environment.NetworkFault;
 import dev.anabranch.testkit.simulation.environment.Route;
+import dev.anabranch.testkit.simulation.ledger.PartitionRows;
 import dev.anabranch.testkit.simulation.scenario.Scenario;
 import dev.anabranch.testkit.simulation.scenario.ScenarioOptions;
 import dev.anabranch.testkit.simulation.scenario.SimulatedSite;
@@ -24,6 +27,7 @@ import dev.anabranch.testkit.simulation.worker.Step;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
@@ -170,5 +174,38 @@ abstract class ThreeSiteFixture {
               () -> getStatus(site),
               status -> status.getReconcilingCount() == 0 && status.getPendingInputCount() == 0);
     }
+  }
+
+  static void deleteRun(SimulatedSite site, String runId) {
+    deleteRun(site, WORKFLOW_ID, runId);
+  }
+
+  static void deleteRun(SimulatedSite site, String workflowId, String runId) {
+    site.getClient()
+        .call(
+            WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
+            DeleteWorkflowExecutionRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setWorkflowExecution(RequestFactory.createExecution(workflowId, runId))
+                .build());
+  }
+
+  static int countRows(SimulatedSite site, PartitionTable table) {
+    return readRows(site, table).size();
+  }
+
+  static List<ByteString> readRows(SimulatedSite site, PartitionTable table) {
+    List<ByteString> values = new ArrayList<>();
+    site.getNodes()
+        .getFirst()
+        .getMachine()
+        .getDisk()
+        .getRows()
+        .scan(
+            new byte[] {0},
+            new byte[] {-1},
+            (key, value) ->
+                !PartitionRows.isInTable(key, table) || values.add(ByteString.copyFrom(value)));
+    return values;
   }
 }

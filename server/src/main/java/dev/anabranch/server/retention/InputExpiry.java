@@ -1,0 +1,63 @@
+package dev.anabranch.server.retention;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.server.partition.PartitionTable;
+import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.partition.WorkflowStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Deletes the IDs of one workflow's inputs before {@code boundaryId}, in paced slices. */
+record InputExpiry(WorkflowStore store, WorkflowKey key, TransitionId boundaryId) {
+  private static final int SLICE_SIZE = 256;
+
+  private static final class Slice {
+    final List<byte[]> expiredKeys = new ArrayList<>();
+    int rowCount;
+    byte[] lastKey = {};
+  }
+
+  CompletableFuture<Void> deleteInputs() {
+    return deleteFrom(PartitionTable.INPUT.startKey(key).build());
+  }
+
+  private CompletableFuture<Void> deleteFrom(byte[] startKey) {
+    return store
+        .getSession()
+        .read(reader -> readSlice(reader, startKey))
+        .thenCompose(
+            slice -> {
+              slice.expiredKeys.forEach(store.getSession()::delete);
+              return slice.rowCount < SLICE_SIZE
+                  ? completedFuture(null)
+                  : store
+                      .getPacer()
+                      .acquirePermit(SLICE_SIZE / 8)
+                      .thenCompose(_ -> deleteFrom(KeyBuilder.getSuccessor(slice.lastKey)));
+            });
+  }
+
+  private Slice readSlice(KeyValueReader reader, byte[] startKey) {
+    Slice slice = new Slice();
+    reader.scan(
+        startKey,
+        PartitionTable.INPUT.startKey(key).buildPrefixEnd(),
+        (rowKey, value) -> {
+          TransitionId id = StoredRows.parseRow(InputOccurrence.parser(), value).getTransitionId();
+          if (TransitionIds.isAfter(boundaryId, id)) {
+            slice.expiredKeys.add(rowKey);
+          }
+          slice.lastKey = rowKey;
+          return ++slice.rowCount < SLICE_SIZE;
+        });
+    return slice;
+  }
+}

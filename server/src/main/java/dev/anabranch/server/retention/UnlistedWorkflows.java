@@ -1,0 +1,75 @@
+package dev.anabranch.server.retention;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.replication.WorkflowListing;
+import dev.anabranch.server.partition.PartitionTable;
+import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.partition.WorkflowRows;
+import dev.anabranch.server.partition.WorkflowStore;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Cuts the trees that the sender of a copy has reclaimed, in the key range of one page. */
+public final class UnlistedWorkflows {
+  private static final int SLICE_SIZE = 1024;
+
+  private final WorkflowStore store;
+  private final TransitionId floorId;
+  private final Set<String> listedIds;
+  private final byte[] endKey;
+
+  private UnlistedWorkflows(WorkflowStore store, WorkflowListing listing, byte[] endKey) {
+    this.store = store;
+    this.floorId = listing.getFloorId();
+    this.listedIds = new HashSet<>(listing.getWorkflowIdsList());
+    this.endKey = endKey;
+  }
+
+  public static CompletableFuture<Void> cutTrees(
+      WorkflowStore store, String namespaceId, WorkflowListing listing) {
+    KeyBuilder prefix = PartitionTable.WORKFLOW_HEAD.startKey().addString(namespaceId);
+    byte[] startKey =
+        listing.getPreviousWorkflowId().isEmpty()
+            ? prefix.build()
+            : getKeyAfter(namespaceId, listing.getPreviousWorkflowId());
+    byte[] endKey =
+        listing.getLast()
+            ? prefix.buildPrefixEnd()
+            : getKeyAfter(namespaceId, listing.getWorkflowIdsList().getLast());
+    var workflows = new UnlistedWorkflows(store, listing, endKey);
+    return store.getSession().awaitCommit().thenCompose(_ -> workflows.cutFrom(startKey));
+  }
+
+  private CompletableFuture<Void> cutFrom(byte[] startKey) {
+    return store
+        .getSession()
+        .read(reader -> RowSweep.readKeys(reader, startKey, endKey, SLICE_SIZE))
+        .thenCompose(
+            headKeys ->
+                cutUnlisted(headKeys)
+                    .thenCompose(
+                        _ ->
+                            headKeys.size() < SLICE_SIZE
+                                ? completedFuture(null)
+                                : cutFrom(KeyBuilder.getSuccessor(headKeys.getLast()))));
+  }
+
+  private CompletableFuture<Void> cutUnlisted(List<byte[]> headKeys) {
+    return CompletableFuture.allOf(
+        headKeys.stream()
+            .map(WorkflowKey::parseKey)
+            .filter(key -> !listedIds.contains(key.workflowId()))
+            .map(key -> TreeCut.cutTree(store, key, floorId))
+            .toArray(CompletableFuture[]::new));
+  }
+
+  private static byte[] getKeyAfter(String namespaceId, String workflowId) {
+    return KeyBuilder.getSuccessor(
+        WorkflowRows.getHeadKey(new WorkflowKey(namespaceId, workflowId)));
+  }
+}
