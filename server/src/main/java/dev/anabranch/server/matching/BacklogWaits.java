@@ -44,13 +44,13 @@ public final class BacklogWaits {
 
   /** A wait counts only if this node or the poll's is saturated. Otherwise workers are too few. */
   public void recordWait(StartTaskRequest request) {
+    if (!isSaturated.getAsBoolean() && !request.getIsSenderSaturated()) {
+      return;
+    }
     TaskHint hint = request.getHint();
     QueueKey queue = QueueKey.fromProto(request.getPoller().getQueue());
     long waitMillis =
-        isSaturated.getAsBoolean() || request.getIsSenderSaturated()
-            ? Math.clamp(
-                clock.getWallClockMillis() - hint.getReadyTimeMillis(), 0, MAX_SAMPLE_MILLIS)
-            : 0;
+        Math.clamp(clock.getWallClockMillis() - hint.getReadyTimeMillis(), 0, MAX_SAMPLE_MILLIS);
     getMean(queue.namespaceId(), hint.getNormalQueue(), classifyTask(queue, hint))
         .addSample(waitMillis, clock.getMonotonicNanos());
   }

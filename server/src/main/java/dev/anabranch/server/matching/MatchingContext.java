@@ -17,7 +17,10 @@ record MatchingContext(
     Transport transport,
     NamespaceAuthority authority,
     RendezvousSelector selector) {
-  private static final double SATURATED_UTILIZATION = 0.8;
+  /**
+   * Nodes at their peak throughput measured 65 to 95%, because their threads wait for each other.
+   */
+  private static final double SATURATED_UTILIZATION = 0.7;
 
   /** Returns whether this node holds the lease under which {@code task} was started (R1). */
   boolean holdsLease(String namespaceId, StartedTask task) {
