@@ -230,7 +230,7 @@ public final class OperationQueues {
       operation.inputIds.forEach(inputId -> occurrences.put(inputId, List.of()));
       operation.occurrences = occurrences;
     }
-    if (entry.getTree().isEmpty()) {
+    if (occurrences.keySet().stream().noneMatch(entry.getStagedInputs()::mayHaveRow)) {
       drainQueue(queue);
       return;
     }

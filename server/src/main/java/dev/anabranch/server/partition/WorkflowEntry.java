@@ -26,7 +26,7 @@ public final class WorkflowEntry {
 
   private final WorkflowKey key;
   private final WorkflowHead.Builder head;
-  private final StagedInputs stagedInputs = new StagedInputs();
+  private final StagedInputs stagedInputs;
   private final Map<Long, CompletedStep> salvageableSteps = new LinkedHashMap<>();
   private HistoryTree tree;
   private WorkflowState state;
@@ -43,6 +43,7 @@ public final class WorkflowEntry {
     this.head = storedHead.toBuilder().clearSegments().clearState().clearRecentEvents();
     this.tree = new HistoryTree(storedHead.getSegmentsList());
     this.state = storedHead.getState();
+    this.stagedInputs = new StagedInputs(/* isNewWorkflow= */ tree.isEmpty());
     this.recentEvents = RecentEvents.copyEvents(storedHead.getRecentEventsList());
   }
 
