@@ -45,3 +45,18 @@ postings in each of 128 partitions before the first run was read. Reading 24 row
 queries about 7 ms, and was kept. The slowest case is a range just too wide for a probe.
 
 The whole data directory was 594 MB, with two custom attributes per workflow.
+
+## On a site of three nodes
+
+We repeated the measurement with replication, closed runs, live starts and other spellings of the queries. Two queries missed the target
+by far. Times are p50 / p99 in ms, from the first round of one run each, with three nodes on one 8-vCPU guest.
+
+| Query | Before | After | Cause and change |
+| --- | --- | --- | --- |
+| `ExecutionStatus = 'Terminated' ORDER BY CloseTime DESC` | 1,892 / 2,684 | 18 / 49 | Open runs sort first, so it read all 900,000. A status that excludes open runs now bounds the scan |
+| `Weight >= a AND Weight < b`, 0.1% | 524 / 1,234 | 20 / 44 | Each bound was probed alone and had too many postings. Ranges on one attribute are now intersected |
+| The same, 2% | 100 / 130 | 29 / 63 | The same |
+
+On that guest the wide ranges still missed, and got slower with each round (5%: 107, 121, 132 and 166 ms at p99), because the live starts
+match nothing and sort first. With a guest per node, the same workload stays below 100 ms except in its first 300 queries;
+docs/visibility.md has those figures. A second, larger probe might help ranges of 3 to 25%, and was not tried.
