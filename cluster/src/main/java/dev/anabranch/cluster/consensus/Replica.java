@@ -45,6 +45,8 @@ final class Replica {
   private final SessionController sessions;
   private boolean isQueued;
   private boolean isBeforeProposal;
+  private boolean isFlushScheduled;
+  private boolean isFlushDue;
   private boolean isClosed;
 
   private @Nullable GroupMembers publishedMembers;
@@ -103,6 +105,13 @@ final class Replica {
     }
   }
 
+  /** Makes the next cycle send the entries that earlier cycles have deferred. */
+  void flushDeferredEntries() {
+    isFlushScheduled = false;
+    isFlushDue = true;
+    requestCycle();
+  }
+
   void handleTick(long tickNumber) {
     if (isDropped()) {
       return;
@@ -155,7 +164,12 @@ final class Replica {
   boolean proposeAndSend() {
     sessions.proposeEntries();
     isBeforeProposal = false;
-    replicatedLog.sendMessages();
+    if (replicatedLog.sendMessages(!isFlushDue && group.kind() == GroupKind.PARTITION)
+        && !isFlushScheduled) {
+      isFlushScheduled = true;
+      replicaLoop.scheduleFlush(this);
+    }
+    isFlushDue = false;
     recordAdmission();
     truncator.rewriteExpiredEntries();
     log.evictEntries(Math.min(getAppliedIndex(), replicatedLog.getSentIndex()));
