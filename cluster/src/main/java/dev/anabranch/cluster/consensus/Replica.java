@@ -45,8 +45,6 @@ final class Replica {
   private final SessionController sessions;
   private boolean isQueued;
   private boolean isBeforeProposal;
-  private boolean isFlushScheduled;
-  private boolean isFlushDue;
   private boolean isClosed;
 
   private @Nullable GroupMembers publishedMembers;
@@ -105,13 +103,6 @@ final class Replica {
     }
   }
 
-  /** Makes the next cycle send the entries that earlier cycles have deferred. */
-  void flushDeferredEntries() {
-    isFlushScheduled = false;
-    isFlushDue = true;
-    requestCycle();
-  }
-
   void handleTick(long tickNumber) {
     if (isDropped()) {
       return;
@@ -164,12 +155,7 @@ final class Replica {
   boolean proposeAndSend() {
     sessions.proposeEntries();
     isBeforeProposal = false;
-    if (replicatedLog.sendMessages(!isFlushDue && group.kind() == GroupKind.PARTITION)
-        && !isFlushScheduled) {
-      isFlushScheduled = true;
-      replicaLoop.scheduleFlush(this);
-    }
-    isFlushDue = false;
+    replicatedLog.sendMessages();
     recordAdmission();
     truncator.rewriteExpiredEntries();
     log.evictEntries(Math.min(getAppliedIndex(), replicatedLog.getSentIndex()));

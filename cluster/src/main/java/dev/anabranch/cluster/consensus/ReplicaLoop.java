@@ -7,7 +7,6 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerMessageType;
 import dev.anabranch.protocol.consensus.RaftMessage;
 import dev.anabranch.protocol.consensus.RaftMessageBatch;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -29,15 +28,12 @@ final class ReplicaLoop {
   /** Keeps a cycle short while many followers have entries to apply, as during a catch-up. */
   private static final int FOLLOWER_BATCHES_PER_CYCLE = 2;
 
-  private static final Duration MAX_DEFERRAL = Duration.ofMillis(10);
-
   private final HostContext host;
   private final EventLoop loop;
   private final ReplicaListener listener;
   private final MessageOutbox outbox;
   private final Executor bulkReadExecutor;
   private final SortedMap<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
-  private final List<Replica> deferringReplicas = new ArrayList<>();
   private List<Replica> queuedReplicas = new ArrayList<>();
   private long tickNumber;
   private int remainingFollowerBatches;
@@ -124,19 +120,6 @@ final class ReplicaLoop {
       loop.execute(this::runCycle);
     }
     queuedReplicas.add(replica);
-  }
-
-  /** All replicas send their deferred entries in one cycle, so they share frames and syncs. */
-  void scheduleFlush(Replica replica) {
-    if (deferringReplicas.isEmpty()) {
-      loop.schedule(
-          MAX_DEFERRAL,
-          () -> {
-            deferringReplicas.forEach(Replica::flushDeferredEntries);
-            deferringReplicas.clear();
-          });
-    }
-    deferringReplicas.add(replica);
   }
 
   private Replica getOrAddReplica(int groupNumber) {
