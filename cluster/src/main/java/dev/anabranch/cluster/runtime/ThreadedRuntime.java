@@ -118,11 +118,6 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
     return dataLoops.stream().map(ThreadedEventLoop::getSocketLoop).toList();
   }
 
-  /** Returns the data loops as a group that takes client connections in turn. */
-  public EventLoopGroup createDataLoopGroup() {
-    return new ThreadedLoopGroup(dataLoops);
-  }
-
   /** Starts loops that serve only sockets, and batch under load. They stop with this runtime. */
   public EventLoopGroup startSocketLoops(String name, int loopCount) {
 

@@ -186,7 +186,7 @@ public final class ServerProcess implements Closeable {
     try {
       return GrpcListener.start(
           config.listen().client().resolveHost(),
-          runtime.createDataLoopGroup(),
+          runtime.startSocketLoops("grpc", getThreadCount(0, 3, 8)),
           security.createGrpcContext(),
           node.getApi(),
           runtime.getClock(),
