@@ -40,7 +40,7 @@ final class Checkpointer {
   }
 
   void start() {
-    controlLoop.schedule(POLL_INTERVAL, this::pollLog);
+    controlLoop.scheduleTick(POLL_INTERVAL, this::pollLog);
   }
 
   private void pollLog() {

@@ -137,7 +137,7 @@ final class ReplicaLoop {
   }
 
   private void scheduleTick() {
-    loop.schedule(
+    loop.scheduleTick(
         ReplicatedLog.TICK_INTERVAL,
         () -> {
           tickNumber++;

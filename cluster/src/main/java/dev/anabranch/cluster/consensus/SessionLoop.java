@@ -17,6 +17,11 @@ record SessionLoop(EventLoop loop, LeaderSession session) implements EventLoop {
   }
 
   @Override
+  public ScheduledTask scheduleTick(Duration period, Runnable task) {
+    return loop.scheduleTick(period, () -> runIfOpen(task));
+  }
+
+  @Override
   public boolean isCurrent() {
     return loop.isCurrent();
   }

@@ -148,7 +148,7 @@ final class MemberAgent {
     sendHeartbeat()
         .thenRun(
             () ->
-                loop.schedule(
+                loop.scheduleTick(
                     ready ? HEARTBEAT_INTERVAL : STARTUP_HEARTBEAT_INTERVAL, this::runHeartbeats));
   }
 

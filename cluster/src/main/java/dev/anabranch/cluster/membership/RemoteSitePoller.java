@@ -39,7 +39,7 @@ final class RemoteSitePoller {
       }
     }
     pollCount++;
-    loop.schedule(POLL_INTERVAL, this::pollSites);
+    loop.scheduleTick(POLL_INTERVAL, this::pollSites);
   }
 
   private void pollNode(NodeId node) {

@@ -189,7 +189,7 @@ final class SiteController implements GroupLeader {
     if (!committedState.getFounding()) {
       rebalancer.advanceGroups(committedState);
     }
-    session.getLoop().schedule(TICK_INTERVAL, this::runTicks);
+    session.getLoop().scheduleTick(TICK_INTERVAL, this::runTicks);
   }
 
   private void updateMemberState(Member member) {

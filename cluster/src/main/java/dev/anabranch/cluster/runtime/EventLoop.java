@@ -10,6 +10,14 @@ import java.util.concurrent.Executor;
 public interface EventLoop extends Executor {
   ScheduledTask schedule(Duration delay, Runnable task);
 
+  /**
+   * Schedules the next run of a periodic {@code task}, after at most {@code period}. A loop can
+   * align the periodic tasks of its node, so that they share wake-ups and packets.
+   */
+  default ScheduledTask scheduleTick(Duration period, Runnable task) {
+    return schedule(period, task);
+  }
+
   /** Returns whether the caller is running on this loop. */
   boolean isCurrent();
 }

@@ -5,6 +5,7 @@ import io.netty.channel.ManualIoEventLoop;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -37,6 +38,10 @@ final class ThreadedEventLoop implements EventLoop {
   private static final long MAX_TIMER_SLACK_NANOS = 1 << 23;
   private static final Duration MAX_TIMER_DELAY = Duration.ofDays(36_500);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Differs between processes, so that the election timeouts of nodes do not coincide. */
+  private static final long TICK_ORIGIN_NANOS =
+      System.nanoTime() - ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_SIZE);
   private final TimerHeap<Timer> timers = new TimerHeap<>();
@@ -99,7 +104,18 @@ final class ThreadedEventLoop implements EventLoop {
 
   @Override
   public ScheduledTask schedule(Duration delay, Runnable task) {
-    Timer timer = new Timer(computeDeadline(delay), task);
+    return addTimer(new Timer(computeDeadline(delay), task));
+  }
+
+  @Override
+  public ScheduledTask scheduleTick(Duration period, Runnable task) {
+    long nowNanos = System.nanoTime();
+    long periodNanos = period.toNanos();
+    long elapsedNanos = Math.floorMod(nowNanos - TICK_ORIGIN_NANOS, periodNanos);
+    return addTimer(new Timer(nowNanos - elapsedNanos + periodNanos, task));
+  }
+
+  private Timer addTimer(Timer timer) {
     if (isCurrent()) {
       timers.add(timer);
     } else {

@@ -59,6 +59,22 @@ final class ThreadedRuntimeTest {
   }
 
   @Test
+  void ticksOfOnePeriodRunInSchedulingOrderAndCanBeCancelled() {
+    Duration period = Duration.ofMillis(20);
+    List<String> names = new ArrayList<>();
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          loop.scheduleTick(period, () -> names.add("first"));
+          loop.scheduleTick(period, () -> names.add("cancelled")).cancel();
+          loop.scheduleTick(period, () -> names.add("second"));
+          loop.scheduleTick(period, () -> completion.complete(null));
+        });
+    completion.join();
+    assertThat(names).containsExactly("first", "second");
+  }
+
+  @Test
   void taskThatResubmitsItselfDoesNotStarveTimers() {
     CompletableFuture<String> timerResult = new CompletableFuture<>();
     loop.schedule(Duration.ofMillis(5), () -> timerResult.complete("due"));

@@ -63,7 +63,7 @@ final class FailoverCoordinator {
     boolean hasPendingFailover =
         writer.getStaged().listLiveNamespaces().stream()
             .anyMatch(NamespaceRecord::hasPendingFailover);
-    loop.schedule(hasPendingFailover ? FAILOVER_TICK_INTERVAL : TICK_INTERVAL, this::runTick);
+    loop.scheduleTick(hasPendingFailover ? FAILOVER_TICK_INTERVAL : TICK_INTERVAL, this::runTick);
   }
 
   private boolean isAutomaticFailoverDue(NamespaceRecord namespace, Map<Lapse, Boolean> lapses) {

@@ -87,7 +87,7 @@ final class LeaseHolder {
             requestGrants(confirmedIdentity);
           }
           if (context.isMultiSite() || !isRegistered) {
-            session.getLoop().schedule(LeaseProtocol.RENEWAL_INTERVAL, this::startRenewal);
+            session.getLoop().scheduleTick(LeaseProtocol.RENEWAL_INTERVAL, this::startRenewal);
           }
         });
   }

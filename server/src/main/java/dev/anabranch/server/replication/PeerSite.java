@@ -222,16 +222,15 @@ final class PeerSite {
   }
 
   private void scheduleExchange(Duration delay) {
-    nextExchange =
-        session.schedule(
-            delay,
-            () -> {
-              nextExchange = null;
-              if (reachability != Reachability.UNKNOWN) {
-                metrics.setPendingMillis(session.leader().getGroupId(), getPendingMillis());
-              }
-              beginExchange();
-            });
+    nextExchange = session.schedule(delay, this::runScheduledExchange);
+  }
+
+  private void runScheduledExchange() {
+    nextExchange = null;
+    if (reachability != Reachability.UNKNOWN) {
+      metrics.setPendingMillis(session.leader().getGroupId(), getPendingMillis());
+    }
+    beginExchange();
   }
 
   /**
@@ -285,7 +284,7 @@ final class PeerSite {
   private void handleExchangeResponse(
       SiteWatermarks response, Map<OriginLog, Long> sequencesBeforeCall) {
     reachability = Reachability.REACHABLE;
-    scheduleExchange(EXCHANGE_INTERVAL);
+    nextExchange = session.scheduleTick(EXCHANGE_INTERVAL, this::runScheduledExchange);
     coveredWatermarks.addReport(response);
     for (String namespaceId : logs.listNamespaceIds()) {
       List<Watermark> watermarks =

@@ -41,6 +41,10 @@ record ReplicationSession(LeaderSession leader, ReplicationContext context) {
     return leader.getLoop().schedule(delay, task);
   }
 
+  ScheduledTask scheduleTick(Duration period, Runnable task) {
+    return leader.getLoop().scheduleTick(period, task);
+  }
+
   /** Calls this partition's leader at {@code site}. */
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callPeer(
       String site, PeerMethod<Q, R> method, Q request, Duration timeout) {

@@ -20,8 +20,11 @@ import java.util.function.LongSupplier;
 final class Admission {
   static final Duration VOTE_LIFETIME = Duration.ofSeconds(4);
 
-  /** One more tick for the phase of the timer, and one for clock drift. */
-  private static final long DELAY_TICKS = VOTE_LIFETIME.dividedBy(ReplicatedLog.TICK_INTERVAL) + 2;
+  /**
+   * Adds a tick for the phase of the timer, one for a tick that is overdue, and one for clock
+   * drift.
+   */
+  private static final long DELAY_TICKS = VOTE_LIFETIME.dividedBy(ReplicatedLog.TICK_INTERVAL) + 3;
 
   private final AdmissionGrant grant;
   private long remainingTicks;

@@ -164,7 +164,7 @@ public final class DiskWitness {
     if (!isDecided) {
       requestClassifications(replicas);
     }
-    loop.schedule(MARK_INTERVAL, () -> handleTick(replicas));
+    loop.scheduleTick(MARK_INTERVAL, () -> handleTick(replicas));
   }
 
   private void writeMark() {

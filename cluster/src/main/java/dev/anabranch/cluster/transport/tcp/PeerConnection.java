@@ -21,13 +21,16 @@ import org.jspecify.annotations.Nullable;
  * One TCP connection, which carries frames in both directions. It queues frames from its creation
  * and writes them once both hellos are checked. All but {@link #offerFrame} runs on its loop.
  *
- * <p>A node that has read data writes something, if only a keepalive, within one tick. A node that
+ * <p>A node that has read data writes something, if only a keepalive, within two ticks. A node that
  * has written data and then reads nothing for {@link #MAX_SILENT_TICKS} closes the connection. A
  * cut is thus detected long before TCP gives up, and an idle connection costs nothing.
  */
 final class PeerConnection extends ChannelInboundHandlerAdapter {
   private static final int TICK_MILLIS = 500;
   private static final int MAX_SILENT_TICKS = 10;
+
+  /** Longer than the interval of heartbeats, which then make keepalives unnecessary. */
+  private static final int KEEPALIVE_TICKS = 2;
 
   private final EventLoop loop;
   private final TrafficClass trafficClass;
@@ -43,6 +46,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private boolean keepaliveOwed;
   private boolean tickScheduled;
   private int silentTickCount;
+  private int owedTickCount;
 
   /** An accepted connection has no {@code link} until the hello names its peer. */
   PeerConnection(
@@ -178,7 +182,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     while (channel.isWritable() && (batch = sendQueue.pollBatch(channel.alloc())) != null) {
       network.countSentBytes(trafficClass, batch.readableBytes());
       channel.write(batch, channel.voidPromise());
-      keepaliveOwed = false;
+      clearKeepalive();
       expectRead();
     }
     channel.flush();
@@ -188,6 +192,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     for (ByteString frame = sendQueue.pollFrame(); frame != null; frame = sendQueue.pollFrame()) {
       network.getReceiver().handleUndeliveredFrame(closedLink.getPeer(), frame);
     }
+  }
+
+  private void clearKeepalive() {
+    keepaliveOwed = false;
+    owedTickCount = 0;
   }
 
   private void expectRead() {
@@ -213,8 +222,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   /** Counting ticks instead of time keeps a pause of this process from closing its connections. */
   private void runTick() {
     tickScheduled = false;
-    if (keepaliveOwed && !closed) {
-      keepaliveOwed = false;
+    if (keepaliveOwed && !closed && ++owedTickCount >= KEEPALIVE_TICKS) {
+      clearKeepalive();
       writeFrame(ByteString.EMPTY);
     }
     if (awaitingRead && ++silentTickCount >= MAX_SILENT_TICKS) {
