@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  */
 final class CyclePacer {
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final double START_UTILIZATION = 0.15;
+  private static final double START_UTILIZATION = 0.25;
   private static final double FULL_UTILIZATION = 0.35;
 
   private final long minCycleNanos;

@@ -15,7 +15,7 @@ class CyclePacerTest {
 
   @Test
   void lightlyLoadedLoopDoesNotSleep() {
-    assertThat(runForOneSecond(0.05)).isNegative();
+    assertThat(runForOneSecond(0.2)).isNegative();
   }
 
   @Test
