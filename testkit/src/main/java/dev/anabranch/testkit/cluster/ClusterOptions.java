@@ -38,6 +38,16 @@ public record ClusterOptions(
   public static final List<String> SHORT_RUN_JVM_OPTIONS =
       List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
 
+  /** The options that {@code bin/anabranch} gives a server. See journal/jvm-options.md. */
+  static final List<String> SERVER_JVM_OPTIONS =
+      List.of(
+          "-XX:MaxGCPauseMillis=10",
+          "-XX:MaxTenuringThreshold=2",
+          "-XX:Tier0InvokeNotifyFreqLog=2",
+          "-XX:Tier3InvocationThreshold=4",
+          "-XX:Tier3MinInvocationThreshold=4",
+          "-XX:Tier3CompileThreshold=100");
+
   public ClusterOptions {
     checkArgument(
         siteCount == 1 || siteCount == 3, "the site count is %s, expected 1 or 3", siteCount);

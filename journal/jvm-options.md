@@ -1,0 +1,50 @@
+# JVM options
+
+## The collector
+
+Three sites of three nodes on an idle 32-vCPU machine, `warm` at 10,000 steps/s, a 2 GiB heap limit and
+transparent huge pages. Each row is one cluster, with three phases of 3 s. CPU is that of the active site,
+without RocksDB's threads and the compiler.
+
+| Options | µs per step | Step latency p99, ms |
+| --- | --- | --- |
+| G1's defaults | 432, 447, 403 | 29, 29, 42 |
+| `MaxGCPauseMillis=8`, `-Xms2g` | 384, 408, 391 | 27, 24, 23 |
+| `MaxGCPauseMillis=8`, two gRPC loops | 423, 427, 407 | 25, 25, 23 |
+| ZGC, two gRPC loops | 432, 433, 413 | 24, 23, 56 |
+
+The host delayed the first row's processors more than the others', so its difference is an upper bound. A
+step crosses three nodes, so it meets the pauses of all three. The default is G1 with a goal of 10 ms. ZGC
+cost 2% more here and 9 to 14% more at 300 steps/s. The parallel collector saved nothing that could be told
+from noise, and its full collections can outlast a lease.
+
+Under `cold`, G1 paused for 60 to 75 ms every 7 s, because it copied newly cached workflows up to 15 times
+before promoting them. `MaxTenuringThreshold=2` limits that. Its gain alone was not measured.
+
+`bench` and `check` use ZGC, since their own pauses of 25 to 50 ms counted as latency of the server.
+
+## Early compilation
+
+A start or a signal was 3 ms slower than on Temporal's dev server. The guess was the fsync and the
+network round. The profile was flat and nearly all in the interpreter: the JVM compiles a method after 200
+calls, and a test of 200 operations spreads over three nodes. After 30 s of load, the same operations were
+faster than the dev server's. Every restarted or lightly used node has this problem.
+
+Median of `time-operations` on new nodes, divided by the dev server's in the same run. One run each.
+
+| Calls before compilation | Start | Signal | Update | Idle node |
+| --- | --- | --- | --- | --- |
+| 200, the JVM's default | 1.63 | 1.44 | 1.16 | 193 MiB |
+| 20 | 1.27 | 1.11 | 1.10 | 197 MiB |
+| 4, which is now the default | 1.13 | 1.15 | 0.99 | 200 MiB |
+
+The thresholds of the optimizing compiler are unchanged. Compiling without profiling
+(`TieredStopAtLevel=1`) did no better. A synthetic warm-up at start was not built: it would delay
+readiness, or compete with catching up.
+
+## Huge pages: a wrong guess
+
+Java code ran five times slower at 300 steps/s than at 10,000, which looked like TLB misses in a virtual
+machine. Two clusters ran side by side at 1,000 steps/s: 1,285, 1,334 and 1,432 µs per step without
+`UseTransparentHugePages`, and 1,386, 1,413 and 1,423 with it. It also took an idle node to 302 MiB, so it
+is off.
