@@ -36,21 +36,21 @@ would schedule a new task, and so hide a lost one.
 
 ## Can the checks fail?
 
-Each rule was removed in a scratch copy. Seeds ran in order from 1.
+Each rule was removed in a scratch copy. Seeds ran in order from 1, on the server between 0655b53 and 0cca3e9.
 
 | Removed | Caught by | First seed |
 | --- | --- | --- |
-| R1: the lease never expires | `SingleActiveSiteInvariant` | 23 |
-| R1: no lease check between commit and reply, in the partition and in the router | `LateCommitScenarioTest`, through `SingleActiveSiteInvariant` | scripted |
-| R4: reply and dispatch before the commit | `SavedStepInvariant`, `SingleEffectInvariant` | 1 |
-| R4: a token's transition ID is not compared | `WinningBranchDispatchInvariant` | 98 |
+| R1: the lease never expires | `SingleActiveSiteInvariant` | 45 |
+| R1: no lease check between commit and reply, in the partition and in the router | `SingleActiveSiteInvariant` | 49 |
+| R4: reply and dispatch before the commit | `SavedStepInvariant` | 1 |
+| R4: a token's transition ID is not compared | `WinningBranchDispatchInvariant` | 6 |
 | R5: a transition is stored without its parent | `TransitionLedger` | 2 |
-| R6: only the origin ships its log | `PartialOutage` | 8 |
-| R7: lost inputs are not indexed | `SignalDeliveryInvariant` | 2 |
+| R6: only the origin ships its log | `PartialOutage` | 22 |
+| R7: lost inputs are not indexed | `SignalDeliveryInvariant` | 1 |
 | R8: no rollback record | `RollbackReportInvariant` | 1 |
-| R8: page tokens are not pinned | `StableHistoryInvariant` | 24 |
-| Step salvage | `SavedStepInvariant` | 2 |
-| Eviction of worker caches | `WinningBranchDispatchInvariant` | 53 |
+| R8: page tokens are not pinned | `StableHistoryInvariant` | 7 |
+| Step salvage | `SavedStepInvariant` | 1 |
+| Eviction of worker caches | `WinningBranchDispatchInvariant` | 27 |
 
 This found gaps in the simulator:
 
@@ -61,7 +61,8 @@ This found gaps in the simulator:
 - Without eviction, 1 seed in 160 failed, since workers rarely moved. With workers that follow
   failovers, 7 in 250 do.
 - Without the partition's lease check after the commit, 200 seeds and the scripted test pass,
-  because the router checks the lease of a slow reply again.
+  because the router checks the lease of a slow reply again. Without both checks, only the scripted test failed until the
+  exemption for late acknowledgements was removed.
 
 ## Defects found in the server
 
@@ -88,6 +89,13 @@ deployment shapes and fault mixes.
 | 2231763 | 555e2f5 | A paused node kept a started task, and gave it to a later poll after a retry of the step had been saved. The leader now confirms such a task first. |
 | 4223441 and 6 more | dd34b59 (500151, 514311) | A site that had a purge boundary learned nothing of a losing branch before it from a namespace copy, yet adopted its watermark. The rest of that tail would have waited for ever. The copy now carries the tree and the pending inputs. |
 | 4245723 | before a5db9fd | The active site switched branches after a Core worker had cached a query's replay, and the worker still counted as evicted. See [worker-caches.md](worker-caches.md). |
+| 6211487 and about 1 in 350 | 0cca3e9 | Sealing the head of a workflow whose run was deleted computed a negative event count, which halted the node. |
+| 6230196 | before 0cca3e9 | The fix for 4223441 moved the purge boundary before the rebuild compared old and new runs, so a freed run stayed in the list. The head now keeps the boundary that the indexes reflect. |
+| 8210066 and about 1 in 50 | 0c8b854 | The count of runs was too low. Deleting a lost run, or an earlier run twice at once, subtracted a run that was not counted. No invariant had read the count. |
+| 7002713 | 0cca3e9 | An isolated site took both peers for trimmed, and freed the history of a deletion that only it had. The winner forked inside that history. With that fixed, the seed found a second defect: when two sites copied to each other, a boundary that one had just received hid its stranded tail from its own copy. |
+| 7006104 | 0cca3e9 | A worker with a sticky task lacked the run, moved during a forced failover, and fetched another branch at the new site, which later accepted its decision. Such a task now runs again with the full history. |
+| 7006207 | 0cca3e9 | Re-injection read a page of inputs before a switch and applied it afterwards, ahead of the earlier inputs that the switch had lost. |
+| 8221216 | 0c8b854 | A query of the current run stayed with that run after a switch, on whose branch it had closed before the query began. |
 | 7 seeds | e3d6fa2 | With one voter down, a member that began a state transfer lost its vote, and a node with a stalled disk let its witnesses' notes lapse. |
 
 The frequent ones were in features that connect workflows. Those in the rebuild and salvage of one
@@ -157,7 +165,7 @@ The stricter checks passed 8,000 seeds without finding a defect. Two first attem
 idle, so their replicas may be four entries apart. A wait for the result of the current run stays with that run, and so can end with
 its rollback.
 
-Agreement on the term of each applied index is now checked at every batch. It is reset when a script replaces most disks of a site.
+Each site's count of runs must also equal its list. Agreement on the term of each applied index is now checked at every batch. It is reset when a script replaces most disks of a site.
 
 ## Reaching the limits
 

@@ -39,6 +39,7 @@ public record StartedWorkflowTask(
             .setScheduledEventId(task.getScheduledEventId())
             .setAttempt(task.getAttempt())
             .setStartTransitionId(task.getStartTransitionId())
+            .setHasPartialHistory(task.getSticky())
             .setWorkflowTaskQueue(run.getStart().getTaskQueue().getName())
             .build();
     PollWorkflowTaskQueueResponse response =

@@ -1,7 +1,6 @@
 package dev.anabranch.server.partition;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
-import dev.anabranch.protocol.partition.RunFate;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.replication.WriteGate;
@@ -28,6 +27,7 @@ public final class WorkflowStore implements Partition {
   private final UpdatePipeline pipeline;
   private final TimerService timerService;
   private final HistoryReader historyReader;
+  private final RunDeletions deletions = new RunDeletions(this);
 
   WorkflowStore(
       LeaderSession session,
@@ -159,38 +159,7 @@ public final class WorkflowStore implements Partition {
   /** Deletes the run if it satisfies {@code condition} when the deletion is decided. */
   public CompletableFuture<Void> deleteRun(
       WorkflowKey key, String runId, Predicate<RunState> condition) {
-    return readWorkflow(key)
-        .thenCompose(
-            snapshot ->
-                resolveRun(snapshot, runId)
-                    .thenCompose(
-                        record ->
-                            updateWorkflow(
-                                key,
-                                update -> decideDeletion(update, snapshot, record, condition))))
-        .thenCompose(
-            isDecided ->
-                isDecided
-                    ? CompletableFuture.completedFuture(null)
-                    : deleteRun(key, runId, condition));
-  }
-
-  /** Returns false if the workflow has changed so that {@code record} must be read again. */
-  private static boolean decideDeletion(
-      WorkflowUpdate update,
-      WorkflowSnapshot snapshot,
-      RunRecord record,
-      Predicate<RunState> condition) {
-    boolean wasCurrent = record.getFate() == RunFate.RUN_FATE_UNSPECIFIED;
-    RunState run = wasCurrent ? update.getDecision().getRun() : record.getRun();
-    if (!update.isOnWinningBranch(snapshot.state().getTipId())
-        || !run.getRunId().equals(record.getRun().getRunId())) {
-      return false;
-    }
-    if (condition.test(run)) {
-      update.deleteRun(run);
-    }
-    return true;
+    return deletions.deleteRun(key, runId, condition);
   }
 
   @Override

@@ -82,9 +82,9 @@ public final class WorkflowUpdate {
     return commit;
   }
 
-  /** Deletes {@code run}, current or not. */
-  void deleteRun(RunState run) {
-    if (!run.getRunId().equals(decision.getState().getRun().getRunId())) {
+  /** Deletes {@code run}, which is current, superseded or lost. A lost run is in no index. */
+  void deleteRun(RunState run, boolean isSuperseded) {
+    if (isSuperseded) {
       deletedRuns = List.of(run);
     }
     DeletionHandler.deleteRun(decision, run.getRunId());

@@ -118,7 +118,7 @@ public final class WorkflowWriter {
   public void replaceState(WorkflowEntry entry, WorkflowState state, List<RunChange> runChanges) {
     WorkflowState before = entry.getState();
     entry.setState(state, RecentEvents.EMPTY);
-    entry.getHead().setRebuilding(false).clearQuarantineReason();
+    entry.getHead().setRebuilding(false).clearQuarantineReason().clearIndexedBoundaryId();
     timers.resetRow(entry);
     markHeadChanged(entry);
     publishChange(entry, new StateChange(entry.getKey(), before, state, runChanges, Cause.REBUILD));

@@ -4,6 +4,7 @@ import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.RunRecord;
+import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
@@ -201,9 +202,12 @@ final class Rebuild {
   }
 
   private List<RunChange> getRunChanges(List<RunRecord> records, WorkflowState newState) {
-    Map<String, RunState> oldRuns = getVisibleRuns(records, entry.getState());
+    WorkflowHead.Builder head = entry.getHead();
+    TransitionId oldBoundaryId =
+        head.hasIndexedBoundaryId() ? head.getIndexedBoundaryId() : head.getPurgeBoundaryId();
+    Map<String, RunState> oldRuns = getVisibleRuns(records, entry.getState(), oldBoundaryId);
     List<RunChange> changes = new ArrayList<>();
-    getVisibleRuns(records, newState)
+    getVisibleRuns(records, newState, head.getPurgeBoundaryId())
         .forEach(
             (runId, run) -> {
               RunState oldRun = oldRuns.remove(runId);
@@ -215,10 +219,10 @@ final class Rebuild {
     return changes;
   }
 
-  private Map<String, RunState> getVisibleRuns(List<RunRecord> records, WorkflowState folded) {
+  private Map<String, RunState> getVisibleRuns(
+      List<RunRecord> records, WorkflowState folded, TransitionId boundaryId) {
     Branch branch = entry.getTree().getBranch(folded.getTipId());
-    Map<String, RunState> runs =
-        RunRecords.selectSupersededRuns(records, branch, entry.getHead().getPurgeBoundaryId());
+    Map<String, RunState> runs = RunRecords.selectSupersededRuns(records, branch, boundaryId);
     if (folded.hasRun()) {
       runs.put(folded.getRun().getRunId(), folded.getRun());
     }

@@ -3,6 +3,7 @@ package dev.anabranch.server.reconciliation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.reconciliation.ReconciliationMark;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.Continuations;
@@ -105,9 +106,19 @@ final class Reconciler {
     return store
         .getPacer()
         .acquirePermit(PASS_COST)
-        .thenCompose(_ -> store.getCache().useEntry(key, this::rebuildIfRequired))
         .thenCompose(
-            _ -> Reinjection.drainInputs(store, pendingInputs, key, this::salvageAndUnmark))
+            _ ->
+                store
+                    .getCache()
+                    .useEntry(
+                        key,
+                        entry -> {
+                          TransitionId tipId = entry.getTree().getWinningTipId();
+                          return rebuildIfRequired(entry).thenApply(_ -> tipId);
+                        }))
+        .thenCompose(
+            tipId ->
+                Reinjection.drainInputs(store, pendingInputs, key, tipId, this::salvageAndUnmark))
         .thenRun(gauges::scheduleRecount);
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.InputLookup;
@@ -40,23 +41,35 @@ final class Reinjection {
   private @Nullable WorkflowInput cursor;
   private boolean hasRemainingRows;
 
+  /** A switch that loses this transition adds rows that the pages read so far lack. */
+  private TransitionId knownTipId;
+
   /** Runs in the loop task of the last page, so that its writes share that page's commit. */
   interface EndAction {
     CompletableFuture<Void> finishPass(WorkflowEntry entry, InputLookup lookup, boolean isDrained);
   }
 
   private Reinjection(
-      WorkflowStore store, PendingInputs pendingInputs, WorkflowKey key, EndAction endAction) {
+      WorkflowStore store,
+      PendingInputs pendingInputs,
+      WorkflowKey key,
+      TransitionId tipId,
+      EndAction endAction) {
+    this.knownTipId = tipId;
     this.store = store;
     this.pendingInputs = pendingInputs;
     this.key = key;
     this.endAction = endAction;
   }
 
-  /** Call it after the rows have committed, and with a permit for the first page. */
+  /** Call it after {@code tipId} has committed, and with a permit for the first page. */
   static CompletableFuture<Void> drainInputs(
-      WorkflowStore store, PendingInputs pendingInputs, WorkflowKey key, EndAction endAction) {
-    Reinjection reinjection = new Reinjection(store, pendingInputs, key, endAction);
+      WorkflowStore store,
+      PendingInputs pendingInputs,
+      WorkflowKey key,
+      TransitionId tipId,
+      EndAction endAction) {
+    Reinjection reinjection = new Reinjection(store, pendingInputs, key, tipId, endAction);
     reinjection.processNextPage(completedFuture(null));
     return reinjection.result;
   }
@@ -89,6 +102,13 @@ final class Reinjection {
   /** Completes with whether the pass continues. */
   private CompletableFuture<Boolean> processPage(
       WorkflowEntry entry, InputLookup lookup, PendingInputs.Page page) {
+    boolean hasSwitched = !entry.getTree().getWinningBranch().contains(knownTipId);
+    knownTipId = entry.getTree().getWinningTipId();
+    if (hasSwitched) {
+      cursor = null;
+      hasRemainingRows = false;
+      return entry.awaitCommit().thenApply(_ -> true);
+    }
     List<WorkflowInput> absentInputs = deletePresentRows(entry, lookup, page.inputs());
     // After one row is skipped, re-injecting a later one would change the order.
     hasRemainingRows |=

@@ -237,6 +237,9 @@ final class ReplicatedTransitionStore implements TransitionSink {
     preparedReads.removeRead(entry, transition);
     TransitionId oldTipId = entry.getTree().getWinningTipId();
     mergeTree(entry, tree, purged);
+    if (!entry.getHead().hasIndexedBoundaryId()) {
+      entry.getHead().setIndexedBoundaryId(entry.getHead().getPurgeBoundaryId());
+    }
     entry.getHead().setPurgeBoundaryId(id);
     purged
         .getInputsList()
@@ -342,16 +345,16 @@ final class ReplicatedTransitionStore implements TransitionSink {
   private CompletableFuture<List<RunState>> readSupersededRuns(
       WorkflowEntry entry, Transition transition, List<String> runIds) {
     Branch branch = entry.getTree().getWinningBranch();
+    TransitionId boundaryId = entry.getHead().getPurgeBoundaryId();
     return preparedReads.prepareRead(
-        entry, transition, rows -> readSupersededRuns(rows, branch, runIds));
+        entry, transition, rows -> readSupersededRuns(rows, branch, boundaryId, runIds));
   }
 
   private static List<RunState> readSupersededRuns(
-      WorkflowRows rows, Branch branch, List<String> runIds) {
+      WorkflowRows rows, Branch branch, TransitionId boundaryId, List<String> runIds) {
     List<RunState> runs = new ArrayList<>();
     for (String runId : runIds) {
-      RunRecord record =
-          RunRecords.selectRecord(rows.readRunRecords(runId), branch, TransitionIds.NONE);
+      RunRecord record = RunRecords.selectRecord(rows.readRunRecords(runId), branch, boundaryId);
       if (record != null && record.getFate() == RunFate.RUN_FATE_SUPERSEDED) {
         runs.add(record.getRun());
       }

@@ -95,10 +95,15 @@ final class PeerSites {
     if (!session.isStoredAt(namespaceId, session.getLocalSite())) {
       return Settlement.PENDING;
     }
-    return listPeers(namespaceId).stream()
-        .map(peer -> peer.getSettlement(namespaceId, id))
-        .min(Comparator.naturalOrder())
-        .orElse(Settlement.ALL_SITES);
+    Settlement settlement =
+        listPeers(namespaceId).stream()
+            .map(peer -> peer.getSettlement(namespaceId, id))
+            .min(Comparator.naturalOrder())
+            .orElse(Settlement.ALL_SITES);
+    // To an isolated site all others seem to have fallen behind, while they fail over without id.
+    return settlement == Settlement.EXCEPT_TRIMMED_SITES && !isStoredAtSecondSite(namespaceId, id)
+        ? Settlement.PENDING
+        : settlement;
   }
 
   /** Returns whether {@code site} can have entries of {@code version} that this site lacks. */

@@ -120,10 +120,11 @@ final class SeedSender {
   private record Copy(
       SeedResponse receiver, List<Watermark> end, List<LogDescriptor> logs, TransitionId floorId) {
     boolean includes(Transition transition) {
-      // A receiver that has a purge boundary can still lack a losing branch before it.
-      return Watermarks.contains(end, transition.getId())
-          && (!transition.getPurgedHistory().isEmpty()
-              || !Watermarks.contains(receiver.getWatermarksList(), transition.getId()));
+      // A purge boundary stands for all earlier transitions. The receiver can have it and lack a
+      // losing branch, and a copy that this site is receiving can have put it beyond the end.
+      return !transition.getPurgedHistory().isEmpty()
+          || (Watermarks.contains(end, transition.getId())
+              && !Watermarks.contains(receiver.getWatermarksList(), transition.getId()));
     }
   }
 }

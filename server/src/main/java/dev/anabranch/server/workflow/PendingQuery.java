@@ -76,9 +76,7 @@ final class PendingQuery {
   CompletableFuture<QueryWorkflowResponse> startQuery() {
     ScheduledTask expiry = partition.getSession().getLoop().schedule(timeout, this::expireQuery);
     result.whenComplete((response, failure) -> expiry.cancel());
-    continueAfter(
-        partition.getWriteGate().awaitWritable(key.namespaceId()),
-        writable -> readRun(request.getExecution().getRunId()));
+    continueAfter(partition.getWriteGate().awaitWritable(key.namespaceId()), writable -> readRun());
     return result;
   }
 
@@ -145,7 +143,7 @@ final class PendingQuery {
     if (isValid) {
       answerQuery(reply);
     } else if (phase == Phase.DISPATCHED) {
-      readRun(request.getExecution().getRunId());
+      readRun();
     }
   }
 
@@ -160,7 +158,7 @@ final class PendingQuery {
     }
     if (!QueryTasks.isRunUnchanged(update, run)) {
       phase = Phase.READING;
-      continueAfter(update.getCommit(), committed -> readRun(request.getExecution().getRunId()));
+      continueAfter(update.getCommit(), committed -> readRun());
       return completedFuture(StartedTasks.NONE);
     }
     boolean isSticky = QueryTasks.isStickyWorker(update.getDecision(), run, poller);
@@ -183,9 +181,10 @@ final class PendingQuery {
         .thenApply(task -> StartedTasks.forWorkflow(poller.getClaimId(), task));
   }
 
-  private void readRun(String runId) {
+  /** Resolves the run again, because after a switch the earlier one can have closed long ago. */
+  private void readRun() {
     phase = Phase.READING;
-    continueAfter(partition.readRun(key, runId), this::dispatchQuery);
+    continueAfter(partition.readRun(key, request.getExecution().getRunId()), this::dispatchQuery);
   }
 
   private void dispatchQuery(RunState currentRun) {
@@ -221,7 +220,7 @@ final class PendingQuery {
     if (currentRun.getRunId().equals(run.getRunId())) {
       dispatchQuery(currentRun);
     } else {
-      readRun(run.getRunId());
+      readRun();
     }
   }
 

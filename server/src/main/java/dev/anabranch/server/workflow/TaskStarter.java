@@ -59,6 +59,10 @@ final class TaskStarter {
     this.cachePolicy = cachePolicy;
   }
 
+  WorkerCachePolicy getCachePolicy() {
+    return cachePolicy;
+  }
+
   StickyMissPredictor getMissPredictor() {
     return missPredictor;
   }

@@ -9,6 +9,7 @@ import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.WorkflowUpdate;
@@ -47,8 +48,7 @@ final class WorkerCachePolicy {
     Decision decision = update.getDecision();
     long tipVersion = decision.getState().getTipId().getFailoverVersion();
     String stamp = run.getRunId() + "@" + decision.getFailoverVersion() + "/" + tipVersion;
-    NamespaceRecord namespace = directory.findById(decision.getContext().namespaceId());
-    List<FailoverRecord> failovers = namespace == null ? List.of() : namespace.getFailoversList();
+    List<FailoverRecord> failovers = listFailovers(decision);
     if (stamp.equals(poller.getEvictionStamp())
         || isLossless(
             failovers, getEarliestVersion(run, failovers), decision.getFailoverVersion())) {
@@ -65,6 +65,23 @@ final class WorkerCachePolicy {
     return update
         .getCommit()
         .thenApply(snapshot -> StartedTasks.forEviction(poller.getClaimId(), stamp, task.build()));
+  }
+
+  /**
+   * Returns whether the worker of {@code token} can have decided from another branch. A worker that
+   * lacks the run fetches its history, and after a failover with loss it can get that from a site
+   * which has yet to receive the task's branch.
+   */
+  boolean canHaveFetchedOtherBranch(TaskToken token, Decision decision) {
+    long taskVersion = token.getStartTransitionId().getFailoverVersion();
+    return token.getHasPartialHistory()
+        && taskVersion != decision.getFailoverVersion()
+        && !isLossless(listFailovers(decision), taskVersion, decision.getFailoverVersion());
+  }
+
+  private List<FailoverRecord> listFailovers(Decision decision) {
+    NamespaceRecord namespace = directory.findById(decision.getContext().namespaceId());
+    return namespace == null ? List.of() : namespace.getFailoversList();
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.engine.activity.ActivityTaskHandler;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.engine.task.WorkflowTaskCompletion;
 import dev.anabranch.engine.task.WorkflowTaskCompletionHandler;
@@ -11,6 +12,7 @@ import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.partition.WorkflowUpdate;
+import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.ResetStickyTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.ResetStickyTaskQueueResponse;
@@ -53,6 +55,11 @@ final class WorkflowTaskHandlers {
       WorkflowUpdate update,
       TaskToken token,
       RespondWorkflowTaskCompletedRequest request) {
+    if (call.getTaskStarter()
+        .getCachePolicy()
+        .canHaveFetchedOtherBranch(token, update.getDecision())) {
+      return repeatTask(call, update, token);
+    }
     call.getTaskStarter().getMissPredictor().recordTaskCompletion(call.getKey());
     // A worker at another site keeps the run only to finish a local activity.
     boolean keepsRun = !call.isRelayed() || request.getForceCreateNewWorkflowTask();
@@ -85,6 +92,19 @@ final class WorkflowTaskHandlers {
     return call.getTaskStarter()
         .startWorkflowTask(update, request.getIdentity(), call.getCallId(), /* isSticky= */ true)
         .thenApply(task -> addWorkflowTask(response, task));
+  }
+
+  /** Fails the task, so that it runs again with the full history. */
+  private static CompletableFuture<RespondWorkflowTaskCompletedResponse> repeatTask(
+      LeaderCall call, WorkflowUpdate update, TaskToken token) {
+    String message = "The sticky workflow task started before a forced failover.";
+    var failure =
+        RespondWorkflowTaskFailedRequest.newBuilder()
+            .setCause(WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_RESET_STICKY_TASK_QUEUE)
+            .setFailure(Errors.createServerFailure(message, /* nonRetryable= */ false));
+    WorkflowTaskHandler.handleFailure(update.getDecision(), token, failure.build());
+    call.ignorePollers();
+    return CompletableFuture.failedFuture(Errors.createNotFound(message));
   }
 
   private static boolean hasTasksOfCall(LeaderCall call, Decision decision) {

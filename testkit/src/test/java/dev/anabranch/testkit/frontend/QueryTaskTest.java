@@ -3,6 +3,7 @@ package dev.anabranch.testkit.frontend;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.frontend.CallHeaders;
@@ -34,7 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** No query is answered from a history or a cache that is older than an acknowledged write. */
+/** No worker answers or decides from a history or a cache that is outdated. */
 class QueryTaskTest {
   private static final String WORKFLOW_ID = "shipment";
   private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(1);
@@ -93,6 +94,31 @@ class QueryTaskTest {
     PollWorkflowTaskQueueResponse task = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
 
     assertThat(task.hasQuery()).isFalse();
+  }
+
+  @Test
+  void waitingQueryMovesToTheRunThatIsCurrentAfterASwitch() {
+    worker.scheduleActivities(WORKFLOW_ID, List.of());
+    client.signalWorkflow(WORKFLOW_ID, "tracking");
+    scenario.awaitReplication();
+    NetworkFault hold = holdReplicationOfCentral();
+    client.signalWorkflow(WORKFLOW_ID, "tracking");
+    SiteClient central = scenario.getSite("central").getClient();
+    central.failOverByForce();
+    central.terminateWorkflow(WORKFLOW_ID);
+    String laterRunId = central.startWorkflow(WORKFLOW_ID);
+    ProtocolWorker westWorker = new ProtocolWorker(scenario, "west", "west-worker");
+    westWorker.getClient().failOverByForce();
+    startQuery(westWorker.getClient());
+    scenario.runFor(Duration.ofMillis(100));
+    hold.heal();
+    scenario.awaitReplication();
+    scenario.runFor(Duration.ofSeconds(1));
+
+    PollWorkflowTaskQueueResponse task = westWorker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+
+    assertThat(task.getWorkflowExecution().getRunId()).isEqualTo(laterRunId);
+    assertThat(task.getQueriesCount()).isOne();
   }
 
   @Test
@@ -175,6 +201,26 @@ class QueryTaskTest {
     assertThat(awaitText(answer)).isEqualTo(winningSignal + "," + losingSignal);
   }
 
+  @Test
+  void stickyWorkflowTaskThatSpansAForcedFailoverRunsAgainWithTheFullHistory() {
+    startStickyWorkflow();
+    client.signalWorkflow(WORKFLOW_ID, "tracking");
+    PollWorkflowTaskQueueResponse task = worker.pollWorkflowTask(STICKY_QUEUE);
+    scenario.awaitReplication();
+    ProtocolWorker movedWorker = new ProtocolWorker(scenario, "west", "worker");
+    movedWorker.getClient().failOverByForce();
+
+    assertThatThrownBy(() -> movedWorker.completeTask(movedWorker.createCompletion(task)))
+        .hasMessageContaining("before a forced failover");
+    assertThat(
+            movedWorker
+                .pollWorkflowTask(RequestFactory.TASK_QUEUE)
+                .getHistory()
+                .getEvents(0)
+                .getEventId())
+        .isOne();
+  }
+
   private NetworkFault holdReplicationOfCentral() {
     return scenario
         .getNetwork()
@@ -182,7 +228,10 @@ class QueryTaskTest {
   }
 
   private void startStickyWorkflow() {
-    client.startWorkflow(WORKFLOW_ID);
+    var start =
+        scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance()).toBuilder()
+            .setWorkflowTaskTimeout(Durations.fromMinutes(1));
+    client.call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start.build());
     worker.completeTask(
         worker
             .createCompletion(worker.pollWorkflowTask(RequestFactory.TASK_QUEUE))

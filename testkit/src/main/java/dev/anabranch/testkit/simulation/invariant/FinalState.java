@@ -32,6 +32,7 @@ public record FinalState(List<WorkflowTree> trees, List<SiteState> sites) {
       Map<String, List<HistoryEvent>> histories,
       Map<String, DescribeWorkflowExecutionResponse> descriptions,
       List<WorkflowExecutionInfo> listedRuns,
+      long runCount,
       List<RollbackRecord> rollbacks,
       Map<NodeId, KeyValueReader> stores) {}
 }

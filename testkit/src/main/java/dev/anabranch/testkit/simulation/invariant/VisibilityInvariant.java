@@ -30,6 +30,12 @@ final class VisibilityInvariant implements Invariant {
             execution.getWorkflowId(),
             run.getStatus());
       }
+      verify(
+          site.runCount() == listedRuns.size(),
+          "%s counts %s runs and lists %s",
+          site.name(),
+          site.runCount(),
+          listedRuns.size());
       for (WorkflowTree tree : state.trees()) {
         for (RunEvent run : tree.getWinningTip().getRuns().values()) {
           verify(

@@ -13,7 +13,9 @@ import dev.anabranch.testkit.simulation.invariant.ReplicaAgreementInvariant;
 import dev.anabranch.testkit.simulation.ledger.RunEvent;
 import dev.anabranch.testkit.simulation.ledger.WorkflowTree;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -65,6 +67,11 @@ final class FinalStateReader {
         histories,
         descriptions,
         client.listRuns(),
+        client
+            .call(
+                WorkflowServiceGrpc.getCountWorkflowExecutionsMethod(),
+                CountWorkflowExecutionsRequest.newBuilder().setNamespace(namespace).build())
+            .getCount(),
         client.listRollbacks(),
         awaitSettledStores(scenario, site));
   }

@@ -200,19 +200,28 @@ class RetentionCasesTest extends ThreeSiteFixture {
     central.getClient().failOverByForce();
     deleteRun(central, runId);
     scenario.runFor(Duration.ofSeconds(1));
-    NetworkFault westCut =
-        scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchSite("west")));
-    firstSignalHold.heal();
-    fallBehindTheLog();
-    scenario.waitUntil(
-        "a purge at central", () -> central.getCounterTotal("anabranch.retention.purges") > 0);
-    westCut.heal();
-    scenario.waitUntil(
-        "the copy at west", () -> scenario.getLedger().getTree("filler").findTip("west") != null);
+    copyToWestAfterAPurge(firstSignalHold);
     finishScenario();
 
     assertThat(central.getCounterTotal("anabranch.replication.copies")).isPositive();
     assertThat(scenario.getLedger().getTree(WORKFLOW_ID).getLosingTransitions()).hasSize(2);
+  }
+
+  @Test
+  void siteThatGetsACopyNoLongerListsOrCountsARunThatWasFreed() {
+    startReplicated(AWAIT_RELEASE);
+    NetworkFault hold = east.holdReplication();
+    sendSignal(east, "stranded");
+    central.getClient().failOverByForce();
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    scenario.runFor(Duration.ofSeconds(1));
+    copyToWestAfterAPurge(hold);
+    finishScenario();
+
+    assertThat(west.getClient().listRuns())
+        .filteredOn(run -> run.getExecution().getWorkflowId().equals(WORKFLOW_ID))
+        .hasSize(1);
   }
 
   @Test
@@ -272,6 +281,19 @@ class RetentionCasesTest extends ThreeSiteFixture {
           .getSites()
           .forEach(site -> assertThat(countRows(site, table)).as("%s", table).isZero());
     }
+  }
+
+  /** Central receives a losing tail that west lacks, and frees it. West then gets a copy. */
+  private void copyToWestAfterAPurge(NetworkFault tailHold) {
+    NetworkFault westCut =
+        scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchSite("west")));
+    tailHold.heal();
+    fallBehindTheLog();
+    scenario.waitUntil(
+        "a purge at central", () -> central.getCounterTotal("anabranch.retention.purges") > 0);
+    westCut.heal();
+    scenario.waitUntil(
+        "the copy at west", () -> scenario.getLedger().getTree("filler").findTip("west") != null);
   }
 
   /** Writes more than the log limit at central, and waits until the log has been trimmed. */
