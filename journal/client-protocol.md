@@ -56,6 +56,6 @@ Shares of one node's CPU: three nodes, Java SDK workers, `warm`, sampled at 1 ms
 | --- | --- | --- |
 | gRPC threads in total | 20% | |
 | Parsing a leader's response and serializing it again | about 5%; 14% under `cold` | Poll, completion and history responses now pass through as bytes |
-| gzip of requests | 1.9%, half of it inflating | None. Pooling inflaters could save under 1% |
+| gzip of requests | 1.9%, half of it inflating | Small requests reuse an inflater |
 | Netty's leak detection | 1.1% | Turned off |
 | Parsing the request again at the leader | 1.4% | None. It is needed unless the leader is local, which is rare in a large site |

@@ -46,5 +46,6 @@ readiness, or compete with catching up.
 
 Java code ran five times slower at 300 steps/s than at 10,000, which looked like TLB misses in a virtual
 machine. Two clusters ran side by side at 1,000 steps/s: 1,285, 1,334 and 1,432 µs per step without
-`UseTransparentHugePages`, and 1,386, 1,413 and 1,423 with it. It also took an idle node to 302 MiB, so it
+`UseTransparentHugePages`, and 1,386, 1,413 and 1,423 with it. A second pair gave 1,119 to 1,188 and
+1,065 to 1,235. It also took an idle node to 302 MiB, so it
 is off.

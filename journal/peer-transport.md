@@ -16,10 +16,12 @@ against its alternative.
 | How does a request name its group? | A routing key in the header | A wrapper message serializes and copies every request twice, and makes local calls serialize too. |
 | Timeouts | One timer for the earliest deadline | A timer per call has to be cancelled on its loop, which is a thread hop per call. |
 | Which connection carries a reply? | The newest one, whoever dialed it | One-way connections need the caller's address, which another site lacks for a node that was just added. |
-| Detecting a dead connection | Whoever reads data writes something within 500 ms. Whoever writes and then hears nothing for 5 s closes. | Heartbeats on 90 x 89 x 2 idle connections are 16,000 frames a second. A ping can wait behind a large frame on a slow link. TCP alone takes minutes. |
+| Detecting a dead connection | Whoever reads data writes something within 1 s. Whoever writes and then hears nothing for 5 s closes. | Heartbeats on 90 x 89 x 2 idle connections are 16,000 frames a second. A ping can wait behind a large frame on a slow link. TCP alone takes minutes. |
 | When is a retry safe? | The network hands back frames of which no byte was written | With lazy connections, `send` succeeds before the refusal is known, so every call to a dead node would have an unknown outcome. |
 
 Call IDs start at a random value. Otherwise a late response to a node's previous process could complete a new call.
+
+Which thread serves a connection is in [socket-loops.md](socket-loops.md).
 
 ## TLS
 

@@ -82,4 +82,4 @@ The target of 1% of a core is missed. With 128 partitions on each of three local
 an idle node used 3.3% between 80 and 110 s after its start, on a loaded machine: 1.0% in network threads,
 1.0% in the JIT compiler, 0.7% in data loops, 0.4% in the control loop and 0.1% in the log writer. Most of it
 is wake-ups, since each loop ticks four times a second and sends its own heartbeat frame to each peer.
-One heartbeat per node for all idle groups is the next thing to try.
+[socket-loops.md](socket-loops.md) has the later changes and figures.

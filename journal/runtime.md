@@ -7,7 +7,8 @@ All figures are from a shared 32-vCPU machine with other work running.
 Raft groups, polls and calls create and cancel many timers, and 90 nodes must share one machine.
 `ScheduledThreadPoolExecutor` takes a lock for every task and puts plain tasks through its timer
 heap. Netty's loops would tie partitions to socket threads. The loop is therefore a JCTools MPSC
-queue, an indexed heap that removes a cancelled timer at once, and `LockSupport.park`.
+queue and an indexed heap that removes a cancelled timer at once. Keeping sockets off the loops was a
+mistake, which [socket-loops.md](socket-loops.md) corrects.
 
 Timer deadlines are rounded up by at most 3% to a power of two, so that timers of different groups
 share a wake-up. Its gain alone was not measured.

@@ -17,7 +17,22 @@ three alternating runs:
 
 Zero-filling came first. Reuse followed, less for its CPU than because zero-filling writes every byte
 twice. It needed no change of format, because a record's checksum covers its position. `O_DIRECT` was left
-out: it would save about 1% of a node's CPU and needs aligned buffers in `Disk`.
+out at first, because it seemed to save 1% of a node's CPU.
+
+That test wrote back to back, and still called `fdatasync`. In a ten-node site the writer was 14% of the
+profile. A second program wrote 1,500 bytes every half millisecond, on a loaded machine:
+
+| Write | CPU per sync | Wall time per sync |
+| --- | --- | --- |
+| Through the page cache, then `fdatasync` | 260, 202, 142 µs | 1,946, 1,940, 451 µs |
+| `O_DIRECT`, then `fdatasync` | 207, 191, 104 µs | 1,953, 895, 308 µs |
+| `O_DIRECT` and `O_DSYNC` | 133, 123, 114 µs | 527, 411, 334 µs |
+
+The log now uses the last where the file system allows it. In nodes, the writer's CPU per step fell from 853
+to 737 µs at 300 steps/s, and from 55 to 43 µs at 3,000, in two alternating runs each. The first version made
+every 256 KB a synchronous write, which would have limited a disk with 10 ms syncs to 25 MB/s. A batch above
+1 MB is now written in parts and synced once. The log no longer occupies the page cache, so a member that
+catches up causes disk reads.
 
 ## Torn or corrupt
 

@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 /**
  * Chooses the least time between two cycles of a loop. A loop that wakes for each event spends more
  * on context switches, system calls and small commits than on the events, so the cycle lengthens
- * with the loop's utilization. A lightly loaded loop responds at once. See journal/step-cost.md.
+ * with the loop's utilization. A lightly loaded loop responds at once. See journal/socket-loops.md.
  */
 final class CyclePacer {
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);

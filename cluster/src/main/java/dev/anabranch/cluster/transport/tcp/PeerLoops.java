@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * Assigns each connection to the loop that produces and consumes its frames, so that no frame needs
  * a wake-up of a second thread. Large transfers have threads of their own, where they delay neither
- * leases nor commits. See journal/peer-transport.md.
+ * leases nor commits. See journal/socket-loops.md.
  */
 final class PeerLoops {
   private final EventLoop controlLoop;

@@ -1,0 +1,103 @@
+# Sockets, loops and wake-ups
+
+## Problem
+
+A step woke a thread 60 times at 300 steps/s, and the peer network's threads took 19 to 27% of a node's CPU.
+They only moved frames: each frame crossed from a data loop to a network thread, and back at the receiver.
+On the virtual machines that were measured, a wake-up also starts with cold caches. The same gRPC call costs
+350 µs at 300 steps/s and 38 µs at 10,000.
+
+CPU below is per step over three replicas, without RocksDB's threads and the compiler. Figures of different
+tables come from different machines and commits.
+
+## Peer sockets on the data loops
+
+Each loop now drives a Netty `ManualIoEventLoop`: it reads, runs its tasks, and writes once per socket. It
+keeps its own queue and timer heap, and an exception still halts the node. A pair of nodes has one data
+connection per loop, and a call takes the one of its partition, so Raft messages change thread only for the
+log. Control traffic is on the control loop. Replication and state transfers keep a thread of their own.
+
+One site on 8 cores, with 4 data loops, alternating:
+
+| Steps/s | Before, µs | After (7ed3003), µs | Wake-ups per step |
+| --- | --- | --- | --- |
+| 300 | 4,555, 5,065, 5,258 | 4,356, 4,091, 4,179 | 59, then 42 |
+| 3,000, which saturates the machine | 947, 802, 764 | 953, 770, 824 | 5.3 in both |
+
+The gain is 17% at low load and none at saturation, where every thread batches anyway.
+
+It has a price. A data loop that stalls for 5 s no longer answers on its connection, so its peers close that
+connection and treat the node as disconnected for all partitions. Before, only that loop's groups timed out.
+TLS handshakes run on the background pool, so that they cannot cause such a stall.
+
+## The length of a cycle
+
+A loaded loop waits for the rest of its cycle before it reads again. Client loops now do so too. Three sites
+on an idle 32-vCPU machine at 10,000 steps/s, with the setting changed every 3 s in one running cluster:
+
+| Cycle | µs | Step latency p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| None | 569, 511, 555 | 6.4, 11.1, 6.4 | 17, 41, 18 |
+| 1 ms, the default | 384, 408, 391 | 15.0, 14.9, 14.7 | 27, 24, 23 |
+| 2 ms | 377, 371, 398 | 16.7, 22.7, 17.6 | 26, 50, 29 |
+
+Pacing is the largest single gain, 30%, and it more than doubles the median latency. At 1,500 steps/s on
+8 cores it started too early:
+
+| Pacing starts and is complete at a utilization of | µs | p50, ms |
+| --- | --- | --- |
+| 5 and 15% | 1,743, 1,288, 1,411 | 11.7, 10.2, 10.6 |
+| 15 and 35% | 1,907, 1,759, 1,844 | 8.4, 7.5, 8.7 |
+| 30 and 50% | 1,789, 1,608, 1,516 | 5.2, 5.7, 4.3 |
+| Never | 1,819, 1,872, 1,818 | 4.6, 5.1, 4.4 |
+
+A short cycle collects too few events to pay. The range is now 25 to 35%, since a loop is 37% busy at
+10,000 steps/s.
+
+## Rejected
+
+Both were measured like the cycle, at 10,000 steps/s.
+
+| Design | µs | p99, ms | Added, removed |
+| --- | --- | --- | --- |
+| Two data loops and two client loops | 423, 427, 407 | 25, 25, 23 | |
+| Client connections on the two data loops | 390, 385, 374 | 32, 32, 33 | 8d085e4, 1d24482 |
+| The same on three data loops | 480, 446, 442 | 28, 28, 56 | |
+| The first row, with the slower follower served every 10 ms | 402, 372, 385 | 34, 29, 30 | 886f331, 14f6412 |
+
+Sharing the loops saves 9%, but client handshakes and 4 MB requests could then delay Raft heartbeats.
+
+Deferring one follower was expected to save a third of the syncs and half of the Raft frames. With three
+nodes, forwarded calls fill those frames and other partitions cause those syncs anyway. It saved 1 to 9%
+here, 15% at 200 steps/s, and nothing measurable on eight nodes that shared a saturated machine. A commit
+then waits for a chosen follower instead of the faster one, and acknowledged data stays on two disks for
+longer. It may pay on 30 machines, where it was not tried.
+
+A gRPC server of our own was not built. grpc-java and Netty's HTTP/2 codec are 13% of the profile. By that
+profile a thin layer on the codec would save 5%, and one with its own flow control 10%.
+
+## Requests
+
+Requests are forwarded as the bytes that the client sent, and small gzip requests reuse an inflater. The
+profile gave them 0.6 and 1.2%. The inflater alone took the client loops from 163 to 159 µs, within the noise.
+Reading a request of unknown length through `readNBytes` had been 35% of all allocation.
+
+## Idle nodes
+
+Periodic tasks drifted apart, so each had its own wake-up and packet. `scheduleTick` aligns them within a
+node. The phase differs between nodes, so that election timeouts do not coincide. Keepalives fell between
+heartbeats and added a packet to each, so they now wait for a second tick.
+
+Two clusters of nine nodes side by side on 8 cores, one, two and four minutes after their start:
+
+| | % of a core per node | Wake-ups per second | Resident |
+| --- | --- | --- | --- |
+| Before | 5.0, 4.2, 4.0 | 131 to 138 | 194 MiB |
+| After (64d2d2d) | 3.7, 3.1, 3.0 | 105 to 109 | 196 MiB |
+
+The target of 1% is missed. A wake-up costs 280 µs on that machine, which allows 35 per second. The control
+loop alone has 40, for two metadata groups, leases, membership and witnesses, each twice a second. Fewer
+would need longer timeouts, or one message per pair of nodes for all of them.
+
+Aligned ticks can follow an overdue one at once. The wait of `Admission` counts ticks for safety, so it
+has one more.
