@@ -56,7 +56,7 @@ The scripted cases passed at once. Random seeds found these:
 Freeing rows when the deletion is applied is wrong, because the deletion can lose. The original
 design had the winning tail bring the history back. Instead, each site waits until the deletion has
 *settled*: every site stores it, and this site stores all that they had at that time. Nothing that
-can still win forks before it, so no history is ever fetched back.
+can still win forks before it, so no history has to be fetched back.
 
 That alone lets a dead site stop all reclamation. So a site that has fallen off the replication log
 is ignored, if the deletion is in the current failover version: every tail of that site is lower and

@@ -39,6 +39,25 @@ A row per input in an expiry index would double the rows. A scan per purge would
 workflow that continues as new every minute. Purges of one workflow within three hours share one
 index row, which holds the last boundary, so there are eight scans a day at most.
 
+## A winner inside freed history
+
+Seed 82 of the new random test found an older hole. A purge ignores a site that is behind the trimmed
+log, because "every tail of that site is lower and loses". That is false if the site is activated
+afterwards without reaching a peer. The other sites could not fold the winner, and quarantined the
+workflow ID for ever.
+
+| Option | Result |
+| --- | --- |
+| Always wait for every site | A site that is down stops all reclamation. |
+| Activate only after a peer has answered | A namespace of two sites could never fail over from a dead one. |
+| The winner's history is fetched from a site that has it | Chosen: `BranchRepair`. |
+
+The same seed then failed on the order of signals. The freed transitions had held accepted signals,
+which could no longer be re-injected. A purge that ignores a site therefore keeps the transitions with
+inputs, and the repair fetches them as pending. Disk use during a long outage grows with the inputs,
+which was judged better than losing one. The invariant for rollback records now accepts a record that
+omits freed transitions of deleted runs. It still requires every input.
+
 ## Tests
 
 The ledger of the simulator puts the parent back into each root that has a floor, and verifies that

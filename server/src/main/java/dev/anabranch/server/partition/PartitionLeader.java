@@ -33,7 +33,7 @@ public final class PartitionLeader implements GroupLeader {
     this.replication = replication;
     store =
         new WorkflowStore(session, context, replication.getWriteGate(), stored.timerWatermarks());
-    reconciliation = new PartitionReconciliation(store, stored.lastRollbackSequence());
+    reconciliation = new PartitionReconciliation(store, replication, stored.lastRollbackSequence());
     retention = new PartitionRetention(store, replication::getSettlement);
   }
 

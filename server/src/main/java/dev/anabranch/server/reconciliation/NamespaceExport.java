@@ -69,18 +69,28 @@ final class NamespaceExport {
     }
     Transition transition = StoredRows.parseRow(Transition.parser(), value);
     int order = TransitionIds.ORDER.compare(transition.getId(), head.getPurgeBoundaryId());
-    if (order > 0) {
-      transitions.add(transition);
-    } else if (order == 0) {
+    if (order > 0 && !head.getOtherBoundaryIdsList().contains(transition.getId())) {
+      if (!isPartlyPurged(transition.getId())) {
+        transitions.add(transition);
+      }
+    } else if (order >= 0) {
       Transition.Builder boundary =
-          transition.toBuilder().setPurgedHistory(readPurgedHistory(key, rows).toByteString());
+          transition.toBuilder()
+              .setPurgedHistory(readPurgedHistory(key, rows, transition.getId()).toByteString());
       transitions.add(
           (head.hasFloorId() ? boundary.setFloorId(head.getFloorId()) : boundary).build());
     }
   }
 
-  private PurgedHistory readPurgedHistory(WorkflowKey key, WorkflowRows rows) {
-    TransitionId boundaryId = head.getPurgeBoundaryId();
+  /** A losing boundary follows such a transition, and carries its ID. */
+  private boolean isPartlyPurged(TransitionId id) {
+    return head.getOtherBoundaryIdsList().stream()
+            .anyMatch(boundaryId -> TransitionIds.isAfter(boundaryId, id))
+        && !new HistoryTree(head.getSegmentsList()).getWinningBranch().contains(id);
+  }
+
+  private PurgedHistory readPurgedHistory(
+      WorkflowKey key, WorkflowRows rows, TransitionId boundaryId) {
     HistoryTree tree = new HistoryTree(head.getSegmentsList()).truncateAfter(boundaryId);
     return PurgedHistory.newBuilder()
         .addAllSegments(tree.getSegments())

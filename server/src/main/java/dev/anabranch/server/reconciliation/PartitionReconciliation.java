@@ -19,6 +19,7 @@ import dev.anabranch.protocol.reconciliation.RetryStepsResponse;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowRows;
 import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.replication.PeerBranches;
 import dev.anabranch.server.replication.TransitionSink;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -31,9 +32,10 @@ public final class PartitionReconciliation {
   private final StatusCache statusCache;
 
   /** {@code lastRollbackSequence} is the result of {@link #readLastRollbackSequence}. */
-  public PartitionReconciliation(WorkflowStore store, long lastRollbackSequence) {
+  public PartitionReconciliation(
+      WorkflowStore store, PeerBranches peers, long lastRollbackSequence) {
     this.store = store;
-    this.reconciler = new Reconciler(store);
+    this.reconciler = new Reconciler(store, peers);
     this.statusCache =
         new StatusCache(store.getContext().getRuntime().getClock(), StatusReport::readStatus);
     this.transitionSink =

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,12 @@ final class Rebuild {
   private static final int MAX_BYTES_WITHOUT_CHECKPOINT = 8 << 10;
   private static final int FIXED_SLICE_COST = 4;
 
+  /** The result while no reachable site has the history of the winning branch. */
+  static final String MISSING_HISTORY =
+      "its winning branch continues deleted history, which another site has yet to send";
+
   private final WorkflowStore store;
+  private final Supplier<BranchRepair> repairFactory;
   private final WorkflowWriter writer;
   private final WorkflowEntry entry;
   private final CompletableFuture<String> result = new CompletableFuture<>();
@@ -49,7 +55,8 @@ final class Rebuild {
 
   private record SliceResult(BranchFold fold, List<RunRecord> storedRuns) {}
 
-  Rebuild(WorkflowStore store, WorkflowEntry entry) {
+  Rebuild(WorkflowStore store, WorkflowEntry entry, Supplier<BranchRepair> repairFactory) {
+    this.repairFactory = repairFactory;
     this.store = store;
     this.writer = store.getWriter();
     this.entry = entry;
@@ -79,7 +86,26 @@ final class Rebuild {
     }
   }
 
+  private void repairBranch() {
+    Continuations.handleOrHalt(
+        store.getContext().getRuntime(),
+        repairFactory.get().repairBranch(),
+        isRepaired -> {
+          state = null;
+          if (isRepaired) {
+            runSlice();
+          } else {
+            result.complete(MISSING_HISTORY);
+          }
+        },
+        result::completeExceptionally);
+  }
+
   private void runSlice() {
+    if (BranchRepair.isRequired(entry)) {
+      repairBranch();
+      return;
+    }
     Branch winner = entry.getTree().getWinningBranch();
     WorkflowState oldState = entry.getState();
     TransitionId boundaryId = entry.getHead().getPurgeBoundaryId();
@@ -146,6 +172,10 @@ final class Rebuild {
   private void finishSlice(SliceResult slice, Branch foldedBranch) {
     BranchFold fold = slice.fold();
     Branch winner = entry.getTree().getWinningBranch();
+    if (BranchRepair.isRequired(entry)) {
+      repairBranch();
+      return;
+    }
     boolean isCurrent = winner.contains(foldedBranch.getTipId());
     boolean hasReadRuns = fold.hasReached(foldedBranch);
     if (isCurrent && hasReadRuns) {

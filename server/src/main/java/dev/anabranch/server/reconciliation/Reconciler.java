@@ -13,11 +13,14 @@ import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.replication.PeerBranches;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Brings each marked workflow up to date: rebuilds its state, re-injects its pending inputs and
@@ -30,8 +33,10 @@ import org.slf4j.LoggerFactory;
 final class Reconciler {
   private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
   static final int PASS_COST = 4;
+  private static final Duration REPAIR_RETRY_DELAY = Duration.ofSeconds(5);
 
   private final WorkflowStore store;
+  private final PeerBranches peers;
   private final LeaderSession session;
   private final MarkedWorkflows markedWorkflows;
   private final PendingInputs pendingInputs;
@@ -40,7 +45,8 @@ final class Reconciler {
 
   private record RunningRebuild(Rebuild rebuild, CompletableFuture<Void> finished) {}
 
-  Reconciler(WorkflowStore store) {
+  Reconciler(WorkflowStore store, PeerBranches peers) {
+    this.peers = peers;
     this.store = store;
     this.session = store.getSession();
     this.pendingInputs = new PendingInputs(session);
@@ -75,7 +81,8 @@ final class Reconciler {
   }
 
   void quarantineWorkflow(WorkflowEntry entry, String reason) {
-    LOG.error("Workflow {} is quarantined: {}", entry.getKey(), reason);
+    LOG.atLevel(reason.equals(Rebuild.MISSING_HISTORY) ? Level.WARN : Level.ERROR)
+        .log("Workflow {} is quarantined: {}", entry.getKey(), reason);
     store.getContext().getMetrics().quarantines().increment();
     entry.getHead().setRebuilding(true).setQuarantineReason(reason);
     writeMark(entry);
@@ -136,7 +143,9 @@ final class Reconciler {
       return running;
     }
     RunningRebuild started =
-        new RunningRebuild(new Rebuild(store, entry), new CompletableFuture<>());
+        new RunningRebuild(
+            new Rebuild(store, entry, () -> new BranchRepair(store, peers, pendingInputs, entry)),
+            new CompletableFuture<>());
     rebuilds.put(key, started);
     entry.pin();
     Continuations.handleOrHalt(
@@ -161,6 +170,9 @@ final class Reconciler {
       store.getQueues().resumeQueue(entry.getKey());
     } else if (!failure.equals(entry.getHead().getQuarantineReason())) {
       quarantineWorkflow(entry, failure);
+    }
+    if (failure.equals(Rebuild.MISSING_HISTORY)) {
+      session.getLoop().schedule(REPAIR_RETRY_DELAY, () -> recheckWorkflow(entry.getKey()));
     }
     running.finished().complete(null);
   }

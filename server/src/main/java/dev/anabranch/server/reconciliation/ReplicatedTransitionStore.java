@@ -12,6 +12,8 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.PurgedHistory;
 import dev.anabranch.protocol.partition.RunFate;
 import dev.anabranch.protocol.partition.RunRecord;
+import dev.anabranch.protocol.replication.BranchPage;
+import dev.anabranch.protocol.replication.BranchRequest;
 import dev.anabranch.protocol.replication.WorkflowListing;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -119,6 +121,11 @@ final class ReplicatedTransitionStore implements TransitionSink {
   public CompletableFuture<Void> removeUnlistedWorkflows(
       String namespaceId, WorkflowListing listing) {
     return UnlistedWorkflows.cutTrees(store, namespaceId, listing);
+  }
+
+  @Override
+  public CompletableFuture<BranchPage> exportBranch(BranchRequest request) {
+    return BranchExport.readPage(store, request);
   }
 
   private StoreResult storeInTree(WorkflowEntry entry, SerializedTransition serialized) {
@@ -239,6 +246,11 @@ final class ReplicatedTransitionStore implements TransitionSink {
     mergeTree(entry, tree, purged);
     if (!entry.getHead().hasIndexedBoundaryId()) {
       entry.getHead().setIndexedBoundaryId(entry.getHead().getPurgeBoundaryId());
+    }
+    TransitionId oldBoundaryId = entry.getHead().getPurgeBoundaryId();
+    if (!tree.getBranch(id).contains(oldBoundaryId)
+        || (!tree.getWinningBranch().contains(id) && !TransitionIds.isNone(oldBoundaryId))) {
+      entry.getHead().addOtherBoundaryIds(oldBoundaryId);
     }
     entry.getHead().setPurgeBoundaryId(id);
     purged

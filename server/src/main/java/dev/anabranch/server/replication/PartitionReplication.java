@@ -8,6 +8,8 @@ import dev.anabranch.cluster.membership.LeaderEndpoint;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.Activation;
+import dev.anabranch.protocol.replication.BranchPage;
+import dev.anabranch.protocol.replication.BranchRequest;
 import dev.anabranch.protocol.replication.Fence;
 import dev.anabranch.protocol.replication.FenceRequest;
 import dev.anabranch.protocol.replication.LogSegment;
@@ -16,6 +18,7 @@ import dev.anabranch.protocol.replication.ShipRequest;
 import dev.anabranch.protocol.replication.ShipResponse;
 import dev.anabranch.protocol.replication.SiteWatermarks;
 import dev.anabranch.server.namespace.Subscription;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,7 +28,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The replication of one partition during one leader session. Confined to the session's loop. */
-public final class PartitionReplication {
+public final class PartitionReplication implements PeerBranches {
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
+
   private final ReplicationSession session;
   private final OriginLogs logs;
   private final FenceTable fences;
@@ -79,6 +84,9 @@ public final class PartitionReplication {
         (leader, request) ->
             requireNonNull(accessor.apply(leader).seedReceiver).receivePage(request));
     endpoint.register(
+        ReplicationMethods.FETCH_BRANCH,
+        (leader, request) -> requireNonNull(accessor.apply(leader).sink).exportBranch(request));
+    endpoint.register(
         ReplicationControl.FENCE,
         (leader, request) -> accessor.apply(leader).fenceAndDrain(request));
     endpoint.register(
@@ -117,6 +125,16 @@ public final class PartitionReplication {
   /** Returns whether a fork before the committed transition {@code id} can still arrive. */
   public Settlement getSettlement(String namespaceId, TransitionId id) {
     return peers.getSettlement(namespaceId, id);
+  }
+
+  @Override
+  public List<String> listPeerSites(String namespaceId) {
+    return peers.listPeers(namespaceId).stream().map(PeerSite::getSite).toList();
+  }
+
+  @Override
+  public CompletableFuture<BranchPage> fetchBranchPage(String site, BranchRequest request) {
+    return session.callPeer(site, ReplicationMethods.FETCH_BRANCH, request, FETCH_TIMEOUT);
   }
 
   /** Fails every waiting request. Call it when the session has closed. */

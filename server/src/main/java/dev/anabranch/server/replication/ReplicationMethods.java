@@ -3,6 +3,8 @@ package dev.anabranch.server.replication;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.replication.AwaitSegmentRequest;
+import dev.anabranch.protocol.replication.BranchPage;
+import dev.anabranch.protocol.replication.BranchRequest;
 import dev.anabranch.protocol.replication.SeedRequest;
 import dev.anabranch.protocol.replication.SeedResponse;
 import dev.anabranch.protocol.replication.ShipRequest;
@@ -32,6 +34,10 @@ final class ReplicationMethods {
   static final PeerMethod<SeedRequest, SeedResponse> SEED =
       new PeerMethod<>(
           "replication.seed", TrafficClass.BULK, SeedRequest.parser(), SeedResponse.parser());
+
+  static final PeerMethod<BranchRequest, BranchPage> FETCH_BRANCH =
+      new PeerMethod<>(
+          "replication.branch", TrafficClass.BULK, BranchRequest.parser(), BranchPage.parser());
 
   private ReplicationMethods() {}
 }

@@ -1,6 +1,8 @@
 package dev.anabranch.server.replication;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.replication.BranchPage;
+import dev.anabranch.protocol.replication.BranchRequest;
 import dev.anabranch.protocol.replication.WorkflowListing;
 import dev.anabranch.protocol.transition.Transition;
 import java.time.Duration;
@@ -35,6 +37,9 @@ public interface TransitionSink {
    * Removes what the sender of a copy has reclaimed. A site that was restored can still have it.
    */
   CompletableFuture<Void> removeUnlistedWorkflows(String namespaceId, WorkflowListing listing);
+
+  /** Reads the next page of one branch. Fails with {@code NOT_FOUND} if a part of it is missing. */
+  CompletableFuture<BranchPage> exportBranch(BranchRequest request);
 
   /** The outcome of {@link #storeReplicatedTransition}. */
   sealed interface StoreResult {

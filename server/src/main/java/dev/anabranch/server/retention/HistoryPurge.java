@@ -4,19 +4,11 @@ import static com.google.common.base.Verify.verify;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
-import dev.anabranch.cluster.storage.KeyValueReader;
-import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
-import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.WorkflowState;
-import dev.anabranch.protocol.transition.InputDisposition;
-import dev.anabranch.protocol.transition.Transition;
-import dev.anabranch.protocol.transition.WorkflowInput;
-import dev.anabranch.server.partition.InputLookup;
-import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowRows;
@@ -24,7 +16,6 @@ import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.reconciliation.BranchFold;
 import dev.anabranch.server.replication.Settlement;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,11 +33,9 @@ import org.jspecify.annotations.Nullable;
  * TombstoneQueue} reclaims both.
  *
  * <p>The boundary and its checkpoint commit first. Nothing reads a row before the boundary, so the
- * rows are then deleted in paced slices, and a repeated purge finishes an interrupted one. Each row
- * is deleted by itself, because thousands of range tombstones slow every read of the store.
+ * rows are then deleted by a {@link TransitionPurge}.
  */
 final class HistoryPurge {
-  private static final int SLICE_SIZE = 256;
   private static final int START_COST = 8;
 
   private final WorkflowStore store;
@@ -122,7 +111,7 @@ final class HistoryPurge {
     if (hasBeenCut(entry)) {
       return Outcome.RETRY;
     }
-    if (entry.isQuarantined() || !winner.contains(entry.getHead().getPurgeBoundaryId())) {
+    if (entry.isQuarantined()) {
       return Outcome.SKIPPED;
     }
     Settlement settlement = settlements.apply(settledId);
@@ -168,8 +157,17 @@ final class HistoryPurge {
     }
     verify(fold.getFailure().isEmpty(), "cannot purge %s: %s", key, fold.getFailure());
     WorkflowState boundaryState = fold.getState();
-    if (TransitionIds.ORDER.compare(boundaryId, entry.getHead().getPurgeBoundaryId()) > 0) {
-      entry.getHead().setPurgeBoundaryId(boundaryId);
+    TransitionId oldBoundaryId = entry.getHead().getPurgeBoundaryId();
+    if (TransitionIds.isAfter(boundaryId, oldBoundaryId)) {
+      List<TransitionId> laterIds =
+          entry.getHead().getOtherBoundaryIdsList().stream()
+              .filter(id -> TransitionIds.isAfter(id, boundaryId))
+              .toList();
+      entry
+          .getHead()
+          .setPurgeBoundaryId(boundaryId)
+          .clearOtherBoundaryIds()
+          .addAllOtherBoundaryIds(laterIds);
       store.getWriter().writeCheckpoint(key, boundaryState);
       store.getWriter().writeHead(entry);
       if (boundaryState.getRun().getRunId().equals(entry.getState().getRun().getRunId())) {
@@ -180,58 +178,10 @@ final class HistoryPurge {
     tombstones.addTombstone(key, boundaryId);
     store.getContext().getMetrics().purges().increment();
     Branch winner = entry.getTree().getWinningBranch();
-    return deleteSlices(winner, boundaryId).thenApply(_ -> Outcome.FINISHED);
-  }
-
-  private CompletableFuture<Void> deleteSlices(Branch winner, TransitionId boundaryId) {
-    return session
-        .awaitCommit()
-        .thenCompose(_ -> session.read(reader -> readSlice(reader, winner, boundaryId)))
-        .thenCompose(
-            rowKeys -> {
-              rowKeys.forEach(session::delete);
-              return rowKeys.size() < SLICE_SIZE
-                  ? completedFuture(null)
-                  : store
-                      .getPacer()
-                      .acquirePermit(SLICE_SIZE / 4)
-                      .thenCompose(_ -> deleteSlices(winner, boundaryId));
-            });
-  }
-
-  /** Returns keys to delete: at least {@code SLICE_SIZE}, unless these are the last. */
-  private List<byte[]> readSlice(KeyValueReader reader, Branch winner, TransitionId boundaryId) {
-    List<byte[]> rowKeys =
-        new ArrayList<>(
-            RowSweep.readKeys(
-                reader,
-                PartitionTable.CHECKPOINT.startKey(key).build(),
-                WorkflowRows.getCheckpointKey(key, boundaryId),
-                SLICE_SIZE));
-    reader.scan(
-        PartitionTable.TRANSITION.startKey(key).build(),
-        WorkflowRows.getTransitionKey(key, boundaryId),
-        (rowKey, value) -> {
-          rowKeys.add(rowKey);
-          addInputKeys(StoredRows.parseRow(Transition.parser(), value), winner, rowKeys);
-          return rowKeys.size() < SLICE_SIZE;
-        });
-    return rowKeys;
-  }
-
-  private void addInputKeys(Transition transition, Branch winner, List<byte[]> rowKeys) {
-    boolean isWinning = winner.contains(transition.getId());
-    for (WorkflowInput input : Transitions.getInputs(transition)) {
-      String inputId = input.getReceipt().getInputId();
-      if (!isWinning) {
-        rowKeys.add(
-            WorkflowRows.getInputKey(
-                key, inputId, InputLookup.createOccurrence(transition, input)));
-      }
-      if (isWinning
-          && input.getReceipt().getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE) {
-        rowKeys.add(WorkflowRows.getLateSignalKey(key, inputId));
-      }
-    }
+    // A site that lacks the deletion can still win, and then these inputs must be re-injected.
+    boolean keepsInputs = settlements.apply(settledId) != Settlement.ALL_SITES;
+    return new TransitionPurge(store, key, winner, boundaryId, keepsInputs)
+        .deleteRows(keepsInputs ? oldBoundaryId : TransitionIds.NONE)
+        .thenApply(_ -> Outcome.FINISHED);
   }
 }

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -17,6 +18,8 @@ import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.replication.ReclamationFloors;
 import dev.anabranch.server.replication.Settlement;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -162,20 +165,29 @@ final class TombstoneQueue implements RowSweep.RowHandler {
                     TransitionId.parser(), requireNonNullElse(reader.get(rowKey), new byte[0])))
         .thenCompose(
             boundaryId ->
-                store
-                    .getCache()
-                    .useEntry(
-                        key,
-                        entry -> {
-                          if (!TransitionIds.isNone(boundaryId) && !isSettled(key, boundaryId)) {
-                            return completedFuture(Outcome.UNSETTLED);
-                          }
-                          return isReconciling(entry) || hasEarlyFork(entry.getTree(), boundaryId)
-                              ? completedFuture(Outcome.POSTPONED)
-                              : new InputExpiry(store, key, boundaryId)
-                                  .deleteInputs()
-                                  .thenApply(_ -> outcome);
-                        }));
+                store.getCache().useEntry(key, entry -> expireInputs(entry, boundaryId, outcome)));
+  }
+
+  private CompletableFuture<Outcome> expireInputs(
+      WorkflowEntry entry, TransitionId earlierBoundaryId, Outcome outcome) {
+    WorkflowKey key = entry.getKey();
+    // The boundary moves back if its branch loses.
+    TransitionId boundaryId =
+        Collections.min(
+            List.of(earlierBoundaryId, entry.getHead().getPurgeBoundaryId()), TransitionIds.ORDER);
+    Branch winner = entry.getTree().getWinningBranch();
+    if (!TransitionIds.isNone(boundaryId) && !isSettled(key, boundaryId)) {
+      return completedFuture(Outcome.UNSETTLED);
+    }
+    if (isReconciling(entry)
+        || !winner.contains(boundaryId)
+        || hasEarlyFork(entry.getTree(), boundaryId)) {
+      return completedFuture(Outcome.POSTPONED);
+    }
+    return new TransitionPurge(store, key, winner, boundaryId, /* keepsInputs= */ false)
+        .deleteRows(TransitionIds.NONE)
+        .thenCompose(_ -> new InputExpiry(store, key, boundaryId).deleteInputs())
+        .thenApply(_ -> outcome);
   }
 
   /**

@@ -200,7 +200,8 @@ public final class TreeCut {
       store.getWriter().replaceState(entry, WorkflowState.getDefaultInstance(), runChanges);
       store.getWriter().removeStepsOfOtherRuns(entry);
       if (remainder.isEmpty()) {
-        head.clearTreeInvalid()
+        head.clearOtherBoundaryIds()
+            .clearTreeInvalid()
             .clearSealed()
             .clearHasRepeatableInputs()
             .clearBytesSinceCheckpoint();

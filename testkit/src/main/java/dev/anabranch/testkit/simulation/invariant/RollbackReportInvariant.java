@@ -49,6 +49,8 @@ final class RollbackReportInvariant implements Invariant {
         losingTip.getBranch().stream()
             .filter(transition -> !winningTip.descendsFrom(transition))
             .toList();
+    int freedCount =
+        Math.clamp(lostTransitions.size() - record.getTransitionCount(), 0, lostTransitions.size());
     List<TransitionRecord> lostRecords =
         lostTransitions.stream().flatMap(transition -> transition.getRecords().stream()).toList();
     List<String> reportedInputIds =
@@ -56,8 +58,11 @@ final class RollbackReportInvariant implements Invariant {
     return record.getKind() == RollbackKind.ROLLBACK_KIND_BRANCH_SWITCH
         && lostTransitions.contains(branchSwitch.oldTip())
         && reportsFork(record, lostTransitions.getFirst())
-        && record.getTransitionCount() == lostTransitions.size()
-        && record.getStepsCount() == lostRecords.stream().filter(TransitionRecord::hasStep).count()
+        && record.getTransitionCount() == lostTransitions.size() - freedCount
+        && hasOnlyDeletedRuns(lostTransitions.subList(0, freedCount), losingTip)
+        && (freedCount > 0
+            || record.getStepsCount()
+                == lostRecords.stream().filter(TransitionRecord::hasStep).count())
         && lostRecords.stream()
             .filter(TransitionRecord::hasInput)
             .allMatch(lostRecord -> reportedInputIds.contains(lostRecord.getInput().getInputId()));
@@ -68,5 +73,14 @@ final class RollbackReportInvariant implements Invariant {
     TransitionId forkId = firstLost.getTransition().getParentId();
     return record.getForkId().equals(forkId)
         || (!record.hasForkId() && firstLost.getTree().isReclaimedTip(forkId));
+  }
+
+  /** A record can omit lost transitions only if retention has freed them, and never an input. */
+  private static boolean hasOnlyDeletedRuns(
+      List<StoredTransition> omitted, StoredTransition losingTip) {
+    return omitted.stream()
+        .map(StoredTransition::findLastEvent)
+        .allMatch(
+            event -> event != null && losingTip.getDeletedRunIds().contains(event.getRunId()));
   }
 }

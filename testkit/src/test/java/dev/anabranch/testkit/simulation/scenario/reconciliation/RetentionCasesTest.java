@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.transition.Transition;
@@ -29,6 +31,8 @@ import org.junit.jupiter.api.Test;
 /** Deleted runs free their rows at every site, and never return. */
 class RetentionCasesTest extends ThreeSiteFixture {
   private static final Duration RETENTION = Duration.ofSeconds(20);
+
+  private boolean hasTrimmedSite;
 
   RetentionCasesTest() {
     super(
@@ -243,6 +247,32 @@ class RetentionCasesTest extends ThreeSiteFixture {
   }
 
   @Test
+  void winningTailThatForksInsideDeletedDataBringsItsHistory() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    central.getClient().failOverGracefully();
+    scenario.awaitReplication();
+    scenario
+        .getNetwork()
+        .cutRoutes(Route.matchSite("west").and(Route.matchClass(TrafficClass.REPLICATION)));
+    String lostSignal = sendSignal(central, "lost");
+    deleteRun(central, runId);
+    fallBehindTheLog();
+    List.of(east, central).forEach(this::awaitTombstone);
+    west.getClient().failOverByForce();
+    String signal = sendSignal(west, "revived");
+
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(10));
+    finishScenario();
+
+    scenario
+        .getSites()
+        .forEach(site -> assertThat(getSignals(site)).containsExactly(signal, lostSignal));
+    deleteRun(west, runId);
+    scenario.getSites().forEach(this::awaitTombstone);
+  }
+
+  @Test
   void rollbackRecordsExpireAfterThirtyDays() {
     startReplicated(AWAIT_RELEASE);
     east.holdReplication();
@@ -298,6 +328,7 @@ class RetentionCasesTest extends ThreeSiteFixture {
 
   /** Writes more than the log limit at central, and waits until the log has been trimmed. */
   private void fallBehindTheLog() {
+    hasTrimmedSite = true;
     central.getClient().startWorkflow("filler", AWAIT_RELEASE);
     IntStream.range(0, 20).forEach(_ -> central.getClient().signalWorkflow("filler", "filler"));
     scenario.runFor(Duration.ofSeconds(65));
@@ -309,12 +340,17 @@ class RetentionCasesTest extends ThreeSiteFixture {
   }
 
   private void awaitTombstone(SimulatedSite site) {
+
     scenario.waitUntil(
         "one remaining transition at " + site.getName(),
         () ->
             readRows(site, PartitionTable.TRANSITION).stream()
                     .map(value -> PartitionRows.parseRow(Transition.parser(), value))
                     .filter(transition -> transition.getWorkflowId().equals(WORKFLOW_ID))
+                    // While a site is behind, a purge keeps the inputs.
+                    .filter(
+                        transition ->
+                            !hasTrimmedSite || Transitions.getInputIds(transition).isEmpty())
                     .count()
                 == 1);
   }
