@@ -30,7 +30,7 @@ In the fourth row one node's reading was lost, and the total assumes that it mat
 - **The parallel collector** was used for these runs but not compared by itself. G1 stays the default,
   because a full collection of a large heap can outlast a lease.
 
-Where the time went in the fourth row, which is the last warm profile:
+Where the time went in the fourth row:
 
 | Threads | Share | µs | Roofline |
 | --- | --- | --- | --- |
@@ -42,8 +42,7 @@ Where the time went in the fourth row, which is the last warm profile:
 | JIT, background reads, collector | 6% | 55 | |
 
 The profile is flat: no frame outside RocksDB has 5%. The roofline omits forwarding, although two of three
-requests reach a node that does not lead their partition. Running sockets on the data loops would remove
-two thread hops per message, and is the next redesign to try.
+requests reach a node that does not lead their partition.
 
 ## Cold steps
 
@@ -65,8 +64,62 @@ starts/s and 10,000 steps/s. That makes the load lighter. Both columns of journa
 
 The cold target of 800 µs is below two warm steps at their current cost, so it needs that cost halved first.
 
+## Measuring a steady state
+
+The figures above, and the 779 µs of journal/baseline.md, have three faults.
+
+| Fault | Evidence | Remedy |
+| --- | --- | --- |
+| They include the compiler | It took 130 µs per step after 50 s at 4,600 steps/s on a busy machine | 80 s of load first, and CPU time per thread from `/proc/PID/task/*/schedstat` |
+| They omit most compaction | The first one starts after several flushes | A window of 38 s, which is one cycle at 10,000 steps/s; journal/compaction.md |
+| 128 pollers were too few | The log held 3.0 transitions per step, and a backlog row for every workflow task. That is why the p50 was 300 ms. | 1,024 pollers: 2.0 transitions |
+
+A run that is still catching up flatters the cost, because its batches are large. The same data loops
+cost 777 µs per step at 2,000 steps/s and 310 at 5,000.
+
+Whole runs on a shared machine differ by more than most changes. Formats did not change, so a **mixed
+cluster** could run one build on each node of a site, under the same load and noise. Each node's CPU time
+was divided by its transitions, and then by the time of its gRPC thread, which no build changed.
+
+## The write path
+
+| Change | Gain by itself | How it was measured |
+| --- | --- | --- |
+| Fewer rewrites in compaction (73fc82a) | 57 µs at either site, with a store of 2 GB | journal/compaction.md |
+| All partitions ship at multiples of 50 ms on the wall clock (35f3bbd) | Standby: 511, 509 and 507 µs became 424, 394 and 400 | Alternating runs at 1,500 steps/s on 8 cores. They include the next row. |
+| A transition is serialized once, and a standby stores the bytes that it received (a295650) | 0.7% at either site | Its share of the profile. Below the noise of a run. |
+| `BufferedStore` (bf63f86) | 12%, 8% and 0% of the data loops and background threads | Three mixed clusters at 2,000 steps/s; the last was saturated. The node without the buffer had the hints below. |
+| Recent events stay serialized (2eb481b) | 0.5% | The profile. Copying them takes back part of what serializing saves. |
+| One flush per log segment (7e6d174) | Half as many compactions of level 0 | File sizes. Its CPU time was not measured alone. |
+
+**Aligned shipping.** Each partition had its own 50 ms timer, so a standby woke, sent Raft frames and
+synced for every segment. Now they arrive together. The lag's p99 was 225 to 249 ms before, and 224 to 239 after.
+
+**The buffer.** A leader wrote each commit to RocksDB at once: two transitions, a log row and the applied
+index, with cold caches. The first plan was to let a leader defer its entries as a follower does. That
+would have separated "committed" from "applied" throughout Raft. A buffer in front of the store needs no
+change there, because every read already passes through the store. It gains nothing when entries are
+large anyway: in a replay with 14 transitions per entry it cost about 1 µs more per step and replica.
+The simulator runs without it, because its checkers observe each put.
+
+Its first version let `close` throw when the target refused the last write. `anabranch check` found that
+this aborted the restart that repairs a corrupt store.
+
+### Rejected
+
+| Design | Result | Added, removed |
+| --- | --- | --- |
+| A memtable insertion hint per workflow, not per table | 1.2 µs less per step and replica without the buffer, 0.5 with it, and no consistent difference in four mixed clusters. It costs 224 bytes per workflow and table. | f3bc3c3, 6575891 |
+| Universal compaction | Cheaper, but needs twice the disk | The same |
+| Encoding RocksDB's batch in Java, for one native call | 8.2, 7.1 and 7.9 µs against 8.4, 7.5 and 8.8 in the replay. That is 0.4% of a step, for a dependency on an internal format. | 2e30b0e, bb22d0f |
+| Zstandard level -1 or -3 between sites | At most 1 µs less per step, for 4 to 8% more traffic | Only a micro-benchmark |
+
+**Mutable state was the wrong suspect.** The plan was to replace the protobuf state that each record
+rebuilds. The whole applier is 1.4% of the active site's profile, and building `RunState` is 0.2%. The
+futures between a commit and its reply are about 1%. Neither was changed.
+
 ## Not done
 
-Universal compaction, smaller blocks, and a comparison of collectors. The runs with ten times the open
-workflows and history length. Four short alternating pairs compared the SDK with the protocol driver at
-700 steps/s: the driver's cost differed by +16%, -7%, +14% and +35%, which settles nothing.
+The runs with ten times the open workflows and history length. Four short alternating pairs compared the
+SDK with the protocol driver at 700 steps/s: the driver's cost differed by +16%, -7%, +14% and +35%, which
+settles nothing.
