@@ -27,11 +27,51 @@ between runs, so each run is compared with its own CPU use. `bench --driver prot
 | 1,000 | 9,000 for 60 s | about 3,000, later under 1,000 | up to 1,600/s | Load average 160. The decline was not explained, and the run above did not repeat it |
 | 128 | 6,300 for 50 s | 1,356 in one phase, 2,351 in the next | up to 740/s in the first, almost none in the second | The closed-loop peak was 2,114 |
 
-No step was repeated, and no node ran out of memory. The ten-minute run and the time to recover were not measured.
+No step was repeated, and no node ran out of memory.
 
-## What does not work
+## The queue moves into the backlog
 
-With few pollers the workers limit the calls in progress, so a saturated server can still store each result in under 100 ms. It then keeps
-accepting starts, and the excess becomes a backlog on disk. Throughput holds, but step latency was 3 s in the last row and stays high until
-the backlog has drained. Refusing on backlog age would fix that and break the case of too few workers. A signal that combines backlog age with
-the utilization of the data loops is the next thing to try.
+Workers with a limited number of polls limit the calls in progress, so a saturated server still stores each result in under 100 ms and keeps
+accepting starts. `anabranch check --scenario overload` shows what follows. Each row is one run of 100 to 200 s at three times the saturation
+throughput, and includes the rows above it. The active site had three machines of 2 cores and 1 GiB of heap, with 128 pollers per node and the
+load generator elsewhere. The machines' user-space network takes about a quarter of their CPU, and other changes raised the peak between rows.
+
+| Rule | Peak steps/s | Mean, lowest 10 s | Step p50 at the end | Latency normal after |
+| --- | --- | --- | --- | --- |
+| Result latency only | 2,991 | falling, below 50% after 70 s | 10 s | not within 100 s |
+| Also refuse while most tasks that this node's polls took had waited 100 ms and its CPU is 85% busy | 3,155 | 78%, 67% | 0.5 s, p90 2.2 s | 21 s |
+| Measure at the partition leaders, which see all nodes' polls; refuse when a tenth of the tasks wait | 3,366 | 60%, 46% | 0.2 s | 9 s |
+| Refuse in proportion to the mean wait, from 100 to 300 ms (3f08cbf) | 4,006 | 76%, 41% | 0.1 s, p90 0.9 s | 15 s |
+| Set `backlog_count_hint`; keep a mean per task queue and kind of task (bb80e0b) | 4,668 | 83%, 50% | 0.4 s | run ended early |
+
+Three wrong guesses lie between the rows.
+
+- **That a node can judge by its own polls.** One node refused and its worker's backlog still grew, because the other nodes admitted starts whose
+  first task went to that worker.
+- **That one threshold is enough.** A workflow stays for 28 steps, so all starts were refused for 10 s while one worker drained, and the others were idle.
+- **That admission alone can balance workers.** A worker that falls behind keeps its workflows longer, still takes a third of the new ones, and ends
+  with nearly all of them in its sticky queue. The Java SDK avoids this by polling only its sticky queue while `backlog_count_hint` is high. The server
+  had never set that field, and the protocol driver ignored it. Both changed together, so that row's gain needs a worker that follows the hint.
+
+With the hint, new workflows wait in the normal queue, where they are one task in 28, so each kind of task needs its own mean. A mean per task queue
+also keeps a queue with too few workers from stopping the starts of others. The dips of the last row came every 75 s, and coincided with compactions,
+which take one of two cores.
+
+On 4-core nodes the utilization at peak throughput was 65 to 90%. With a threshold of 80%, and the waits at other nodes recorded as zero, step p90
+reached 5 s. The threshold is now 70%, and those waits are left out.
+
+## Ten minutes
+
+docs/limits.md has the run with these rules on 4-core nodes. In the first seven minutes step p50 stayed between 0.15 and 0.35 s, and the heap after a
+collection near 200 MB, so the queue is bounded. The throughput is not steady: 26 of 60 intervals of 10 s were below 80% of the highest. The worst
+minute, at 5,100 steps/s, began when every node started a long compaction with up to three threads on its four cores. All replicas store the same rows, so they
+compact at the same time. Fewer compaction threads on small nodes, or a rate limit, would spread that cost and is the next thing to try. Recovery takes
+about 10 s because the admitted workflows still have their remaining steps to run; a lower target wait shortens it and lowers the throughput.
+
+## A client that stops reading
+
+The first version of this test reported a longest step of 6.2 s for other clients, which is the timeout of a forwarded call. Large history responses
+had filled the 32 MiB queue to a peer, and it dropped 62 frames of other calls. Small frames now have 16 MiB more. The next run was worse, with a p99
+of 2 s, and showed that the test was wrong too: grpc-java enlarges its flow-control window, so the client that "did not read" was receiving responses as
+fast as the nodes could send them. It now has a fixed window. A client that really reads hundreds of megabytes a second does slow a 2-core node, and
+only the rate limit of its namespace bounds that.
