@@ -54,6 +54,10 @@ Reads pay for it: level 0 ended with 10 files instead of 2, and a read probes th
 | A run of 4,096 tombstones marked a file for compaction | On `cold` every flushed file has such a run, in the timer table. A synthetic cold pattern cost 246 µs per step and replica with the rule and 131 without (one run each). On `warm` the rule made no difference. | Only a file that is half tombstones is marked |
 | The 64 MiB memtable filled just before the checkpoint of each 64 MiB log segment | Level 0 held files of 31, 4, 31, 4 MB, so it was compacted at 210 MB instead of 420 | Three memtables of 85 MiB instead of four |
 
+Replicas receive the same writes, so they compact at the same time. In an overload run on nodes of 4 cores,
+three compaction threads took the throughput to 61% of its peak for a minute. Such a node now has one. The
+run was not repeated.
+
 ## Wrong guesses
 
 - **LZ4 in the last level seemed slower than Zstandard**: 61 against 37 µs. The options still set level 1

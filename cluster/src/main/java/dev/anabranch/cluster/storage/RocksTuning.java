@@ -147,8 +147,14 @@ final class RocksTuning implements AutoCloseable {
         .setLevel0StopWritesTrigger(96)
         .setMaxBytesForLevelBase(Math.max(64 * MEBIBYTE, BASE_LEVEL_MEMTABLE_COUNT * memtableBytes))
         .setMaxBytesForLevelMultiplier(LEVEL_SIZE_MULTIPLIER)
-        .setMaxBackgroundJobs(memtableBytes < MAX_MEMTABLE_BYTES / 2 ? 2 : 4)
+        .setMaxBackgroundJobs(getBackgroundJobCount(memtableBytes))
         .setTablePropertiesCollectorFactory(List.of(deletionCollector));
+  }
+
+  /** One job flushes. The others compact, and must leave most processors to the loops. */
+  private static int getBackgroundJobCount(long memtableBytes) {
+    int maxJobCount = memtableBytes < MAX_MEMTABLE_BYTES / 2 ? 2 : 4;
+    return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, maxJobCount);
   }
 
   /**
