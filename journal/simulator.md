@@ -91,7 +91,7 @@ deployment shapes and fault mixes.
 | 4245723 | before a5db9fd | The active site switched branches after a Core worker had cached a query's replay, and the worker still counted as evicted. See [worker-caches.md](worker-caches.md). |
 | 6211487 and about 1 in 350 | 0cca3e9 | Sealing the head of a workflow whose run was deleted computed a negative event count, which halted the node. |
 | 6230196 | before 0cca3e9 | The fix for 4223441 moved the purge boundary before the rebuild compared old and new runs, so a freed run stayed in the list. The head now keeps the boundary that the indexes reflect. |
-| 8210066 and about 1 in 50 | 0c8b854 | The count of runs was too low. Deleting a lost run, or an earlier run twice at once, subtracted a run that was not counted. No invariant had read the count. |
+| 8210066 and about 1 in 60 | 0c8b854, with the new check | The count of runs was too low. Deleting a lost run, or an earlier run twice at once, subtracted a run that was not counted. No invariant had read the count. |
 | 7002713 | 0cca3e9 | An isolated site took both peers for trimmed, and freed the history of a deletion that only it had. The winner forked inside that history. With that fixed, the seed found a second defect: when two sites copied to each other, a boundary that one had just received hid its stranded tail from its own copy. |
 | 7006104 | 0cca3e9 | A worker with a sticky task lacked the run, moved during a forced failover, and fetched another branch at the new site, which later accepted its decision. Such a task now runs again with the full history. |
 | 7006207 | 0cca3e9 | Re-injection read a page of inputs before a switch and applied it afterwards, ahead of the earlier inputs that the switch had lost. |
@@ -180,3 +180,13 @@ make 8 copies. That found the defect of seed 4223441 at once.
 
 A run counts as out of order when the transition that starts it arrives before its parent. That is a lower bound, since a stream
 waits at the first missing parent.
+
+Seeds 11000000 to 11009999 pass on ad6cae4, with all of these checks. They exercised:
+
+| What | Count |
+| --- | --- |
+| Forks; rebuilds; runs out of order | 32,834; 42,034; 639 |
+| Steps salvaged; inputs re-injected; late signals | 8,604; 60,499; 2,592 |
+| Children; updates; resets; scheduled workflows; expired runs | 54,799; 22,759; 14,137; 27,142; 47,007 |
+| Queries; relayed reads | 171,212; 5,908 |
+| Bursts; full copies of a namespace | 2,246; 1,039 |
