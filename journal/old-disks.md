@@ -66,6 +66,13 @@ timeout alone would leave over 3 s. Its request for a pre-vote already tells the
 down, so they now campaign at once and do not yield to it. With a timeout of 2 s, the pause in 150
 simulated groups is below 3 s.
 
+On nine real processes under 80 signals per second, each node of the active site was cut in turn.
+The longest write took 2.1 to 2.3 s for an inbound cut, and 1.4 to 1.7 s for an outbound one.
+`check --scenario node-faults` reported more in three runs: 3.5, 4.1 and 4.2 s. In the first, the logs
+show new leaders after about 2.1 s. The rest is probably its probe, which spends 500 ms on each attempt
+at the cut node. That was not confirmed. A fourth run took 9.7 s and seems to have included a failover, 5 s after
+another node had restarted with a torn log.
+
 ## Five voters
 
 With three voters, the majority that confirms a leader is everyone else. With five it can miss a candidate

@@ -63,3 +63,4 @@ omits freed transitions of deleted runs. It still requires every input.
 The ledger of the simulator puts the parent back into each root that has a floor, and verifies that
 this parent has no undeleted run. All other invariants then see one tree, as before.
 `RandomTombstoneTest` sets the retention to 2 s, and reuses IDs through failovers and outages.
+Seeds 1 to 600 pass.
