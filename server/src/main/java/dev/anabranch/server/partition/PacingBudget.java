@@ -30,6 +30,7 @@ final class PacingBudget {
   private static final double MAX_INCREASE_FACTOR = 1.2;
   private static final double IDLE_DECAY_FACTOR = 0.9;
   private static final int MAX_STALL_WINDOWS = 10;
+  private static final int MIN_IDLE_WINDOWS = 10;
   private static final double BASELINE_WEIGHT = 0.05;
   private static final double BASELINE_WEIGHT_AT_LOW_RATE = 0.005;
   private static final double BASELINE_WEIGHT_UNDER_LOAD = 0.0002;
@@ -48,6 +49,7 @@ final class PacingBudget {
   private long nextPermitNanos;
   private long windowCost;
   private int windowsWithoutCommit = MAX_STALL_WINDOWS;
+  private int idleWindowCount = MIN_IDLE_WINDOWS;
   private boolean delayedInWindow;
 
   PacingBudget(NodeClock clock, int loopCount) {
@@ -99,7 +101,10 @@ final class PacingBudget {
     double minRate = (double) MIN_RATE_PER_LOOP * loopCount;
     double initialRate = (double) INITIAL_RATE_PER_LOOP * loopCount;
     // Work below the minimum rate cannot be slowed, and is part of the baseline.
-    if (windowCost < minRate * (WINDOW_NANOS / 1e9) && nextPermitNanos - nowNanos <= 0) {
+    boolean isIdle = windowCost < minRate * (WINDOW_NANOS / 1e9) && nextPermitNanos - nowNanos <= 0;
+    // A short gap in a backlog has the latency of that backlog.
+    idleWindowCount = isIdle ? Math.min(idleWindowCount + 1, MIN_IDLE_WINDOWS) : 0;
+    if (idleWindowCount == MIN_IDLE_WINDOWS) {
       updateBaseline(latencyNanos, BASELINE_WEIGHT);
       rate = Math.min(rate, Math.max(rate * IDLE_DECAY_FACTOR, initialRate));
     } else {

@@ -24,7 +24,9 @@ import java.util.function.Function;
  */
 final class MarkedWorkflows {
   private static final int MAX_QUEUED_COUNT = 4096;
-  private static final int MAX_RUNNING_COUNT = 16;
+  private static final int MAX_RUNNING_COUNT = 32;
+  private static final int MAX_SHORT_QUEUE_COUNT = 128;
+  private static final Duration MAX_QUEUE_WAIT = Duration.ofMillis(100);
   private static final int SCAN_PAGE_SIZE = 512;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -36,6 +38,7 @@ final class MarkedWorkflows {
   // The value says whether the workflow was enqueued again while its job was running.
   private final Map<WorkflowKey, Boolean> runningKeys = new HashMap<>();
   private byte[] scanCursor = {};
+  private CompletableFuture<Void> shortQueue = CompletableFuture.completedFuture(null);
   private boolean isScanRequested;
   private boolean isReading;
   private boolean isDispatchScheduled;
@@ -69,6 +72,16 @@ final class MarkedWorkflows {
     scheduleDispatch();
   }
 
+  /** Completes when few workflows are queued, or after a short timeout. */
+  CompletableFuture<Void> awaitShortQueue() {
+    if (shortQueue.isDone() && queuedKeys.size() > MAX_SHORT_QUEUE_COUNT) {
+      CompletableFuture<Void> waiter = new CompletableFuture<>();
+      shortQueue = waiter;
+      session.getLoop().schedule(MAX_QUEUE_WAIT, () -> waiter.complete(null));
+    }
+    return shortQueue;
+  }
+
   boolean isMarkedAgain(WorkflowKey key) {
     return runningKeys.getOrDefault(key, false);
   }
@@ -84,6 +97,9 @@ final class MarkedWorkflows {
     isDispatchScheduled = false;
     while (runningKeys.size() < MAX_RUNNING_COUNT && !queuedKeys.isEmpty()) {
       runJob(queuedKeys.removeFirst());
+    }
+    if (queuedKeys.size() <= MAX_SHORT_QUEUE_COUNT) {
+      shortQueue.complete(null);
     }
     if (!isReading && queuedKeys.isEmpty() && (isScanRequested || scanCursor.length > 0)) {
       readNextPage();

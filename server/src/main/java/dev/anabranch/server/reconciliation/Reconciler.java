@@ -97,6 +97,11 @@ final class Reconciler {
     }
   }
 
+  /** Lets passes keep up with a backlog's stream, so that they find its rows in the caches. */
+  CompletableFuture<Void> awaitShortQueue() {
+    return markedWorkflows.awaitShortQueue();
+  }
+
   /** Runs another pass over a marked workflow. */
   void recheckWorkflow(WorkflowKey key) {
     markedWorkflows.enqueueWorkflow(key);

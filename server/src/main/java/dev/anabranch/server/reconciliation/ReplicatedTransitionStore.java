@@ -87,7 +87,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
       CompletableFuture<Void> permit = store.getPacer().acquirePermit(unpacedCost);
       unpacedCost = 0;
       // Even with the permit at hand, live requests run between any two batches.
-      return new StoreResult.Deferred(permit);
+      return new StoreResult.Deferred(permit.thenCompose(_ -> reconciler.awaitShortQueue()));
     }
     lookahead.advanceTo(transition);
     WorkflowKey key = new WorkflowKey(namespaceId, transition.getWorkflowId());

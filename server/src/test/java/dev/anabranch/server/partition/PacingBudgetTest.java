@@ -92,6 +92,19 @@ class PacingBudgetTest {
     assertThat(budget.getRate()).isGreaterThan(initialRate);
   }
 
+  @Test
+  void gapsInABacklogDoNotRaiseTheBaseline() {
+    runWindows(10, STEADY_LATENCY, false);
+    double initialRate = budget.getRate();
+    for (int gap = 0; gap < 10; gap++) {
+      runWindows(1, STEADY_LATENCY.multipliedBy(4), true);
+      runWindows(5, STEADY_LATENCY.multipliedBy(4), false);
+    }
+    runWindows(15, STEADY_LATENCY.multipliedBy(4), true);
+
+    assertThat(budget.getRate()).isLessThan(initialRate / 2);
+  }
+
   private void runWindows(int windowCount, Duration liveLatency, boolean hasBacklog) {
     for (int window = 0; window < windowCount; window++) {
       long delayNanos = 0;
