@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.LongAdder;
  * without background work is the baseline. After a window with background work, the rate moves
  * towards the one at which latency is a fixed multiple of the baseline.
  *
- * <p>The rate has a minimum, and the baseline also follows the latency under background work, very
+ * <p>The rate has a minimum, and the baseline also follows the latency under background work,
  * slowly. So a backlog ends on an overloaded node too. See journal/paced-rebuilds.md.
  */
 final class PacingBudget {
@@ -23,7 +23,7 @@ final class PacingBudget {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
   private static final long MAX_DEBT_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final double MARGIN_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final double MARGIN_NANOS = TimeUnit.MICROSECONDS.toNanos(1_000);
   private static final double MARGIN_FACTOR = 1.8;
   private static final double GAIN = 0.25;
   private static final double MAX_DECREASE_FACTOR = 0.7;
@@ -33,7 +33,7 @@ final class PacingBudget {
   private static final int MIN_IDLE_WINDOWS = 10;
   private static final double BASELINE_WEIGHT = 0.05;
   private static final double BASELINE_WEIGHT_AT_LOW_RATE = 0.005;
-  private static final double BASELINE_WEIGHT_UNDER_LOAD = 0.0002;
+  private static final double BASELINE_WEIGHT_UNDER_LOAD = 0.001;
   private static final int MIN_RATE_PER_LOOP = 400;
   private static final int INITIAL_RATE_PER_LOOP = 1_500;
   private static final int MAX_RATE_PER_LOOP = 500_000;
@@ -119,8 +119,9 @@ final class PacingBudget {
   }
 
   private double computeRateFactor(double latencyNanos) {
-    // A rate that delays nothing is not tested, and must not grow.
-    double maxFactor = delayedInWindow ? MAX_INCREASE_FACTOR : 1;
+    // A rate that is not used is not tested, and must not grow.
+    boolean isUsed = delayedInWindow && 2 * windowCost >= rate * (WINDOW_NANOS / 1e9);
+    double maxFactor = isUsed ? MAX_INCREASE_FACTOR : 1;
     if (latencyNanos == 0 || baselineNanos == 0) {
       // Live updates that stop committing are not evidence of spare capacity.
       return windowsWithoutCommit < MAX_STALL_WINDOWS ? 1 : maxFactor;
@@ -129,9 +130,12 @@ final class PacingBudget {
     return Math.clamp(Math.pow(targetNanos / latencyNanos, GAIN), MAX_DECREASE_FACTOR, maxFactor);
   }
 
+  /** The baseline grows by at most {@code weight}, so that a stall cannot multiply it. */
   private void updateBaseline(double latencyNanos, double weight) {
-    if (latencyNanos > 0) {
-      baselineNanos += (baselineNanos == 0 ? 1 : weight) * (latencyNanos - baselineNanos);
+    if (baselineNanos == 0) {
+      baselineNanos = latencyNanos;
+    } else if (latencyNanos > 0) {
+      baselineNanos += weight * Math.min(latencyNanos - baselineNanos, baselineNanos);
     }
   }
 }

@@ -105,6 +105,16 @@ class PacingBudgetTest {
     assertThat(budget.getRate()).isLessThan(initialRate / 2);
   }
 
+  @Test
+  void stallAtTheStartOfABacklogDoesNotRaiseTheBaseline() {
+    runWindows(10, STEADY_LATENCY, false);
+    double initialRate = budget.getRate();
+    runWindows(10, STEADY_LATENCY.multipliedBy(200), true);
+    runWindows(20, STEADY_LATENCY.multipliedBy(4), true);
+
+    assertThat(budget.getRate()).isLessThan(initialRate / 2);
+  }
+
   private void runWindows(int windowCount, Duration liveLatency, boolean hasBacklog) {
     for (int window = 0; window < windowCount; window++) {
       long delayNanos = 0;
