@@ -27,6 +27,7 @@ final class LogShipper {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final int SEGMENT_BYTES = 128 << 10;
   private static final int MAX_IN_FLIGHT_CALLS = 32;
+  private static final int INITIAL_IN_FLIGHT_BYTES = 2 * SEGMENT_BYTES;
   private static final int MAX_IN_FLIGHT_BYTES = 1 << 20;
 
   private final ReplicationSession session;
@@ -148,6 +149,8 @@ final class LogShipper {
     private long sentSequence;
     private int inFlightCalls;
     private long inFlightBytes;
+    // Grows with each stored segment, so that a healed link does not start with a burst.
+    private long windowBytes = INITIAL_IN_FLIGHT_BYTES;
     private boolean isPaused;
 
     void sendNextSegment() {
@@ -158,7 +161,7 @@ final class LogShipper {
           || !peer.acceptsEntries(log.getNamespaceId())
           || firstSequence > log.getCommitted().getSequence()
           || inFlightCalls >= MAX_IN_FLIGHT_CALLS
-          || inFlightBytes >= MAX_IN_FLIGHT_BYTES) {
+          || inFlightBytes >= windowBytes) {
         return;
       }
       if (firstSequence <= log.getDescriptor().getTrimmedThrough().getSequence()) {
@@ -228,6 +231,7 @@ final class LogShipper {
       if (response.getWatermark().getSequence() >= lastSequence) {
         inFlightCalls--;
         inFlightBytes -= segmentBytes;
+        windowBytes = Math.min(windowBytes + segmentBytes, MAX_IN_FLIGHT_BYTES);
         sendNextSegment();
       } else if (response.getQueued()) {
         awaitResponse(callAwaitSegment(lastSequence), lastSequence, segmentBytes);
