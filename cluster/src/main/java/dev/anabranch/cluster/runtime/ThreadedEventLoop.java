@@ -82,6 +82,10 @@ final class ThreadedEventLoop implements EventLoop {
     }
   }
 
+  boolean isAlive() {
+    return thread.isAlive();
+  }
+
   /** Returns the view of this loop on which Netty registers sockets. */
   io.netty.channel.EventLoop getSocketLoop() {
     return socketLoop;
@@ -141,7 +145,18 @@ final class ThreadedEventLoop implements EventLoop {
     return (System.nanoTime() + delayNanos + slackNanos - 1) & -slackNanos;
   }
 
+  /** The sockets close after a failure too, because the process can outlive a halted node. */
   private void runLoop() {
+    try {
+      runCycles();
+    } catch (RuntimeException | Error failure) {
+      isStopped = true;
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
+    }
+    closeSockets();
+  }
+
+  private void runCycles() {
     while (!isStopped) {
       long cycleStartNanos = System.nanoTime();
       readSockets(cycleStartNanos);
@@ -150,7 +165,6 @@ final class ThreadedEventLoop implements EventLoop {
       socketLoop.runNonBlockingTasks(MAX_WRITE_PHASE_NANOS);
       LockSupport.parkNanos(pacer.finishCycle(cycleStartNanos, System.nanoTime()));
     }
-    closeSockets();
   }
 
   /** Blocks until a socket is ready, a task is submitted or a timer is due. */

@@ -166,6 +166,11 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
     }
   }
 
+  /** Returns whether all threads have ended. {@link #close} does not wait for a blocked one. */
+  public boolean isTerminated() {
+    return backgroundPool.isTerminated() && loops.stream().noneMatch(ThreadedEventLoop::isAlive);
+  }
+
   private void stopThreads() {
     loops.forEach(ThreadedEventLoop::stop);
     backgroundPool.getQueue().clear();

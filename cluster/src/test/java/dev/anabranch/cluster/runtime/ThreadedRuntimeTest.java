@@ -3,6 +3,10 @@ package dev.anabranch.cluster.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,6 +90,45 @@ final class ThreadedRuntimeTest {
   void exceptionInTaskHaltsNode() {
     runtime.createSerialExecutor("log").execute(() -> List.of().getFirst());
     assertThat(haltReason.join()).isEqualTo("uncaught exception in thread log");
+  }
+
+  @Test
+  void loopThatEndsWithAnExceptionClosesItsSockets() {
+    Channel listener =
+        new ServerBootstrap()
+            .group(runtime.getControlSocketLoop())
+            .channel(SystemSockets.getServerChannelClass())
+            .childHandler(new ChannelInboundHandlerAdapter())
+            .bind(InetAddress.getLoopbackAddress(), 0)
+            .syncUninterruptibly()
+            .channel();
+
+    loop.execute(() -> List.of().getFirst());
+    haltReason.join();
+    runtime.close();
+
+    assertThat(listener.isOpen()).isFalse();
+  }
+
+  @Test
+  void isTerminatedOnlyAfterItsLastTaskHasEnded() {
+    CompletableFuture<Void> taskStart = new CompletableFuture<>();
+    CompletableFuture<Void> taskEnd = new CompletableFuture<>();
+    runtime
+        .createSerialExecutor("log")
+        .execute(
+            () -> {
+              taskStart.complete(null);
+              taskEnd.join();
+            });
+    taskStart.join();
+
+    runtime.halt("corrupt store", new IllegalStateException());
+    assertThat(runtime.isTerminated()).isFalse();
+
+    taskEnd.complete(null);
+    runtime.close();
+    assertThat(runtime.isTerminated()).isTrue();
   }
 
   @Test

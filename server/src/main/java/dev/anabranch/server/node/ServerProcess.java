@@ -166,6 +166,10 @@ public final class ServerProcess implements Closeable {
   void closeWithoutHandover() throws IOException {
     network.close();
     resources.close();
+    // A thread that a failing disk blocks could still change the files of the next node.
+    if (!runtime.isTerminated()) {
+      throw new IOException("a thread of the halted node is still running");
+    }
   }
 
   private void checkReadiness() {
