@@ -24,6 +24,7 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlo
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -53,6 +54,10 @@ final class ProtocolWorker implements BenchWorker {
   private final TaskQueue normalQueue;
   private final StickyExecutionAttributes stickiness;
   private final Map<String, ScriptReplayer> replayersByRunId;
+
+  /** With forced misses, runs are not evicted during a step, so latency cannot raise the share. */
+  private final Map<String, ScriptReplayer> busyReplayersByRunId = new ConcurrentHashMap<>();
+
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
   ProtocolWorker(int workerIndex, SiteClient client, StepLedger ledger, Settings settings) {
@@ -166,7 +171,8 @@ final class ProtocolWorker implements BenchWorker {
 
   private void executeWorkflowTask(PollWorkflowTaskQueueResponse task) {
     String runId = task.getWorkflowExecution().getRunId();
-    ScriptReplayer replayer = replayersByRunId.remove(runId);
+    ScriptReplayer busyReplayer = busyReplayersByRunId.remove(runId);
+    ScriptReplayer replayer = busyReplayer != null ? busyReplayer : replayersByRunId.remove(runId);
     List<HistoryEvent> events = readRemainingPages(task);
     long firstEventId = events.getFirst().getEventId();
     if (replayer == null || replayer.getLastEventId() + 1 != firstEventId || forcesMiss(events)) {
@@ -190,7 +196,9 @@ final class ProtocolWorker implements BenchWorker {
             .build();
     // Cached before the call, because the next task can overtake the response. If the call fails,
     // the next task carries the whole history, which replaces this entry.
-    if (!replayer.isCompleted()) {
+    if (forcesCacheMisses && replayer.hasPendingActions()) {
+      busyReplayersByRunId.put(runId, replayer);
+    } else if (!replayer.isCompleted()) {
       replayersByRunId.put(runId, replayer);
     }
     callWithRetries(() -> service.respondWorkflowTaskCompleted(completion))

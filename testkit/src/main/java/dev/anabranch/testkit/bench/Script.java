@@ -86,6 +86,10 @@ final class Script {
     }
   }
 
+  boolean hasPendingActions() {
+    return pendingActionCount > 0;
+  }
+
   boolean hasActions() {
     if (markersRequired
         || remainingSequentialSteps > 0

@@ -54,6 +54,10 @@ final class ScriptReplayer {
     return lastEventId;
   }
 
+  boolean hasPendingActions() {
+    return script.hasPendingActions();
+  }
+
   boolean isCompleted() {
     return completed;
   }
