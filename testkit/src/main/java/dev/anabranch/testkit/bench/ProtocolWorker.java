@@ -74,7 +74,7 @@ final class ProtocolWorker implements BenchWorker {
     this.client = client;
     this.ledger = ledger;
     this.service = service;
-    stickiness = createStickiness(settings.taskQueue(), workerIndex);
+    stickiness = createStickiness(settings.taskQueue(), ledger.getFirstIndex() + workerIndex);
     identity = stickiness.getWorkerTaskQueue().getName();
     forcesCacheMisses = settings.forcesCacheMisses();
     normalQueue =

@@ -49,15 +49,21 @@ final class StepLedger {
   private final LongAdder repeatedStepCount = new LongAdder();
   private final Recorder stepLatencyMicros = new Recorder(3);
   private final boolean isShared;
+  private final int firstIndex;
   private volatile boolean endingSequences;
 
   /**
    * With {@code isShared}, workers also execute the steps of other processes. Each process then
-   * numbers its workflows from a random index, and none sees all steps of a workflow.
+   * numbers its workflows and workers from a random index, and none sees all steps of a workflow.
    */
   StepLedger(boolean isShared) {
     this.isShared = isShared;
-    nextWorkflowIndex.set(isShared ? ThreadLocalRandom.current().nextInt(1 << 30) : 0);
+    firstIndex = isShared ? ThreadLocalRandom.current().nextInt(1 << 30) : 0;
+    nextWorkflowIndex.set(firstIndex);
+  }
+
+  int getFirstIndex() {
+    return firstIndex;
   }
 
   boolean isShared() {
