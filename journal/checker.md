@@ -22,6 +22,7 @@ checker may therefore use only Temporal's API and the reports that AdminService 
 | Event 164 changed at all three sites, with no rollback | History reads showed every client the Scheduled event of an update's workflow task that was not stored. A timer then took its place. They now appear only for a running sticky task, and are marked. |
 | Failover versions 11, 10, 11 in one history | A buffered event kept its old version when it was flushed. |
 | An acknowledged update was in no history, but reported as re-injected | A reset arrived 104 ms after the re-injection, before a workflow task, and did not carry it over. 1 of 16 seeds. |
+| A node exited instead of repairing a corrupt table file, in 3 of about 20 seeds | A new write buffer drained into the corrupt store when the halted node closed it. |
 | `getResult` failed during a rolling restart | Shutdown ended history long polls with `CANCELLED`, which the SDK does not retry. |
 
 ## Where the checker was wrong
@@ -34,6 +35,9 @@ checker may therefore use only Temporal's API and the reports that AdminService 
   and a re-injected termination closed it in the same millisecond. It now also lists all runs.
 - Its write probe retried at random nodes. With one node of three paused and 500 ms per attempt, the
   worst of 160 probes measured the probe's luck: 3 s and more. It now tries the nodes in turn.
+- With one site, it copied a disk 0.3 s before it killed the only other witness. The guarantees exclude a copy from
+  those last 2 s, and the two remaining nodes did vouch for each other. It now waits 2.5 s there.
+- Adding a node rewrote every configuration file in place while the previous new node was reading its own.
 
 ## Can it fail?
 
@@ -92,6 +96,12 @@ A streaming version of each rule would have to know when a fact can no longer ro
 the rules: each has its own workflows, converges, is judged and is forgotten, while the cluster keeps its data. The
 price is that no checked workflow lives longer than a round. Restarts reset a leak, so one node is never restarted.
 
+The first hour, just before 322c152, passed: 33 rounds, 171 node faults, 116 failovers, 119,522 saved steps, 64,173 signals,
+5,558 updates, 298 resets, 6,651 children, 3,073 scheduled runs and 3,902 expired ones, with no stuck workflow. On the node
+that was never restarted, threads stayed at 33 or 34 and descriptors between 156 and 184. The live heap varied between
+25 and 35 MiB. Resident memory rose from 348 to 367 MiB in the second half hour, so a slow native leak is not excluded.
+The slowest takeover took 11.3 s, and the longest write during a node fault 7.7 s, both with 1% loss.
+
 ## Start-up on two cores
 
 The demo took 134 s on two busy hardware threads. A class-data archive cut the CPU time of starting
@@ -105,7 +115,14 @@ took a run from 104 s to 88 s. Single runs on a shared machine.
 On 9c4fd40, `failover` passed seeds 41 to 60, with six failovers each. `node-faults` passed 17 of seeds 21 to
 40. In seeds 25, 26 and 38 a node met a corrupted table file long after the injection and halted, as it is
 meant to. The checker does not restart such a node as a service manager would, so those runs ended without a
-verdict. That gap is open. On 488af7f, `failover` passed seeds 101 to 120.
+verdict. A node now restarts inside its process and repairs itself. On 488af7f, `failover` passed seeds 101 to 120.
 
 On separate machines at 0491e9e, `external` passed through power cuts that dropped unsynced writes: of one
 node, of two of three, of a site, and of all nine nodes. It saw 13,693 saved steps and 6,631 signals.
+
+On ad6cae4, with all faults and rules, both scenarios passed seeds 201 to 220. `failover` had 160 failovers, 49,856 saved
+steps and 2,421 forked workflows. `node-faults` had 320 node faults and 87 failovers, and 107 logs lost unsynced writes.
+
+Seed 38 of `node-faults` fails on that commit. All nodes of a site restart and report ready, and one node of each site is
+killed at once. The global metadata group then has no leader for the minute that a failover is retried, although six of
+its nine voters run. The likely cause is that two of them were still recovering in that group when they reported ready.
