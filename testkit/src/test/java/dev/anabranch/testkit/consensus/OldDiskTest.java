@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OldDiskTest {
   private static final List<NodeId> NODES = ReplicaCluster.createNodeIds("east", 3);
@@ -83,6 +84,26 @@ class OldDiskTest {
     bystanderReturn.run();
 
     assertNoWritesFor(Duration.ofSeconds(30));
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  /** A mark takes up to 500 ms to be written, and as long again to be durable at the witness. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 300, 400})
+  void refusesCopyFromJustOverOneSecondBeforeOnlyWitnessStopped(int phaseMillis) {
+    cluster.getScheduler().runFor(WITNESS_WINDOW.plusMillis(phaseMillis));
+    VirtualDisk.Image image = cluster.getMachine(FORGETFUL).getDisk().copyImage();
+    cluster.getScheduler().runFor(Duration.ofMillis(1_050));
+    cluster.getMachine(BYSTANDER).cutPower();
+    cluster.waitForWrites(50);
+    cluster.getMachine(INTACT).cutPower();
+    cluster.getMachine(FORGETFUL).cutPower();
+    cluster.getMachine(FORGETFUL).getDisk().restoreImage(image);
+    cluster.startNode(FORGETFUL);
+    cluster.startNode(BYSTANDER);
+
+    assertNoWritesFor(Duration.ofSeconds(15));
     cluster.startNode(INTACT);
     cluster.verifyConvergence();
   }

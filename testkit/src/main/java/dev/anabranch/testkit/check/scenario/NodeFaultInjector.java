@@ -24,7 +24,7 @@ record NodeFaultInjector(LocalCluster cluster, CheckRun run, String site) {
    * A copy from the last 2 s before all reachable witnesses stopped looks like a power cut, which
    * docs/guarantees.md excludes. With one site, the lagging node is the only such witness.
    */
-  private static final Duration MIN_WITNESSED_COPY_AGE = Duration.ofMillis(2_500);
+  private static final Duration MIN_WITNESSED_COPY_AGE = Duration.ofSeconds(2);
 
   private static final Set<NodeFault> PROCESS_PRESERVING_FAULTS =
       EnumSet.of(NodeFault.PAUSE, NodeFault.ISOLATION, NodeFault.ONE_WAY_CUT, NodeFault.SLOW_DISK);
@@ -54,7 +54,8 @@ record NodeFaultInjector(LocalCluster cluster, CheckRun run, String site) {
       case ONE_WAY_CUT -> measureOutage(fault, () -> cluster.addFaults(createOneWayCut(node)));
       case EMPTY_DISK -> cluster.wipe(node);
       case OLD_DISK -> {
-        Path copy = copyDisk(node);
+        suspendNode(node);
+        Path copy = copyDiskAndResume(node);
         run.runWorkloadFor(2_000);
         restoreDisk(node, copy);
       }
@@ -101,9 +102,12 @@ record NodeFaultInjector(LocalCluster cluster, CheckRun run, String site) {
   /** The two nodes that run at the end form a majority, and neither has the latest writes. */
   private void loseMajorityDisk(String damagedNode, String witnessNode, String laggingNode)
       throws IOException {
-    Path copy = copyDisk(damagedNode);
-    if (run.getDeployment().getSites().size() == 1) {
-      Polling.sleepFor(MIN_WITNESSED_COPY_AGE);
+    suspendNode(damagedNode);
+    long copyNanos = System.nanoTime();
+    Path copy = copyDiskAndResume(damagedNode);
+    Duration remainingTime = MIN_WITNESSED_COPY_AGE.minusNanos(System.nanoTime() - copyNanos);
+    if (run.getDeployment().getSites().size() == 1 && remainingTime.isPositive()) {
+      Polling.sleepFor(remainingTime);
     }
     cluster.kill(laggingNode);
     run.runWorkloadFor(2_000);
@@ -120,14 +124,17 @@ record NodeFaultInjector(LocalCluster cluster, CheckRun run, String site) {
     run.runWorkloadFor(3 * OUTAGE_MILLIS);
   }
 
-  private Path copyDisk(String node) throws IOException {
-    Path dataDirectory = cluster.getDataDirectory(node);
-    Path copy = Files.createTempDirectory(dataDirectory.resolveSibling(""), "copy").resolve("data");
+  private void suspendNode(String node) throws IOException {
     if (run.getRandom().nextBoolean()) {
       cluster.pause(node);
     } else {
       cluster.kill(node);
     }
+  }
+
+  private Path copyDiskAndResume(String node) throws IOException {
+    Path dataDirectory = cluster.getDataDirectory(node);
+    Path copy = Files.createTempDirectory(dataDirectory.resolveSibling(""), "copy").resolve("data");
     DiskFaults.copyDirectory(dataDirectory, copy);
     cluster.resume(node);
     cluster.start(node);

@@ -7,6 +7,7 @@ import dev.anabranch.protocol.reconciliation.RollbackKind;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.testkit.simulation.ledger.RunEvent;
 import dev.anabranch.testkit.simulation.ledger.StoredTransition;
 import dev.anabranch.testkit.simulation.ledger.WorkflowTree;
 import java.util.List;
@@ -59,10 +60,10 @@ final class RollbackReportInvariant implements Invariant {
         && lostTransitions.contains(branchSwitch.oldTip())
         && reportsFork(record, lostTransitions.getFirst())
         && record.getTransitionCount() == lostTransitions.size() - freedCount
-        && hasOnlyDeletedRuns(lostTransitions.subList(0, freedCount), losingTip)
-        && (freedCount > 0
-            || record.getStepsCount()
-                == lostRecords.stream().filter(TransitionRecord::hasStep).count())
+        && lostTransitions.subList(0, freedCount).stream()
+            .allMatch(omitted -> isFreed(omitted, losingTip, branchSwitch))
+        && record.getStepsCount()
+            == countSteps(lostTransitions.subList(freedCount, lostTransitions.size()))
         && lostRecords.stream()
             .filter(TransitionRecord::hasInput)
             .allMatch(lostRecord -> reportedInputIds.contains(lostRecord.getInput().getInputId()));
@@ -75,12 +76,21 @@ final class RollbackReportInvariant implements Invariant {
         || (!record.hasForkId() && firstLost.getTree().isReclaimedTip(forkId));
   }
 
-  /** A record can omit lost transitions only if retention has freed them, and never an input. */
-  private static boolean hasOnlyDeletedRuns(
-      List<StoredTransition> omitted, StoredTransition losingTip) {
-    return omitted.stream()
-        .map(StoredTransition::findLastEvent)
-        .allMatch(
-            event -> event != null && losingTip.getDeletedRunIds().contains(event.getRunId()));
+  /** A record can omit a lost transition only if its run was deleted and its site had purged it. */
+  private static boolean isFreed(
+      StoredTransition omitted,
+      StoredTransition losingTip,
+      WorkflowTree.BranchSwitch branchSwitch) {
+    RunEvent lastEvent = omitted.findLastEvent();
+    return lastEvent != null
+        && losingTip.getDeletedRunIds().contains(lastEvent.getRunId())
+        && omitted.wasPurgedBy(branchSwitch.site(), branchSwitch.timeNanos());
+  }
+
+  private static long countSteps(List<StoredTransition> transitions) {
+    return transitions.stream()
+        .flatMap(transition -> transition.getRecords().stream())
+        .filter(TransitionRecord::hasStep)
+        .count();
   }
 }

@@ -87,11 +87,11 @@ final class StableHistoryInvariant implements Invariant {
     WorkflowTree tree = ledger.getTree(request.getExecution().getWorkflowId());
     String runId = request.getExecution().getRunId();
     List<RunEvent> candidateRuns = new ArrayList<>();
-    for (StoredTransition tip : listTips(call, tree)) {
+    List<StoredTransition> tips = listTips(call, tree);
+    Predicate<String> isRequestedRun =
+        runId.isEmpty() ? matchAwaitedRun(request, tips) : runId::equals;
+    for (StoredTransition tip : tips) {
       SequencedMap<String, RunEvent> runs = tip.getRuns();
-      // A long poll stays with the run that was current when it began.
-      Predicate<String> isRequestedRun =
-          runId.isEmpty() ? _ -> request.getWaitNewEvent() : runId::equals;
       if (isLostRun(tree, isRequestedRun.and(id -> !runs.containsKey(id)), events)) {
         return;
       }
@@ -104,6 +104,17 @@ final class StableHistoryInvariant implements Invariant {
         events.getFirst().getEventId(),
         events.getLast().getEventId(),
         tree.getWorkflowId() + " run " + runId);
+  }
+
+  /** A long poll stays with the run that was current during its first call. */
+  private static Predicate<String> matchAwaitedRun(
+      GetWorkflowExecutionHistoryRequest request, List<StoredTransition> tips) {
+    return runId ->
+        request.getWaitNewEvent()
+            && (!request.getNextPageToken().isEmpty()
+                || tips.stream()
+                    .map(StoredTransition::findLastEvent)
+                    .anyMatch(event -> event != null && event.getRunId().equals(runId)));
   }
 
   private void checkDescription(

@@ -93,7 +93,7 @@ final class StateFoldInvariant implements Invariant {
       return false;
     }
     return state.equals(expected)
-        || (tip.getTree().hasReclaimedTip()
+        || (isDeletedRunReclaimed(tip, expected.getDeletedRun().getRunId())
             && !state.hasDeletedRun()
             && state.equals(
                 expected.toBuilder()
@@ -101,6 +101,12 @@ final class StateFoldInvariant implements Invariant {
                     .clearDeletedRunId()
                     .clearDeletedParentMessageId()
                     .build()));
+  }
+
+  private static boolean isDeletedRunReclaimed(StoredTransition tip, String deletedRunId) {
+    return tip.getBranch().stream()
+        .filter(ancestor -> tip.getTree().isReclaimedTip(ancestor.getId()))
+        .anyMatch(tombstone -> tombstone.getDeletedRunIds().contains(deletedRunId));
   }
 
   private static boolean matchesRun(DescribeWorkflowExecutionResponse description, RunState run) {

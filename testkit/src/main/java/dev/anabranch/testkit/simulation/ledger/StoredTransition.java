@@ -23,6 +23,7 @@ public final class StoredTransition {
   private final String originSite;
   private final long commitNanos;
   private final Map<String, Long> storeNanosBySite = new HashMap<>();
+  private final Map<String, Long> purgeNanosBySite = new HashMap<>();
   private final List<RunEvent> events = new ArrayList<>();
 
   /** For each record, the last event of the current run once that record is applied. */
@@ -90,6 +91,11 @@ public final class StoredTransition {
 
   public boolean isStoredAt(String site) {
     return storeNanosBySite.containsKey(site);
+  }
+
+  /** Returns whether the purge boundary at {@code site} had passed this by {@code timeNanos}. */
+  public boolean wasPurgedBy(String site, long timeNanos) {
+    return purgeNanosBySite.getOrDefault(site, Long.MAX_VALUE) <= timeNanos;
   }
 
   /**
@@ -186,6 +192,10 @@ public final class StoredTransition {
 
   void addSite(String site, long nowNanos) {
     storeNanosBySite.putIfAbsent(site, nowNanos);
+  }
+
+  void recordPurge(String site, long nowNanos) {
+    purgeNanosBySite.putIfAbsent(site, nowNanos);
   }
 
   private static String formatRecord(TransitionRecord record) {

@@ -118,9 +118,14 @@ public final class TransitionLedger {
     fields.readString();
     fields.readInt();
     for (StoredTransition transition : getTree(fields.readString()).getTransitions()) {
-      if (!TransitionIds.isAfter(transition.getId(), head.getFloorId())) {
+      boolean isReclaimed = !TransitionIds.isAfter(transition.getId(), head.getFloorId());
+      boolean isPurged = TransitionIds.isAfter(head.getPurgeBoundaryId(), transition.getId());
+      if (isReclaimed || isPurged) {
+        transition.recordPurge(site, scheduler.getNowNanos());
+      }
+      if (isReclaimed) {
         transition.addSite(site, scheduler.getNowNanos());
-      } else if (TransitionIds.ORDER.compare(transition.getId(), head.getPurgeBoundaryId()) < 0
+      } else if (isPurged
           && !batch.contains(transition)
           && head.getSegmentsList().stream()
               .anyMatch(

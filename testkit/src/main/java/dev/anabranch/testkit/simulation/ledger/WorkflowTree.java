@@ -35,7 +35,8 @@ public final class WorkflowTree {
   public record TipChange(StoredTransition tip, long timeNanos) {}
 
   /** A batch replaced a site's winning tip with a transition that does not descend from it. */
-  public record BranchSwitch(StoredTransition oldTip, StoredTransition newTip) {}
+  public record BranchSwitch(
+      String site, long timeNanos, StoredTransition oldTip, StoredTransition newTip) {}
 
   WorkflowTree(WorkflowKey key, int partitionIndex) {
     this.key = key;
@@ -103,9 +104,10 @@ public final class WorkflowTree {
     SortedMap<Long, StoredTransition> tipsByBatch = new TreeMap<>();
     getTipChanges(site).forEach(change -> tipsByBatch.put(change.timeNanos(), change.tip()));
     StoredTransition oldTip = null;
-    for (StoredTransition newTip : tipsByBatch.values()) {
+    for (Map.Entry<Long, StoredTransition> batch : tipsByBatch.entrySet()) {
+      StoredTransition newTip = batch.getValue();
       if (oldTip != null && !newTip.descendsFrom(oldTip)) {
-        switches.add(new BranchSwitch(oldTip, newTip));
+        switches.add(new BranchSwitch(site, batch.getKey(), oldTip, newTip));
       }
       oldTip = newTip;
     }
@@ -124,10 +126,6 @@ public final class WorkflowTree {
    */
   public boolean isReclaimedTip(TransitionId id) {
     return reclaimedTipIds.contains(id);
-  }
-
-  public boolean hasReclaimedTip() {
-    return !reclaimedTipIds.isEmpty();
   }
 
   /** Returns {@code row} as it would be if no site reclaimed a tombstone. */

@@ -122,7 +122,11 @@ public final class SimulatedSite {
     return nodes.stream().mapToLong(node -> node.getCounterTotal(counterName)).sum();
   }
 
+  /** A node that has caught up since its disk was replaced has lost nothing. */
   private void recordReplacement(NodeId node) {
+    nodes.stream()
+        .filter(SimulatedNode::isReady)
+        .forEach(readyNode -> nodesWithReplacedDisk.remove(readyNode.getNodeId()));
     nodesWithReplacedDisk.add(node);
     if (2 * nodesWithReplacedDisk.size() > nodes.size()) {
       monitor.observeMajorityLoss(name);

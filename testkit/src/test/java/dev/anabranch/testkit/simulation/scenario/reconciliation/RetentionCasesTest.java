@@ -268,6 +268,7 @@ class RetentionCasesTest extends ThreeSiteFixture {
     scenario
         .getSites()
         .forEach(site -> assertThat(getSignals(site)).containsExactly(signal, lostSignal));
+    hasTrimmedSite = false;
     deleteRun(west, runId);
     scenario.getSites().forEach(this::awaitTombstone);
   }
@@ -340,7 +341,6 @@ class RetentionCasesTest extends ThreeSiteFixture {
   }
 
   private void awaitTombstone(SimulatedSite site) {
-
     scenario.waitUntil(
         "one remaining transition at " + site.getName(),
         () ->
