@@ -23,8 +23,8 @@ final class PacingBudget {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
   private static final long MAX_DEBT_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final double MARGIN_NANOS = TimeUnit.MICROSECONDS.toNanos(1_000);
-  private static final double MARGIN_FACTOR = 1.8;
+  private static final double MARGIN_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final double MARGIN_FACTOR = 1.5;
   private static final double GAIN = 0.25;
   private static final double MAX_DECREASE_FACTOR = 0.7;
   private static final double MAX_INCREASE_FACTOR = 1.2;
@@ -33,7 +33,7 @@ final class PacingBudget {
   private static final int MIN_IDLE_WINDOWS = 10;
   private static final double BASELINE_WEIGHT = 0.05;
   private static final double BASELINE_WEIGHT_AT_LOW_RATE = 0.005;
-  private static final double BASELINE_WEIGHT_UNDER_LOAD = 0.001;
+  private static final double BASELINE_WEIGHT_UNDER_LOAD = 0.0005;
   private static final int MIN_RATE_PER_LOOP = 400;
   private static final int INITIAL_RATE_PER_LOOP = 1_500;
   private static final int MAX_RATE_PER_LOOP = 500_000;
@@ -106,7 +106,7 @@ final class PacingBudget {
     idleWindowCount = isIdle ? Math.min(idleWindowCount + 1, MIN_IDLE_WINDOWS) : 0;
     if (idleWindowCount == MIN_IDLE_WINDOWS) {
       updateBaseline(latencyNanos, BASELINE_WEIGHT);
-      rate = Math.min(rate, Math.max(rate * IDLE_DECAY_FACTOR, initialRate));
+      rate = Math.max(rate * IDLE_DECAY_FACTOR, initialRate);
     } else {
       double maxRate = (double) MAX_RATE_PER_LOOP * loopCount;
       rate = Math.clamp(rate * computeRateFactor(latencyNanos), minRate, maxRate);
