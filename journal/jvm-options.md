@@ -30,7 +30,8 @@ network round. The profile was flat and nearly all in the interpreter: the JVM c
 calls, and a test of 200 operations spreads over three nodes. After 30 s of load, the same operations were
 faster than the dev server's. Every restarted or lightly used node has this problem.
 
-Median of `time-operations` on new nodes, divided by the dev server's in the same run. One run each.
+Median of `time-operations` on new nodes, divided by the dev server's in the same run. One run each, on
+8 cores, where `cluster up` turns the optimizing compiler off.
 
 | Calls before compilation | Start | Signal | Update | Idle node |
 | --- | --- | --- | --- | --- |
@@ -38,14 +39,23 @@ Median of `time-operations` on new nodes, divided by the dev server's in the sam
 | 20 | 1.27 | 1.11 | 1.10 | 197 MiB |
 | 4, which is now the default | 1.13 | 1.15 | 0.99 | 200 MiB |
 
-The thresholds of the optimizing compiler are unchanged. Compiling without profiling
-(`TieredStopAtLevel=1`) did no better. A synthetic warm-up at start was not built: it would delay
-readiness, or compete with catching up.
+Those single runs overstated the gain for a start. Three later runs with a server's full options gave 1.32
+to 1.49, against 1.51 to 1.93 without them. For a signal they gave 1.16 to 1.34, against 1.24 to 1.53.
+[operations.md](operations.md) has the times.
+
+The thresholds of the optimizing compiler are unchanged. A synthetic warm-up at start was not built: it would
+delay readiness, or compete with catching up.
+
+## Idle memory
+
+With G1 and the optimizing compiler, the largest of nine idle nodes had 300, 321 and 339 MiB resident after
+two, four and six minutes, which misses the target of 300 MB. With the JVM's defaults it had 297 MiB after two
+minutes. `TrimNativeHeapInterval=30000` gave 284 MiB then. It is off, because trimming locks the allocator that
+RocksDB uses, and its effect on latency was not measured.
 
 ## Huge pages: a wrong guess
 
 Java code ran five times slower at 300 steps/s than at 10,000, which looked like TLB misses in a virtual
 machine. Two clusters ran side by side at 1,000 steps/s: 1,285, 1,334 and 1,432 µs per step without
 `UseTransparentHugePages`, and 1,386, 1,413 and 1,423 with it. A second pair gave 1,119 to 1,188 and
-1,065 to 1,235. It also took an idle node to 302 MiB, so it
-is off.
+1,065 to 1,235. It is off.

@@ -33,7 +33,7 @@ TLS handshakes run on the background pool, so that they cannot cause such a stal
 ## The length of a cycle
 
 A loaded loop waits for the rest of its cycle before it reads again. Client loops now do so too. Three sites
-on an idle 32-vCPU machine at 10,000 steps/s, with the setting changed every 3 s in one running cluster:
+on an idle 32-vCPU machine at 10,000 steps/s, with huge pages on, and the setting changed every 3 s in one running cluster:
 
 | Cycle | µs | Step latency p50, ms | p99, ms |
 | --- | --- | --- | --- |
@@ -41,7 +41,8 @@ on an idle 32-vCPU machine at 10,000 steps/s, with the setting changed every 3 s
 | 1 ms, the default | 384, 408, 391 | 15.0, 14.9, 14.7 | 27, 24, 23 |
 | 2 ms | 377, 371, 398 | 16.7, 22.7, 17.6 | 26, 50, 29 |
 
-Pacing is the largest single gain, 30%, and it more than doubles the median latency. At 1,500 steps/s on
+Compactions ran mostly during the unpaced phases, which may overstate the gain. Pacing is still the largest
+one, about 30%, and it more than doubles the median latency. At 1,500 steps/s on
 8 cores it started too early:
 
 | Pacing starts and is complete at a utilization of | µs | p50, ms |
@@ -88,14 +89,18 @@ Periodic tasks drifted apart, so each had its own wake-up and packet. `scheduleT
 node. The phase differs between nodes, so that election timeouts do not coincide. Keepalives fell between
 heartbeats and added a packet to each, so they now wait for a second tick.
 
-Two clusters of nine nodes side by side on 8 cores, one, two and four minutes after their start:
+Two clusters of nine nodes side by side on 8 cores, with the serial collector and no optimizing compiler, one,
+two and four minutes after their start:
 
 | | % of a core per node | Wake-ups per second | Resident |
 | --- | --- | --- | --- |
 | Before | 5.0, 4.2, 4.0 | 131 to 138 | 194 MiB |
 | After (64d2d2d) | 3.7, 3.1, 3.0 | 105 to 109 | 196 MiB |
 
-The target of 1% is missed. A wake-up costs 280 µs on that machine, which allows 35 per second. The control
+With a server's own options, on 32 shared cores, a node used 3.3, 2.4 and 1.9% after two, four and six minutes,
+of which the compiler had 1.0, 0.4 and 0.3.
+
+The target of 1% is missed. A wake-up costs 280 µs on the 8-core machine, which allows 35 per second. The control
 loop alone has 40, for two metadata groups, leases, membership and witnesses, each twice a second. Fewer
 would need longer timeouts, or one message per pair of nodes for all of them.
 
