@@ -5,14 +5,12 @@ import com.google.protobuf.Message;
 import dev.anabranch.server.matching.CacheEvictions;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.partition.WorkflowKey;
-import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import dev.anabranch.server.workflow.WorkflowMethods;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.HistoryEventFilterType;
 import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
-import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
@@ -26,15 +24,12 @@ import java.util.function.Function;
 
 /** The client calls that name one workflow by its ID. */
 final class ExecutionCalls {
-  /** A lagging replica would return the result of the previous run of a forwarded start. */
-  private static final WorkflowMethod<
-          GetWorkflowExecutionHistoryRequest, GetWorkflowExecutionHistoryResponse>
-      GET_RESULT = WorkflowMethods.GET_HISTORY.withKind(CallKind.FORWARDED_READ);
-
   private final WorkflowRouter router;
+  private final ReplicaReader reader;
   private final CacheEvictions evictions;
 
-  ExecutionCalls(WorkflowRouter router, CacheEvictions evictions) {
+  ExecutionCalls(WorkflowRouter router, ReplicaReader reader, CacheEvictions evictions) {
+    this.reader = reader;
     this.evictions = evictions;
     this.router = router;
   }
@@ -62,16 +57,24 @@ final class ExecutionCalls {
             request -> resolveKey(request.getNamespace(), request.getWorkflowExecution())));
     dispatcher.registerSerialized(
         WorkflowServiceGrpc.getDescribeWorkflowExecutionMethod(),
-        createReadHandler(
-            WorkflowMethods.DESCRIBE,
-            request -> resolveKey(request.getNamespace(), request.getExecution())));
+        (request, context) ->
+            readRun(
+                WorkflowMethods.DESCRIBE,
+                request.getNamespace(),
+                request.getExecution(),
+                request,
+                context));
     dispatcher.registerSerialized(
         WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), this::getHistory);
     dispatcher.registerSerialized(
         WorkflowServiceGrpc.getGetWorkflowExecutionHistoryReverseMethod(),
-        createReadHandler(
-            WorkflowMethods.GET_HISTORY_REVERSE,
-            request -> resolveKey(request.getNamespace(), request.getExecution())));
+        (request, context) ->
+            readRun(
+                WorkflowMethods.GET_HISTORY_REVERSE,
+                request.getNamespace(),
+                request.getExecution(),
+                request,
+                context));
     dispatcher.register(
         WorkflowServiceGrpc.getQueryWorkflowMethod(),
         createHandler(
@@ -90,10 +93,14 @@ final class ExecutionCalls {
         router.callWorkflow(method, keyResolver.apply(request), request, context);
   }
 
-  private <Q extends Message> ApiHandler<Q, ByteString> createReadHandler(
-      WorkflowMethod<Q, ?> method, Function<Q, WorkflowKey> keyResolver) {
-    return (request, context) ->
-        router.readWorkflow(method, keyResolver.apply(request), request, context);
+  private <Q extends Message> CompletableFuture<ByteString> readRun(
+      WorkflowMethod<Q, ?> method,
+      String namespace,
+      WorkflowExecution execution,
+      Q request,
+      CallContext context) {
+    return reader.readRun(
+        method, resolveKey(namespace, execution), execution.getRunId(), request, context);
   }
 
   private WorkflowKey resolveKey(String namespace, WorkflowExecution execution) {
@@ -138,7 +145,8 @@ final class ExecutionCalls {
   private CompletableFuture<ByteString> readHistory(
       WorkflowKey key, GetWorkflowExecutionHistoryRequest request, CallContext context) {
     CompletableFuture<ByteString> history =
-        router.readWorkflow(WorkflowMethods.GET_HISTORY, key, request, context);
+        reader.readRun(
+            WorkflowMethods.GET_HISTORY, key, request.getExecution().getRunId(), request, context);
     return CacheEvictions.isEvictionToken(key.workflowId())
         ? history.whenComplete(
             (response, failure) -> evictions.confirmEviction(key.namespaceId(), key.workflowId()))
@@ -154,12 +162,31 @@ final class ExecutionCalls {
     if (!awaitsResult) {
       return readHistory(key, request, context);
     }
-    if (context.getHeaders().followsNextRunId()) {
-      return router.callWithoutParsing(GET_RESULT, key, request, context, List.of());
+    CompletableFuture<ByteString> result = readResult(key, request, context);
+    return context.getHeaders().followsNextRunId()
+        ? result
+        : result
+            .thenApply(WorkflowMethods.GET_HISTORY::parseResponse)
+            .thenApply(
+                response -> SuccessorEvents.presentAsContinuedAsNew(response).toByteString());
+  }
+
+  /** The current run of a lagging replica can be the one before a forwarded start. */
+  private CompletableFuture<ByteString> readResult(
+      WorkflowKey key, GetWorkflowExecutionHistoryRequest request, CallContext context) {
+    if (!request.getExecution().getRunId().isEmpty()
+        || !request.getNextPageToken().isEmpty()
+        || !router.forwardsWrites(key, context)) {
+      return readHistory(key, request, context);
     }
-    return router
-        .callWorkflow(GET_RESULT, key, request, context)
-        .thenApply(response -> SuccessorEvents.presentAsContinuedAsNew(response).toByteString());
+    return reader
+        .findRunAtActiveSite(key, "", context)
+        .thenCompose(
+            runId -> {
+              GetWorkflowExecutionHistoryRequest.Builder runRequest = request.toBuilder();
+              runRequest.getExecutionBuilder().setRunId(runId);
+              return readHistory(key, runRequest.build(), context);
+            });
   }
 
   private static List<QueueKey> getFirstQueue(WorkflowKey key, TaskQueue taskQueue) {

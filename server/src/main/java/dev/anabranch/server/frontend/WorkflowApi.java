@@ -37,7 +37,8 @@ public final class WorkflowApi {
     workers.registerHandlers(dispatcher);
     pollCalls = new PollCalls(directory, matcher, workers, runtime.getClock());
     pollCalls.registerHandlers(dispatcher);
-    new ExecutionCalls(router, matcher.getEvictions()).registerHandlers(dispatcher);
+    ReplicaReader reader = new ReplicaReader(router, runtime.getDataLoops().getFirst());
+    new ExecutionCalls(router, reader, matcher.getEvictions()).registerHandlers(dispatcher);
     new WorkflowTaskCalls(router, matcher).registerHandlers(dispatcher);
     new ActivityCalls(router).registerHandlers(dispatcher);
     dispatcher.register(

@@ -125,24 +125,10 @@ public final class WorkflowRouter {
         .thenApply(method::parseResponse);
   }
 
-  /**
-   * Reads the local replica. If the site forwards writes, the client's own start or the branch of
-   * its page token may not have arrived yet, so the active site gets a read that fails for that.
-   */
-  <Q extends Message> CompletableFuture<ByteString> readWorkflow(
-      WorkflowMethod<Q, ?> method, WorkflowKey key, Q request, CallContext context) {
-    return callWithoutParsing(method, key, request, context, List.of())
-        .exceptionallyCompose(
-            failure -> {
-              Code code = ApiException.fromFailure(failure).getCode();
-              CallKind kind = CallKind.FORWARDED_READ;
-              if ((code != Code.NOT_FOUND && code != Code.INVALID_ARGUMENT)
-                  || siteSelector.isLocal(
-                      siteSelector.selectSite(key.namespaceId(), kind, context.getHeaders()))) {
-                return CompletableFuture.failedFuture(failure);
-              }
-              return callWithoutParsing(method.withKind(kind), key, request, context, List.of());
-            });
+  /** Returns whether this site is a standby that relays the caller's writes. */
+  boolean forwardsWrites(WorkflowKey key, CallContext context) {
+    return !siteSelector.isLocal(
+        siteSelector.selectSite(key.namespaceId(), CallKind.CLIENT_WRITE, context.getHeaders()));
   }
 
   /** Like {@link #callWorkflow}, and returns the serialized response. */

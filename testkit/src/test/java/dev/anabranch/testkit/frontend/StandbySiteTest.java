@@ -69,14 +69,14 @@ class StandbySiteTest {
   }
 
   @Test
-  void clientThatForwardsAStartSeesItsRunBeforeItReplicates() {
+  void readOfForwardedStartWaitsForItsRunToReplicate() {
     Scenario scenario = startScenario(FORWARDING);
     SimulatedSite east = scenario.getSite("east");
     SiteClient west = scenario.getSite("west").getClient();
     west.startWorkflow("shipment");
     west.terminateWorkflow("shipment");
     scenario.awaitReplication();
-    east.holdReplication();
+    var hold = east.holdReplication();
     east.startWorker();
 
     String runId = west.startWorkflow("shipment");
@@ -88,6 +88,11 @@ class StandbySiteTest {
             .setWaitNewEvent(true);
     var historyMethod = WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod();
 
+    ApiException earlyRead =
+        assertThrows(
+            ApiException.class,
+            () -> readAtWest(scenario, historyMethod, requests.createHistoryRequest(run)));
+    scenario.getScheduler().schedule(Duration.ofMillis(500), hold::heal);
     HistoryEvent result =
         readAtWest(scenario, historyMethod, resultRequest.build()).getHistory().getEvents(0);
     var history = readAtWest(scenario, historyMethod, requests.createHistoryRequest(run));
@@ -97,6 +102,7 @@ class StandbySiteTest {
             WorkflowServiceGrpc.getDescribeWorkflowExecutionMethod(),
             requests.createDescribe(run));
 
+    assertThat(earlyRead.getCode()).isEqualTo(Code.UNAVAILABLE);
     assertThat(result.getEventType()).isEqualTo(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED);
     assertThat(history.getHistory().getEventsList()).endsWith(result);
     assertThat(description.getWorkflowExecutionInfo().getExecution()).isEqualTo(run);

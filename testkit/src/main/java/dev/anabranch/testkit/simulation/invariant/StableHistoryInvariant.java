@@ -33,11 +33,10 @@ import java.util.stream.Stream;
  * The order of events that a site shows never changes, except by a branch switch. Each page of a
  * history is part of a branch that won at the site during the call and continues the previous page.
  * A whole history, a description or the answer to a query lacks nothing that had committed before
- * the call. A relayed read is compared with the site that answered it.
+ * the call.
  */
 final class StableHistoryInvariant implements Invariant {
   private final TransitionLedger ledger;
-  private final RelayLog relays;
 
   /** The last event of the page that returned each token, by site and token. */
   private final Map<List<Object>, HistoryEvent> lastEventsByToken = new HashMap<>();
@@ -45,9 +44,8 @@ final class StableHistoryInvariant implements Invariant {
   /** When each site last gave a worker a query of each workflow ID. */
   private final Table<String, String, Long> queryDispatchNanos = TreeBasedTable.create();
 
-  StableHistoryInvariant(TransitionLedger ledger, RelayLog relays) {
+  StableHistoryInvariant(TransitionLedger ledger) {
     this.ledger = ledger;
-    this.relays = relays;
   }
 
   @Override
@@ -145,10 +143,8 @@ final class StableHistoryInvariant implements Invariant {
         && lastEvent.closesRun() != isRunning;
   }
 
-  private List<StoredTransition> listTips(CallRecord call, WorkflowTree tree) {
-    return relays.listAnsweringSites(call).stream()
-        .flatMap(site -> tree.getTipsSince(site, call.startNanos()).stream())
-        .toList();
+  private static List<StoredTransition> listTips(CallRecord call, WorkflowTree tree) {
+    return tree.getTipsSince(call.site(), call.startNanos());
   }
 
   /** A run that is not on the winning branch reads as started and then terminated. */

@@ -1,0 +1,95 @@
+package dev.anabranch.server.frontend;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.workflow.CallKind;
+import dev.anabranch.server.workflow.WorkflowMethod;
+import dev.anabranch.server.workflow.WorkflowMethods;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Reads runs from the site's own replica. Thread-safe.
+ *
+ * <p>A site that forwards writes can lack a run that its client has started. It asks the active
+ * site whether the run exists, and then waits for it to arrive. It never returns the active site's
+ * events, because its next read would end before them, and it could not report their rollback.
+ */
+final class ReplicaReader {
+  private static final WorkflowMethod<
+          DescribeWorkflowExecutionRequest, DescribeWorkflowExecutionResponse>
+      DESCRIBE_AT_ACTIVE_SITE = WorkflowMethods.DESCRIBE.withKind(CallKind.FORWARDED_READ);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+  private static final int MAX_RETRY_COUNT = 200;
+
+  private final WorkflowRouter router;
+  private final EventLoop loop;
+
+  ReplicaReader(WorkflowRouter router, EventLoop loop) {
+    this.router = router;
+    this.loop = loop;
+  }
+
+  /**
+   * Serves {@code request}, which names the run {@code runId}, or the current one if it is empty.
+   */
+  <Q extends Message> CompletableFuture<ByteString> readRun(
+      WorkflowMethod<Q, ?> method, WorkflowKey key, String runId, Q request, CallContext context) {
+    Supplier<CompletableFuture<ByteString>> read =
+        () -> router.callWithoutParsing(method, key, request, context, List.of());
+    return read.get()
+        .exceptionallyCompose(
+            failure ->
+                isNotFound(failure) && router.forwardsWrites(key, context)
+                    ? findRunAtActiveSite(key, runId, context)
+                        .thenCompose(_ -> readAfterArrival(read, context, MAX_RETRY_COUNT))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Returns the ID of the run {@code runId}, or of the current one, at the active site. */
+  CompletableFuture<String> findRunAtActiveSite(
+      WorkflowKey key, String runId, CallContext context) {
+    DescribeWorkflowExecutionRequest request =
+        DescribeWorkflowExecutionRequest.newBuilder()
+            .setExecution(
+                WorkflowExecution.newBuilder().setWorkflowId(key.workflowId()).setRunId(runId))
+            .build();
+    return router
+        .callWorkflow(DESCRIBE_AT_ACTIVE_SITE, key, request, context)
+        .thenApply(response -> response.getWorkflowExecutionInfo().getExecution().getRunId());
+  }
+
+  private CompletableFuture<ByteString> readAfterArrival(
+      Supplier<CompletableFuture<ByteString>> read, CallContext context, int retryCount) {
+    return read.get()
+        .exceptionallyCompose(
+            failure -> {
+              if (!isNotFound(failure)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              if (retryCount == 0
+                  || context.isCancelled()
+                  || context.getReplyTime().compareTo(RETRY_DELAY.multipliedBy(2)) < 0) {
+                throw new ApiException(
+                    Code.UNAVAILABLE, "The run has not replicated from the active site yet.");
+              }
+              CompletableFuture<Void> delay = new CompletableFuture<>();
+              loop.schedule(RETRY_DELAY, () -> delay.complete(null));
+              return delay.thenCompose(_ -> readAfterArrival(read, context, retryCount - 1));
+            });
+  }
+
+  private static boolean isNotFound(Throwable failure) {
+    return ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND;
+  }
+}
