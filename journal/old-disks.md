@@ -59,6 +59,24 @@ otherwise means that the disk has lost entries.
 
 The waits that remain have surviving disks identical to those of the hard case, so they stay.
 
+## Two restarts before an admission
+
+`check --scenario node-faults --seed 38` left the global group without a leader for a minute, with six of nine
+voters running. Its logs were lost. A scripted case has the same symptom: a site restarts twice within
+4.5 s, and then one node of each site dies. The first partition replica to be admitted starts a new run, while the
+global replica still belongs to the run before. Witnesses attested only the last run.
+
+| Option | Outcome |
+| --- | --- |
+| Attest every replica of a disk that is current | Unsafe. The disk may have been old at the first restart, and only the partitions have caught up since. |
+| Attest at the first restart, without the 5 s | Leaves witnesses no time to object |
+| Report ready only after the global admission | A crash does not wait for readiness, and a site without a global quorum would serve nothing |
+| Ask about each of the last runs | Chosen |
+
+The disk keeps the last marks of four runs, and witnesses store an observation of each. A replica counts if
+its run and every later one are attested, each by the same rule as before. Before the change, the case in
+`OldDiskTest` passed with one restart and failed with two and four.
+
 ## A leader that cannot receive
 
 It stepped down after 2.5 s, and its followers only then began their 2 s of silence: 4.5 s. A shorter

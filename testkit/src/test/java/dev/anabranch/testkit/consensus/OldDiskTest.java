@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,6 +25,8 @@ class OldDiskTest {
   private static final NodeId FORGETFUL = NODES.get(0);
   private static final NodeId INTACT = NODES.get(1);
   private static final NodeId BYSTANDER = NODES.get(2);
+  private static final List<NodeId> CENTRAL_NODES = ReplicaCluster.createNodeIds("central", 3);
+  private static final List<NodeId> WEST_NODES = ReplicaCluster.createNodeIds("west", 3);
   private static final Duration WITNESS_WINDOW = Duration.ofSeconds(2);
 
   enum Absence {
@@ -222,6 +225,86 @@ class OldDiskTest {
     assertNoWritesFor(Duration.ofSeconds(30));
     cluster.startNode(INTACT);
     cluster.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void attestsGlobalVotersThatRestartAgainBeforeTheirAdmission(int restartCount) {
+    startGlobalCluster();
+    for (int restart = 0; restart < restartCount; restart++) {
+      NODES.forEach(node -> cluster.getMachine(node).killProcess());
+      NODES.forEach(cluster::startNode);
+      runUntilOnlyGlobalVoterIsRecovering(FORGETFUL);
+    }
+
+    List<NodeId> killedNodes = List.of(INTACT, CENTRAL_NODES.getFirst(), WEST_NODES.getLast());
+    killedNodes.forEach(node -> cluster.getMachine(node).killProcess());
+    cluster.getScheduler().runFor(Duration.ofSeconds(7));
+
+    assertThat(isRecovering(FORGETFUL, GroupId.GLOBAL_METADATA)).isFalse();
+    assertThat(isRecovering(BYSTANDER, GroupId.GLOBAL_METADATA)).isFalse();
+    cluster.waitForWrites(20);
+    killedNodes.forEach(cluster::startNode);
+    cluster.verifyConvergence();
+  }
+
+  /** The second restart finds a current disk, on which the global replica is still the old copy. */
+  @ParameterizedTest
+  @EnumSource(names = {"COPIED_WHILE_RUNNING", "COPIED_WHILE_STOPPED"})
+  void neverAttestsGlobalVoterWhoseDiskWasOldBeforeAnEarlierRestart(DiskLoss loss) {
+    startGlobalCluster();
+    VirtualMachine forgetful = cluster.getMachine(FORGETFUL);
+    if (loss == DiskLoss.COPIED_WHILE_STOPPED) {
+      forgetful.killProcess();
+    }
+    VirtualDisk.Image image = forgetful.getDisk().copyImage();
+    if (loss == DiskLoss.COPIED_WHILE_STOPPED) {
+      cluster.startNode(FORGETFUL);
+      cluster.waitUntilCaughtUp();
+    }
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+    forgetful.killProcess();
+    forgetful.getDisk().restoreImage(image);
+    // Without a quorum, no leader admits the global replica.
+    List<NodeId> remoteNodes = Stream.concat(CENTRAL_NODES.stream(), WEST_NODES.stream()).toList();
+    remoteNodes.forEach(node -> cluster.getMachine(node).killProcess());
+    cluster.startNode(FORGETFUL);
+    runUntilOnlyGlobalVoterIsRecovering(FORGETFUL);
+
+    NODES.forEach(node -> cluster.getMachine(node).killProcess());
+    cluster.startNode(FORGETFUL);
+    cluster.startNode(BYSTANDER);
+    cluster.getScheduler().runFor(Duration.ofSeconds(15));
+
+    assertThat(isRecovering(FORGETFUL, GroupId.forPartition(0))).isFalse();
+    assertThat(isRecovering(FORGETFUL, GroupId.GLOBAL_METADATA)).isTrue();
+    cluster.startNode(INTACT);
+    remoteNodes.forEach(cluster::startNode);
+    cluster.verifyConvergence();
+  }
+
+  /** Replaces the cluster with one partition on {@code NODES} and a global group of nine voters. */
+  private void startGlobalCluster() {
+    List<NodeId> voters =
+        Stream.of(CENTRAL_NODES, WEST_NODES, NODES).flatMap(List::stream).toList();
+    cluster = new ReplicaCluster(1, SMALL_LOG);
+    cluster.declareGroup(GroupId.forPartition(0), NODES);
+    cluster.declareGroup(GroupId.GLOBAL_METADATA, voters);
+    voters.forEach(cluster::startNode);
+    cluster.waitUntilCaughtUp();
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+  }
+
+  private void runUntilOnlyGlobalVoterIsRecovering(NodeId node) {
+    cluster
+        .getScheduler()
+        .runUntil("the admission of " + node, () -> !isRecovering(node, GroupId.forPartition(0)));
+    cluster.getScheduler().runFor(Duration.ofSeconds(1));
+    assertThat(isRecovering(node, GroupId.GLOBAL_METADATA)).isTrue();
+  }
+
+  private boolean isRecovering(NodeId node, GroupId group) {
+    return cluster.findStatus(node, group).map(ReplicaStatus::recovering).orElse(true);
   }
 
   /** Returns the action that brings it back. */

@@ -8,17 +8,16 @@ import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.cluster.wal.WriteAheadLog;
 import dev.anabranch.protocol.consensus.DiskClassification;
-import dev.anabranch.protocol.consensus.DiskClassification.Result;
 import dev.anabranch.protocol.consensus.DiskMark;
 import dev.anabranch.protocol.consensus.DiskQuery;
 import dev.anabranch.protocol.consensus.LogRecord;
 import dev.anabranch.protocol.consensus.MarkReport;
 import dev.anabranch.protocol.consensus.WitnessState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +30,8 @@ import org.slf4j.LoggerFactory;
  * towards a majority. During a run the node writes a numbered mark to its log twice a second and,
  * once that is durable, sends it to its witnesses, which store it in their own logs. After a
  * restart the node asks them about the last mark on its disk. If one finds it current and none
- * finds it old, the replicas that counted in that mark's run count again.
+ * finds it old, the replicas that counted in that mark's run count again. The same holds for the
+ * few runs before it; see {@link RecoveredRuns}.
  *
  * <p>Assumption: no disk is replaced by a copy that was taken within two seconds of the moment at
  * which all its reachable witnesses stopped, or stopped hearing from it. Nothing distinguishes that
@@ -71,11 +71,10 @@ public final class DiskWitness {
   private final boolean isLogDamaged;
   private final DiskMark recoveredMark;
   private final AtomicBoolean isRunRequested = new AtomicBoolean();
-  private final Set<NodeId> attestingWitnesses = new TreeSet<>();
+  private final RecoveredRuns recoveredRuns;
   private List<NodeId> witnesses = List.of();
   private DiskMark mark;
   private DiskMark durableMark = DiskMark.getDefaultInstance();
-  private boolean isDecided;
   private boolean isSyncRunning;
   private long tickCount;
 
@@ -94,7 +93,10 @@ public final class DiskWitness {
     isLogDamaged = recovered.getLogDamaged();
     recoveredMark = recovered.getMark();
     mark = isDiskSuspect ? createFirstMark() : recoveredMark;
-    isDecided = isDiskSuspect || recoveredMark.getRunId() == 0;
+    List<DiskMark> lastMarks = new ArrayList<>(recovered.getEarlierMarksList());
+    lastMarks.add(recoveredMark);
+    boolean isAttestable = !isDiskSuspect && recoveredMark.getRunId() != 0;
+    recoveredRuns = new RecoveredRuns(isAttestable ? lastMarks : List.of());
     if (isDiskSuspect) {
       appendState();
     }
@@ -140,6 +142,7 @@ public final class DiskWitness {
     WitnessState.Builder state =
         WitnessState.newBuilder()
             .setMark(mark)
+            .addAllEarlierMarks(recoveredRuns.getMarksBefore(mark.getRunId()))
             .setLogDamaged(isLogDamaged)
             .addAllObservations(peerObservations.encodeObservations());
     writeAheadLog.append(LogRecord.newBuilder().setWitnessState(state).build());
@@ -161,7 +164,7 @@ public final class DiskWitness {
     } else if (!witnesses.isEmpty() || !peerObservations.isEmpty()) {
       writeMark();
     }
-    if (!isDecided) {
+    if (recoveredRuns.hasUndecidedRun()) {
       requestClassifications(replicas);
     }
     loop.scheduleTick(MARK_INTERVAL, () -> handleTick(replicas));
@@ -204,42 +207,33 @@ public final class DiskWitness {
   }
 
   private void handleQuery(NodeId peer, DiskQuery query) {
-    DiskClassification.Builder classification =
-        DiskClassification.newBuilder()
-            .setCurrentRunId(query.getCurrentRunId())
-            .setResult(peerObservations.classifyDisk(peer, query));
-    transport.send(peer, CLASSIFICATION, classification.build());
+    transport.send(peer, CLASSIFICATION, peerObservations.classifyDisk(peer, query));
   }
 
   private void handleClassification(NodeId witness, DiskClassification classification) {
-    if (isDecided || classification.getCurrentRunId() != runId) {
-      return;
-    }
-    if (classification.getResult() == Result.OLD) {
+    if (classification.getCurrentRunId() == runId
+        && recoveredRuns.recordClassification(witness, classification)) {
       LOGGER.warn("Witness {} has seen a newer disk of this node. Catching up first", witness);
-      isDecided = true;
-    } else if (classification.getResult() == Result.CURRENT) {
-      attestingWitnesses.add(witness);
     }
   }
 
   private void requestClassifications(Replicas replicas) {
     if (++tickCount > ATTESTATION_DELAY_TICKS) {
       if (!replicas.hasRecoveringReplica()) {
-        isDecided = true;
-      } else if (isAttested()) {
-        LOGGER.info("Witnesses {} attest this node's disk", attestingWitnesses);
-        isDecided = true;
-        replicas.trustRun(recoveredMark.getRunId());
+        recoveredRuns.excludeAllRuns();
+        return;
+      }
+      for (long attestedRunId : recoveredRuns.pollAttestedRunIds(this::isAttested)) {
+        LOGGER.info("Witnesses attest this node's disk for run {}", attestedRunId);
+        replicas.trustRun(attestedRunId);
       }
     }
-    DiskQuery query =
-        DiskQuery.newBuilder().setRecoveredMark(recoveredMark).setCurrentRunId(runId).build();
+    DiskQuery query = recoveredRuns.createQuery(runId);
     witnesses.forEach(witness -> transport.send(witness, QUERY, query));
   }
 
   /** A connection between sites can close while both nodes run, so local witnesses decide. */
-  private boolean isAttested() {
+  private boolean isAttested(Set<NodeId> attestingWitnesses) {
     return witnesses.stream().anyMatch(this::isLocal)
         ? attestingWitnesses.stream().anyMatch(this::isLocal)
         : !attestingWitnesses.isEmpty();

@@ -1,20 +1,24 @@
 package dev.anabranch.cluster.consensus.witness;
 
+import com.google.common.collect.Iterables;
 import dev.anabranch.cluster.consensus.raft.GroupMembers;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.consensus.DiskClassification;
 import dev.anabranch.protocol.consensus.DiskClassification.Result;
 import dev.anabranch.protocol.consensus.DiskMark;
 import dev.anabranch.protocol.consensus.DiskQuery;
 import dev.anabranch.protocol.consensus.MarkObservation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last mark that this node has received from each peer, and the classifications that follow
- * from it.
+ * The last mark that this node has received from each recent run of each peer, and the
+ * classifications that follow from it.
  *
  * <p>An observation shows that a disk is old if the disk's mark is lower. It shows that a disk is
  * current only if the peer stopped when its marks did: the disk's mark must be close to the
@@ -35,18 +39,15 @@ final class PeerObservations {
     private boolean isLapsed;
     private boolean isRecovered;
 
-    /**
-     * The last observation of the peer's previous run, which its current run can still ask about.
-     */
-    private @Nullable Observation previousRun;
-
     Observation(DiskMark mark, long tickNumber) {
       this.mark = mark;
       this.tickNumber = tickNumber;
     }
   }
 
-  private final Map<NodeId, Observation> observations = new TreeMap<>();
+  /** Per peer, one observation for each recent run, oldest first. No list is empty. */
+  private final Map<NodeId, List<Observation>> observations = new TreeMap<>();
+
   private final Map<NodeId, Long> disconnectTicks = new TreeMap<>();
   private long tickNumber;
 
@@ -56,7 +57,7 @@ final class PeerObservations {
       observation.isSettled = true;
       observation.isRecovered = true;
       observation.isLapsed = recovered.getLapsed();
-      observations.put(GroupMembers.decodeMember(recovered.getNode()), observation);
+      addRun(GroupMembers.decodeMember(recovered.getNode()), observation);
     }
   }
 
@@ -65,18 +66,28 @@ final class PeerObservations {
   }
 
   List<MarkObservation> encodeObservations() {
-    return encodeMatchingObservations(_ -> true);
+    List<MarkObservation> encoded = new ArrayList<>();
+    observations.forEach(
+        (peer, runs) -> runs.forEach(run -> encoded.add(encodeObservation(peer, run))));
+    return encoded;
   }
 
   /** Returns the observations of the peers whose marks ended while this process was listening. */
   List<MarkObservation> encodeSilentNodes() {
-    return encodeMatchingObservations(
-        observation -> observation.isSettled && !observation.isRecovered);
+    List<MarkObservation> encoded = new ArrayList<>();
+    observations.forEach(
+        (peer, runs) -> {
+          Observation last = runs.getLast();
+          if (last.isSettled && !last.isRecovered) {
+            encoded.add(encodeObservation(peer, last));
+          }
+        });
+    return encoded;
   }
 
   /** Takes another witness's observation of a peer that it no longer hears from either. */
   void corroborateSilence(MarkObservation other) {
-    Observation observation = observations.get(GroupMembers.decodeMember(other.getNode()));
+    Observation observation = findLastObservation(GroupMembers.decodeMember(other.getNode()));
     if (observation != null
         && observation.mark.getRunId() == other.getMark().getRunId()
         && Math.abs(observation.mark.getSequence() - other.getMark().getSequence()) <= 1) {
@@ -86,21 +97,20 @@ final class PeerObservations {
 
   /** Returns whether {@code mark} is the first of its run. */
   boolean recordMark(NodeId peer, DiskMark mark) {
-    Observation last = observations.get(peer);
+    Observation last = findLastObservation(peer);
     var observation = new Observation(mark, tickNumber);
-    boolean isNewRun = last == null || last.mark.getRunId() != mark.getRunId();
-    if (last != null && isNewRun) {
-      settleObservation(peer, last);
-      last.previousRun = null;
-      observation.previousRun = last;
-    } else if (last != null) {
-      if (mark.getSequence() < last.mark.getSequence()) {
-        return false;
+    if (last != null && last.mark.getRunId() == mark.getRunId()) {
+      if (mark.getSequence() >= last.mark.getSequence()) {
+        List<Observation> runs = getRuns(peer);
+        runs.set(runs.size() - 1, observation);
       }
-      observation.previousRun = last.previousRun;
+      return false;
     }
-    observations.put(peer, observation);
-    return isNewRun;
+    if (last != null) {
+      settleObservation(peer, last);
+    }
+    addRun(peer, observation);
+    return true;
   }
 
   void recordDisconnect(NodeId peer) {
@@ -112,22 +122,41 @@ final class PeerObservations {
   void handleTick() {
     tickNumber++;
     observations.forEach(
-        (peer, observation) -> {
+        (peer, runs) -> {
+          Observation observation = runs.getLast();
           if (tickNumber - observation.tickNumber > MAX_UNSEEN_MARKS) {
             settleObservation(peer, observation);
           }
         });
   }
 
-  Result classifyDisk(NodeId peer, DiskQuery query) {
-    Observation observation = observations.get(peer);
-    if (observation != null && observation.mark.getRunId() == query.getCurrentRunId()) {
-      observation = observation.previousRun;
+  DiskClassification classifyDisk(NodeId peer, DiskQuery query) {
+    Set<Long> laterRunIds = new TreeSet<>();
+    laterRunIds.add(query.getCurrentRunId());
+    Result result = classifyMark(peer, query.getRecoveredMark(), laterRunIds);
+    laterRunIds.add(query.getRecoveredMark().getRunId());
+    List<Result> earlierResults = new ArrayList<>();
+    for (DiskMark mark : query.getEarlierMarksList().reversed()) {
+      earlierResults.addFirst(classifyMark(peer, mark, laterRunIds));
+      laterRunIds.add(mark.getRunId());
     }
-    if (observation == null) {
-      return Result.UNKNOWN;
-    }
-    DiskMark disk = query.getRecoveredMark();
+    return DiskClassification.newBuilder()
+        .setCurrentRunId(query.getCurrentRunId())
+        .setResult(result)
+        .addAllEarlierResults(earlierResults)
+        .build();
+  }
+
+  /** Compares {@code disk} with the newest observation that is not of {@code laterRunIds}. */
+  private Result classifyMark(NodeId peer, DiskMark disk, Set<Long> laterRunIds) {
+    return getRuns(peer).reversed().stream()
+        .filter(observation -> !laterRunIds.contains(observation.mark.getRunId()))
+        .findFirst()
+        .map(observation -> compareMark(disk, observation))
+        .orElse(Result.UNKNOWN);
+  }
+
+  private static Result compareMark(DiskMark disk, Observation observation) {
     if (observation.mark.getRunId() != disk.getRunId()) {
       return observation.mark.getRunNumber() < disk.getRunNumber() ? Result.UNKNOWN : Result.OLD;
     }
@@ -140,17 +169,29 @@ final class PeerObservations {
     return isCurrent ? Result.CURRENT : Result.UNKNOWN;
   }
 
-  private List<MarkObservation> encodeMatchingObservations(Predicate<Observation> filter) {
-    return observations.entrySet().stream()
-        .filter(entry -> filter.test(entry.getValue()))
-        .map(
-            entry ->
-                MarkObservation.newBuilder()
-                    .setNode(GroupMembers.encodeMember(entry.getKey()))
-                    .setMark(entry.getValue().mark)
-                    .setLapsed(entry.getValue().isLapsed)
-                    .build())
-        .toList();
+  private List<Observation> getRuns(NodeId peer) {
+    return observations.getOrDefault(peer, List.of());
+  }
+
+  private @Nullable Observation findLastObservation(NodeId peer) {
+    return Iterables.getLast(getRuns(peer), null);
+  }
+
+  /** Keeps the peer's current run, and the runs that it can ask about. */
+  private void addRun(NodeId peer, Observation observation) {
+    List<Observation> runs = observations.computeIfAbsent(peer, _ -> new ArrayList<>());
+    runs.add(observation);
+    if (runs.size() > RecoveredRuns.MAX_RUN_COUNT + 1) {
+      runs.removeFirst();
+    }
+  }
+
+  private static MarkObservation encodeObservation(NodeId peer, Observation observation) {
+    return MarkObservation.newBuilder()
+        .setNode(GroupMembers.encodeMember(peer))
+        .setMark(observation.mark)
+        .setLapsed(observation.isLapsed)
+        .build();
   }
 
   private void settleObservation(NodeId peer, Observation observation) {
