@@ -85,6 +85,25 @@ class BetweenWorkflowsScenarioTest {
   }
 
   @Test
+  void supersededChildIsNotHiddenByALostRunWithItsRunId() {
+    startParent(new Step.RunChild(List.of(AWAIT_ARRIVAL, new Step.ContinueAsNew())));
+    NetworkFault hold = scenario.getSite("east").holdReplication();
+    String childRunId = startChild();
+    failOver();
+    west.signalWorkflow(parentId, "departed");
+    west.awaitEvents(parentId, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED, 1);
+    west.signalWorkflow(childId, "arrived");
+    west.awaitResult(parentId);
+
+    hold.heal();
+    scenario.finish();
+    for (SiteClient client : List.of(east, west)) {
+      assertThat(client.getHistory(childId, childRunId).getLast().getEventType())
+          .isEqualTo(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CONTINUED_AS_NEW);
+    }
+  }
+
+  @Test
   void parentGetsAResultOnceWhenItsRecordOfItIsStranded() {
     startParent(new Step.RunChild(List.of(AWAIT_ARRIVAL)));
     startChild();

@@ -17,12 +17,15 @@ import dev.anabranch.protocol.reconciliation.RolledBackStep;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
 import dev.anabranch.testkit.simulation.client.RequestFactory;
 import dev.anabranch.testkit.simulation.client.TextPayloads;
+import dev.anabranch.testkit.simulation.environment.NetworkFault;
+import dev.anabranch.testkit.simulation.environment.Route;
 import dev.anabranch.testkit.simulation.scenario.Scenario;
 import dev.anabranch.testkit.simulation.scenario.SimulatedSite;
 import dev.anabranch.testkit.simulation.worker.SimulatedWorker;
 import dev.anabranch.testkit.simulation.worker.Step;
 import dev.anabranch.testkit.simulation.worker.WorkerOptions;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.command.v1.CompleteWorkflowExecutionCommandAttributes;
 import io.temporal.api.command.v1.ScheduleActivityTaskCommandAttributes;
 import io.temporal.api.common.v1.ActivityType;
 import io.temporal.api.enums.v1.CommandType;
@@ -142,6 +145,32 @@ class TaskCasesTest extends ThreeSiteFixture {
 
     assertThat(getStepResults(lastSite)).isEqualTo(savedResults);
     assertThat(listStepOutcomes(east)).hasSize(3).containsOnly(StepOutcome.STEP_OUTCOME_SALVAGED);
+  }
+
+  @Test
+  void stepIsSalvagedAfterASwitchMakesItsSupersededRunCurrentAgain() {
+    startReplicated(Step.runActivity(), AWAIT_RELEASE);
+    scenario.getNetwork().holdFrames(Route.matchReplication().and(Route.matchSite("west")));
+    NetworkFault eastHold = east.holdReplication();
+    List<String> savedResults = runStepsAtEast(1);
+    central.getClient().failOverByForce();
+    completeWorkflowTask(
+        central,
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION)
+            .setCompleteWorkflowExecutionCommandAttributes(
+                CompleteWorkflowExecutionCommandAttributes.getDefaultInstance()));
+    String nextRunId = central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    eastHold.heal();
+    east.getClient().pollUntil("the next run", () -> getCurrentRunId(east), nextRunId::equals);
+    west.getClient().failOverByForce();
+    sendSignal(west, "third branch");
+    finishScenario();
+    east.getClient().failOverGracefully();
+    east.startWorker();
+    awaitEvents(east, EVENT_TYPE_ACTIVITY_TASK_COMPLETED, 1);
+
+    assertThat(getStepResults(east)).isEqualTo(savedResults);
   }
 
   @Test
@@ -329,6 +358,10 @@ class TaskCasesTest extends ThreeSiteFixture {
   /** Holds east's replication, saves {@code stepCount} steps there, and returns their results. */
   private List<String> runStrandedSteps(int stepCount) {
     east.holdReplication();
+    return runStepsAtEast(stepCount);
+  }
+
+  private List<String> runStepsAtEast(int stepCount) {
     SimulatedWorker worker = east.startWorker();
     awaitEvents(east, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, stepCount + 1);
     worker.kill();
@@ -344,18 +377,23 @@ class TaskCasesTest extends ThreeSiteFixture {
             .setActivityType(ActivityType.newBuilder().setName(activityType))
             .setTaskQueue(RequestFactory.TASK_QUEUE)
             .setStartToCloseTimeout(Durations.fromDays(1));
+    completeWorkflowTask(
+        site,
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_SCHEDULE_ACTIVITY_TASK)
+            .setScheduleActivityTaskCommandAttributes(attributes));
+    return pollActivityTask(site);
+  }
+
+  private static void completeWorkflowTask(SimulatedSite site, Command.Builder command) {
     site.getClient()
         .call(
             WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(),
             RespondWorkflowTaskCompletedRequest.newBuilder()
                 .setNamespace(Scenario.NAMESPACE)
                 .setTaskToken(pollWorkflowTask(site).getTaskToken())
-                .addCommands(
-                    Command.newBuilder()
-                        .setCommandType(CommandType.COMMAND_TYPE_SCHEDULE_ACTIVITY_TASK)
-                        .setScheduleActivityTaskCommandAttributes(attributes))
+                .addCommands(command)
                 .build());
-    return pollActivityTask(site);
   }
 
   private long retrySteps(RetryStepsRequest.Builder request) {
