@@ -126,3 +126,21 @@ steps and 2,421 forked workflows. `node-faults` had 320 node faults and 87 failo
 Seed 38 of `node-faults` fails on that commit. All nodes of a site restart and report ready, and one node of each site is
 killed at once. The global metadata group then has no leader for the minute that a failover is retried, although six of
 its nine voters run. The likely cause is that two of them were still recovering in that group when they reported ready.
+
+## Review of the wait before an old disk
+
+With one site, seed 1 of `LOST_MAJORITY_DISK` lost writes. Its copy was taken 0.3 s before the only other witness stopped, and bb80e0b added
+a wait of 2.5 s. A second model reviewed that change.
+
+The test was wrong. Its two surviving disks were those of a power cut, which the guarantees exclude and
+[no protocol can tell apart](old-disks.md#what-a-witness-may-conclude). The wait was too long, however: it began after the node had restarted, and so
+skipped copies that the guarantees cover. The witness now stops 2 s after the copy's moment. Seeds 1 to 3 pass. Three sites have no wait.
+
+| The copy is taken | It can pass as current for | Because |
+| --- | --- | --- |
+| Before the witness stops | 1 s and two syncs | A mark is written every 500 ms, and the witness stores it at its own next tick |
+| After the witness stops | 2 s | A disk may be three marks ahead, so that an uneven power cut still resumes |
+
+The goal of an interval under a second is therefore missed, narrowly in the first row. `OldDiskTest` now requires the refusal of a copy
+from 1.05 s before, at five phases of the tick. Syncing each mark on receipt would halve the first row, at two syncs a second per
+observed peer on an idle node. It would leave the second row, and so the stated assumption, unchanged, and was not built.

@@ -30,11 +30,36 @@ copies, time or accumulated state.
 Refusing was chosen over terminating for the state limit. The state shrinks by itself when
 activities end or a task flushes the buffer, and SDKs retry `RESOURCE_EXHAUSTED`.
 
+## Second review: durability and threads
+
+A second model read the code that changed after e733575, and the parts that the first had left out. It found no way to lose acknowledged data.
+
+| Defect | Fix | Test |
+| --- | --- | --- |
+| A loop that ended with an exception never closed its sockets. A write to a corrupt store ends a loop in that way, and the process now outlives it. Peers saw silence instead of a disconnect, and the descriptors leaked. | The loop halts the node and then closes them. | `ThreadedRuntimeTest` |
+| The repair waited 10 s for each thread and then went on. A thread that a failing disk blocks could rename a log segment under the next node. Found by reading. | The process exits if a thread remains. | `ThreadedRuntimeTest` covers the condition, not the exit |
+
+| Suspicion | Why it is safe |
+| --- | --- |
+| A direct write repeats a block that holds acknowledged records | The bytes are the same, as with the page cache. [Storage](../docs/storage.md#assumptions) states the assumption |
+| `O_DSYNC` covers only its own write | A batch that was written in parts ends with `fdatasync` |
+| A file system refuses `O_DIRECT`, or has larger blocks | The open or the block size check fails, and the log uses the page cache |
+| Logs of e733575 | The format and the scanner are unchanged |
+| The log is truncated before buffered rows are durable | Applied indexes are read before the flush, which drains the buffer first |
+| A checkpoint or state transfer falls inside a split batch | The applied index stays before the first fragment |
+| Netty swallows a failed invariant, now that sockets share the loops | Raft messages still become tasks of the loop, outside Netty's handlers |
+
 ## Not fixed
 
-These come from reading, and were not reproduced. [Bounds and repair](bounds-and-repair.md) has those that were fixed later.
+These come from reading, except the last. [Bounds and repair](bounds-and-repair.md) has those that were fixed later.
 
 - **A failure that nests over 80 messages is refused, not shortened.** Its task times out and runs again.
+- **A repair reuses the command line.** If the directory of `--restore-from` is gone by then, the process exits, as any restart would.
+- **A build from before split batches cannot share a group with a later one.** It would apply a fragment as a whole batch, and both
+  announce peer format 1. No such build was released.
+- **A busy host can turn a deliberate backlog into refused starts.** Utilization includes other processes, and from 70% a queue
+  with too few workers counts as overload.
+- **A task can overtake the end of an eviction,** and then times out. See [worker caches](worker-caches.md#a-local-activity-that-ran-twice).
 
 ## Wrong guesses
 
@@ -44,12 +69,14 @@ fixes, 30 s of fuzzing gave no `INTERNAL`, `UNKNOWN` or `UNAVAILABLE` and no log
 
 ## Coverage
 
-Read, with no further finding: storage, runtime, transport, the write-ahead log, leader sessions,
-frontend, matching, workflow calls, updates, batches, outbox, visibility, node, HTTP, security,
-backup, replication, leases and failover. Thread safety was judged by reading, without a race
-detector, and library behaviour mostly without the libraries' sources.
+The first review read storage, runtime, transport, the write-ahead log, leader sessions, frontend, matching, workflow calls, updates,
+batches, outbox, visibility, node, HTTP, security, backup, replication, leases and failover. Its fuzzer ran on one node. A further 20 s on
+the namespace, operator and admin calls found nothing. It left out node changes, opening a backup and deleting a namespace.
 
-Not read: Raft, witnesses, state transfer, membership, reconciliation, retention, most of
-`partition` and of the engine, namespaces, administration, the console, configuration and the CLI.
-The fuzzer ran on one node. A further 20 s on the namespace, operator and admin calls found nothing.
-It left out node changes, opening a backup and deleting a namespace.
+The second read Raft, witnesses, state transfer, site formation and member changes, the storing of replicated transitions, rebuilds,
+re-injection, branch repair, tombstones, the request budget and admission.
+
+Both judged thread safety without a race detector, and library behaviour mostly without the libraries' sources.
+
+Not read: placement and routing, namespace copies, `HistoryPurge`, rollback reports, most of `partition` and of the engine, namespaces,
+administration, the console, configuration and the CLI.

@@ -190,3 +190,32 @@ Seeds 11000000 to 11009999 pass on ad6cae4, with all of these checks. They exerc
 | Children; updates; resets; scheduled workflows; expired runs | 54,799; 22,759; 14,137; 27,142; 47,007 |
 | Queries; relayed reads | 171,212; 5,908 |
 | Bursts; full copies of a namespace | 2,246; 1,039 |
+
+## Second review of changed checks
+
+A model that had changed none of them read every edit to a check or test since e733575.
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| A rollback record may omit freed transitions | Needed, but too wide. It did not require a purge, and one omission disabled the check of all steps | The site must have purged each omitted transition by the time of the switch. The steps of the others are counted |
+| A state may lack its deleted run | Needed, but too wide. One reclaimed tombstone excused every later deletion of the ID | Only a run that a reclaimed tombstone on the same branch had deleted |
+| A wait on the current run may end with a rollback | Needed, but too wide. Any lost run of the ID excused it | Without a page token, the lost run must have been current during the call |
+| The term check resets after most disks are replaced | A new check. It also reset after replacements that had each been repaired | A node that is ready no longer counts |
+| `awaitTombstone` ignores transitions with inputs | Needed while a site is behind the log | The exemption ends once that site has caught up |
+| Metadata replicas may be four entries apart | Accepted. They were not compared before, and partitions must be equal | |
+| Late acknowledgements are checked at the answering site | Accepted. It covers every call that the old check covered | |
+| `RetentionCasesTest` expects input IDs to outlive their run | Accepted. That is the new promise on retries, and `TombstoneCasesTest` requires their expiry | |
+
+Nothing else was loosened. The scripted tests and seeds 31000000 to 31000399 pass with the narrower checks.
+
+An old seed no longer replays its defect, so each fix needs a scripted test. Tests were matched to the defects above by name, and five
+fixes were removed in a scratch copy.
+
+| Seed | Scripted test |
+| --- | --- |
+| 146, 513962 | Added. Each fails without its fix |
+| 6211487 | Added, as `RecentEventsTest` |
+| 526 | `MatchingTest` fails without the fix |
+| 523754, 7006207 | None: the rebuild and input cases pass without these fixes. Both need a switch during one read of the store |
+| 514311, 645139, the second defect of 7002713 | None found. Only random seeds cover them |
+| 94, 273, 5206 | None. The order of start-up excludes the defect |

@@ -79,3 +79,14 @@ harmless, since its completion is refused. Answering every query through a specu
 
 `WorkerCacheIT` drops the first four eviction tasks of each run and site. It passes with TypeScript 1.28.0, Python 1.38.0 and Python
 1.18.0, which needs the gap task. With silence counted as a confirmation after three attempts, it fails. The simulator has both kinds of Core worker.
+
+## A local activity that ran twice
+
+On a heavily loaded machine, `WorkerCacheIT` once saw a local activity run twice, on the right state. That run kept no
+history, so its cause is inferred. The first guess was a late eviction task. Delaying those by 1 to 2.2 s repeated nothing in 72 workflows.
+
+Delaying the answer to a gap task's history request by 400 ms did, in 2 of 4 workflows whose local activity took 1.5 s. The real task
+follows that answer by only 20 ms. If it overtakes it, the worker drops the task, which times out and runs again. That costs a task
+timeout and breaks no promise, because a local activity is saved with its task.
+
+The test now allows one more execution for each failed or timed-out task after the last signal. Every execution must still have the winning state.

@@ -2,13 +2,17 @@ package dev.anabranch.testkit.sdk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import dev.anabranch.testkit.cluster.LocalCluster;
 import dev.anabranch.testkit.sdk.SdkProcesses.Program;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.client.WorkflowOptions;
 import io.temporal.client.WorkflowStub;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,9 +87,29 @@ class WorkerCacheIT {
     moveWorkers(mobileProxies, "east");
     ThreeSites.runConcurrently(workflowIds, this::finishWorkflow);
     assertThat(stationaryProxies.values()).allMatch(proxy -> proxy.getEvictionCount() > 0);
-    assertThat(readLocalActivities())
-        .containsExactlyInAnyOrderElementsOf(
-            workflowIds.stream().map(id -> "local activity " + id + " BA.").toList());
+    List<String> executions = readLocalActivities();
+    assertThat(executions).hasSameElementsAs(Lists.transform(workflowIds, this::formatExecution));
+    workflowIds.forEach(workflowId -> checkExecutionCount(workflowId, executions));
+  }
+
+  /** A local activity is saved with its workflow task, so only a task that is lost repeats it. */
+  private void checkExecutionCount(String workflowId, List<String> executions) {
+    List<EventType> finalEventTypes =
+        sites.getSiteClient("east").readHistory(workflowId, "").reversed().stream()
+            .map(HistoryEvent::getEventType)
+            .takeWhile(type -> type != EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED)
+            .toList()
+            .reversed();
+    int lostTaskCount =
+        Collections.frequency(finalEventTypes, EventType.EVENT_TYPE_WORKFLOW_TASK_FAILED)
+            + Collections.frequency(finalEventTypes, EventType.EVENT_TYPE_WORKFLOW_TASK_TIMED_OUT);
+    assertThat(Collections.frequency(executions, formatExecution(workflowId)))
+        .as("executions in %s, whose last signal is followed by %s", workflowId, finalEventTypes)
+        .isLessThanOrEqualTo(1 + lostTaskCount);
+  }
+
+  private String formatExecution(String workflowId) {
+    return "local activity " + workflowId + " BA.";
   }
 
   private void startWorkers(String taskQueue, Program worker) throws IOException {
