@@ -87,9 +87,26 @@ simulated groups is below 3 s.
 On nine real processes under 80 signals per second, each node of the active site was cut in turn.
 The longest write took 2.1 to 2.3 s for an inbound cut, and 1.4 to 1.7 s for an outbound one.
 `check --scenario node-faults` reported more in three runs: 3.5, 4.1 and 4.2 s. In the first, the logs
-show new leaders after about 2.1 s. The rest is probably its probe, which spends 500 ms on each attempt
-at the cut node. That was not confirmed. A fourth run took 9.7 s and seems to have included a failover, 5 s after
+show new leaders after about 2.1 s. A fourth run took 9.7 s and seems to have included a failover, 5 s after
 another node had restarted with a torn log.
+
+The guess was a forwarded call or a leader lookup that waits for a timeout. It was wrong. A trace of each attempt
+of the probe showed 1.8 to 2.6 s in eight cuts of a warm site, and up to 3.5 s one second after a restart:
+
+| Part | Time |
+| --- | --- |
+| The leader steps down, and the election | 2.0 to 2.2 s |
+| The new leader has not led since its restart, and loads 2,200 classes, half of them generated at run time | 0.6 to 1 s |
+| The probe's next attempt goes to the cut node, and it waits before the one after | 0.6 s |
+
+Loading and linking the named classes on a background thread left 1,200 classes and the same 0.6 s, so that
+was dropped. Static initializers and lambdas remain, and concurrent initialization can deadlock. An ahead-of-time cache
+from a training run should cover more, and was not tried.
+
+The leader now steps down after 1.5 s, the shortest timeout of a follower, which takes 0.5 s off an inbound cut.
+Five cuts, each one second after a restart of the whole site, took 0.6, 1.8, 2.4, 2.9 and 3.0 s at a load
+average of 25. Four such cuts had taken 0.6, 2.4, 2.4 and 2.9 s before, so these samples are too few to show the gain, and
+the probe's longest write can still exceed 3 s. The 4.2 s was not reproduced.
 
 ## Five voters
 

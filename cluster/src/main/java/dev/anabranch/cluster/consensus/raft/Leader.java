@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class Leader {
   private static final int HEARTBEAT_TICKS = 2;
 
-  /** The longest election timeout. Followers wait for a leader that sends but cannot receive. */
-  private static final int QUORUM_TIMEOUT_TICKS = 8;
+  /** The shortest election timeout. Followers wait for a leader that sends but cannot receive. */
+  private static final int QUORUM_TIMEOUT_TICKS = 6;
 
   private static final int DISK_STALL_TICKS = 8;
 
