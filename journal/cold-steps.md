@@ -1,0 +1,106 @@
+# Cold steps
+
+## Problem
+
+The target is 800 µs of active-site CPU for a step of a workflow that is not in memory. The last figure
+was 2,797 µs, on 4,000 workflows. Such a step is seven calls and four or five commits, where a warm
+step is three calls and two commits.
+
+## The workload was not its definition
+
+| Defect | Now |
+| --- | --- |
+| A million histories took 25 million steps to create, so no run had more than 200,000 | 10 minutes on 3 x 4 cores, 9.5 GB per replica, and `--population` reuses them |
+| Signals that met a running step shared the next: 0.77 steps per signal | One step per signal |
+| The share of cache misses was not measured. A cache of 200 gave 15 to 20% on 4,000 workflows, and 96% under overload | The protocol worker holds it at 50%, and the report prints it |
+| Replacement after 50 signals let replayed histories reach 500 events | Replacement at twice the mean. Replayed histories average 155 to 167 events |
+| A slot blocked while its next workflow started, which the report counted as latency | The old workflow takes signals until its successor has started |
+
+One thing is easier than real traffic. All but the 10,000 busiest workflows start with side-effect
+markers, which have the payload bytes of steps but lie in one row instead of about 45. They get a third
+of the signals at first. The effect on the cost was not measured.
+
+## Changes
+
+Three nodes of 4 cores with 3 ms between them, a million workflows, 2,000 steps/s, three alternating runs.
+CPU leaves out compactions and the JIT compiler, whose bursts are longer than a run's 18 s.
+
+| Build | Active µs | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| aab3be4 without the prediction | 2,565; 2,676; 2,719 | 92; 70; 89 | 270; 197; 258 |
+| With the prediction of evictions (c831dbc) | 2,591; 2,722; 2,744 | 56; 55; 47 | 177; 162; 147 |
+| Also whole histories in the cache (04854cd), and larger pages (6677da3) | 2,584; 2,611; 2,438 | 46; 40; 35 | 136; 124; 118 |
+
+- **Predicting evictions** sends a task with its history to a local poll of the normal queue. It removes a
+  call and, two times in three, a commit. The guess was a quarter of the CPU. It gained none at this rate,
+  where wake-ups dominate, and took a third off the latency.
+- **Whole histories in the cache** took a fifth off the background threads, and added 10 µs of collection
+  per node. It helps only because traffic is uneven. The run cannot separate it from the page size, which
+  saves a call for one history in seven.
+- **Compaction** was the largest cost: 43% of a profile with 200,000 workflows. Much of it came from the
+  trigger for runs of tombstones, which timer rows put in every flushed file. On a synthetic cold pattern of
+  1.8 GB, one run each, compaction cost 246 µs per step and replica with the trigger and 131 µs without.
+  journal/compaction.md has the options that were chosen.
+- **Collector pauses** were 60 to 75 ms every 7 s on each node, from copying newly cached workflows. A pause
+  goal and early promotion made them 15 to 23 ms. See journal/jvm-options.md.
+- **Not measured alone**: the filter that saves the input lookup of a cached workflow (737d9ad; lookups were
+  1% of a profile), and two fewer copies of a response (a491ee4; 11% of allocated bytes). An attempt on a
+  shared machine drowned in other jobs' load.
+- **A departed worker's tasks** waited up to 500 ms each for the next announcement. They are now redirected
+  at once (aec794a). After a deployment, that concerns the next task of every open workflow.
+
+## Against the baseline
+
+An idle 32-vCPU guest with all nine nodes and the load generator of 7d00b3e, alternating runs of 14 s.
+Nine replicas of a million workflows do not fit its disk, so these runs have 50,000, with caches of 32 MiB.
+
+```sh
+anabranch cluster up --dir c --wan-delay 40ms..150ms --jvm-option=-Xmx2g \
+    --set resources.store-memory=256MiB --set resources.workflow-cache-size=32MiB
+anabranch bench --dir c --driver protocol --pollers 512 --workload cold --size 50000 \
+    --population pop --rate 2500 --warm-up 36s --duration 14s
+```
+
+| 2,500 steps/s | baseline | 7d00b3e |
+| --- | --- | --- |
+| Active µs | 4,251; 4,034; 3,781 | 2,287; 2,331; 2,665 |
+| Standby µs | 1,291; 1,416; 1,280 | 761; 656; 978 |
+| p50, ms | 65; 73; 90 | 13; 14; 15 |
+| p99, ms | 292; 169; 16,220 | 36; 40; 52 |
+| Lag p99, ms | 313; 257; 339 | 216; 231; 215 |
+
+At 6,000 steps/s, 7d00b3e held the rate once, at 1,408 µs and a p99 of 105 ms. Twice it fell to about 4,600
+steps/s, with 83 and 90% cache misses. The driver now prevents that feedback, and the runs were not repeated.
+
+## Where the time goes
+
+737d9ad and its successors on the nodes of 4 cores, 3,000 steps/s, one window of 15 s.
+
+| Work | µs | Roofline |
+| --- | --- | --- |
+| Data loops: deciding, Raft, peer sockets | 745 | 25–230 for four commits |
+| gRPC | 330 | 220–295 for six calls |
+| Reading histories | 175 | none counted |
+| Memtable inserts | 165 | 290 with flushes and compactions |
+| Flushes and compactions | 135 here, up to 600 in other windows | |
+| Loading workflows, input lookups, their wake-ups | 145 | none counted |
+| Write-ahead log | 125 | |
+| Collector and the rest | 75 | |
+| Total | 1,895 | 535–815 |
+
+The target is at the top of a roofline that counts no reads and no forwarding. The profile is flat: context
+switches are its largest frame, at 9%. Their share falls with load, which these nodes cannot add.
+
+## Ten times the workflows, ten times the history
+
+One site of three nodes on 8 cores, 500 steps/s, caches of 16 MiB, a heap of 512 MiB, three phases of one run.
+At this rate CPU is mostly wake-ups and compilation, so compare only the rows.
+
+| Workflows x events | Store | Live heap, MiB | Resident, MiB | p50, ms | Active µs |
+| --- | --- | --- | --- | --- | --- |
+| 10,000 x 150 | 0.24 GB | 29–30 | 660–735 | 14–16 | 6,700–7,600 |
+| 100,000 x 150 | 1.1 GB | 29–30 | 651–1,001 | 15–16 | 6,600–7,200 |
+| 10,000 x 1,500 | 1.0 GB | 29–30 | 608–641 | 36–48 | 8,200–9,100 |
+
+The heap is flat, and ten times the bytes take under three times as long. The resident 878 and 1,001 MiB of
+two nodes are unexplained: on another machine the same case had 629 to 654 MiB.
