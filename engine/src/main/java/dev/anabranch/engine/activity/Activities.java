@@ -1,5 +1,6 @@
 package dev.anabranch.engine.activity;
 
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_CANCELED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_STARTED;
 
@@ -15,6 +16,7 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunStateOrBuilder;
 import dev.anabranch.protocol.transition.StepReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
+import io.temporal.api.history.v1.ActivityTaskCanceledEventAttributes;
 import io.temporal.api.history.v1.ActivityTaskCompletedEventAttributes;
 import io.temporal.api.history.v1.ActivityTaskStartedEventAttributes;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -80,6 +82,18 @@ public final class Activities {
     long startedEventId = isRunning(activity) ? addStartedEvent(decision, activity) : 0;
     EventReferences.setReferences(outcome, activity.getScheduledEventId(), startedEventId);
     EventBuffer.addEvent(decision, outcome);
+  }
+
+  static void closeAsCanceled(
+      Decision decision,
+      PendingActivity activity,
+      ActivityTaskCanceledEventAttributes.Builder attributes) {
+    closeActivity(
+        decision,
+        activity,
+        decision
+            .createEvent(EVENT_TYPE_ACTIVITY_TASK_CANCELED)
+            .setActivityTaskCanceledEventAttributes(attributes));
   }
 
   /** Only the last attempt enters the history, together with its outcome. */

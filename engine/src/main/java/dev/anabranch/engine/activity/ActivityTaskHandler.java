@@ -1,6 +1,5 @@
 package dev.anabranch.engine.activity;
 
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_CANCELED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_FAILED;
 import static io.temporal.api.enums.v1.RetryState.RETRY_STATE_IN_PROGRESS;
 
@@ -128,12 +127,7 @@ public final class ActivityTaskHandler {
       if (request.hasDetails()) {
         attributes.setDetails(request.getDetails());
       }
-      Activities.closeActivity(
-          decision,
-          activity,
-          decision
-              .createEvent(EVENT_TYPE_ACTIVITY_TASK_CANCELED)
-              .setActivityTaskCanceledEventAttributes(attributes));
+      Activities.closeAsCanceled(decision, activity, attributes);
       WorkflowTaskScheduler.notifyWorkflow(decision);
     }
     return RespondActivityTaskCanceledResponse.getDefaultInstance();

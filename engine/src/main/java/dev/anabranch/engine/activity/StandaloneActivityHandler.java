@@ -69,14 +69,11 @@ public final class StandaloneActivityHandler {
                     ActivityTaskCancelRequestedEventAttributes.newBuilder()
                         .setScheduledEventId(activity.getScheduledEventId())));
     if (!Activities.isRunning(activity)) {
-      Activities.closeActivity(
+      Activities.closeAsCanceled(
           decision,
           activity,
-          decision
-              .createEvent(EVENT_TYPE_ACTIVITY_TASK_CANCELED)
-              .setActivityTaskCanceledEventAttributes(
-                  ActivityTaskCanceledEventAttributes.newBuilder()
-                      .setLatestCancelRequestedEventId(requestEventId)));
+          ActivityTaskCanceledEventAttributes.newBuilder()
+              .setLatestCancelRequestedEventId(requestEventId));
     }
   }
 

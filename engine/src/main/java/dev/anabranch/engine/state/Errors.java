@@ -43,6 +43,18 @@ public final class Errors {
             .build());
   }
 
+  /**
+   * Throws {@code RESOURCE_EXHAUSTED}, which SDKs retry with backoff, unless one more of {@code
+   * subject}, a plural noun phrase, is within {@code limit}.
+   */
+  public static void requireBelowLimit(String subject, long count, long limit) {
+    if (count >= limit) {
+      throw createResourceExhausted(
+          ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_CONCURRENT_LIMIT,
+          "There are %d %s; the limit is %d".formatted(count, subject, limit));
+    }
+  }
+
   /** Returns the failure that a history event carries when the server refuses a worker's reply. */
   public static Failure createServerFailure(String message, boolean nonRetryable) {
     return Failure.newBuilder()

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
@@ -62,8 +63,7 @@ final class NamespaceCalls {
         request.getActiveClusterName().isEmpty() ? localSite : request.getActiveClusterName();
     List<String> sites = NamespaceTranslator.readSites(request.getClustersList());
     if (!request.getIsGlobalNamespace() && sites.size() > 1) {
-      throw new ApiException(
-          Code.INVALID_ARGUMENT, "A namespace with the clusters " + sites + " must be global.");
+      throw Errors.createInvalidArgument("A namespace with the clusters %s must be global.", sites);
     }
     CreateNamespaceRequest creation =
         CreateNamespaceRequest.newBuilder()
@@ -131,8 +131,8 @@ final class NamespaceCalls {
     String targetSite = request.getReplicationConfig().getActiveClusterName();
     if (!settings.equals(SettingsUpdate.getDefaultInstance())) {
       if (!targetSite.isEmpty() && !targetSite.equals(namespace.getActiveSite())) {
-        throw new ApiException(
-            Code.INVALID_ARGUMENT, "A failover and a change of settings need separate calls.");
+        throw Errors.createInvalidArgument(
+            "A failover and a change of settings need separate calls.");
       }
       return operations.updateSettings(namespace, settings, context);
     }

@@ -1,9 +1,8 @@
 package dev.anabranch.server.admin;
 
 import com.google.protobuf.ByteString;
-import com.google.rpc.Code;
 import dev.anabranch.cluster.membership.Topology;
-import dev.anabranch.protocol.ApiException;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DeliverLateSignalRequest;
 import dev.anabranch.protocol.admin.DescribeBranchesRequest;
@@ -140,9 +139,8 @@ final class ReconciliationCalls {
             .distinct()
             .toList();
     if (versions.isEmpty()) {
-      throw new ApiException(
-          Code.INVALID_ARGUMENT,
-          "Namespace %s has no failover away from site '%s'.".formatted(namespace.getName(), site));
+      throw Errors.createInvalidArgument(
+          "Namespace %s has no failover away from site '%s'.", namespace.getName(), site);
     }
     return versions;
   }

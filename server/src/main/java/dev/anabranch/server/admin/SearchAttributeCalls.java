@@ -1,7 +1,6 @@
 package dev.anabranch.server.admin;
 
-import com.google.rpc.Code;
-import dev.anabranch.protocol.ApiException;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
@@ -75,12 +74,11 @@ record SearchAttributeCalls(NamespaceOperations operations) {
 
   private static void requireCustomNames(Collection<String> names) {
     if (names.isEmpty()) {
-      throw new ApiException(Code.INVALID_ARGUMENT, "SearchAttributes are not set on request.");
+      throw Errors.createInvalidArgument("SearchAttributes are not set on request.");
     }
     for (String name : names) {
       if (SearchAttributeTypes.listSystemTypes().containsKey(name)) {
-        throw new ApiException(
-            Code.INVALID_ARGUMENT, "Search attribute " + name + " is reserved by the system.");
+        throw Errors.createInvalidArgument("Search attribute %s is reserved by the system.", name);
       }
     }
   }

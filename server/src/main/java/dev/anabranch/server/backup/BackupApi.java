@@ -1,7 +1,6 @@
 package dev.anabranch.server.backup;
 
 import com.google.protobuf.util.Timestamps;
-import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.raft.GroupMembers;
 import dev.anabranch.cluster.membership.GroupRouter;
@@ -9,6 +8,7 @@ import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.Transport;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.backup.BackupChunkRequest;
 import dev.anabranch.protocol.backup.BackupManifest;
@@ -143,7 +143,7 @@ public final class BackupApi {
     NodeId node = GroupMembers.decodeMember(member);
     if (!topology.getSites().contains(node.site())
         || !topology.getNodes(node.site()).contains(node)) {
-      throw new ApiException(Code.INVALID_ARGUMENT, node + " is not a node of this deployment");
+      throw Errors.createInvalidArgument("%s is not a node of this deployment", node);
     }
     return node;
   }

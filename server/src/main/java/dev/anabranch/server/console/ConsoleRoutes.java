@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.JsonFormat;
 import com.google.rpc.Code;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.console.ConsoleCall;
 import dev.anabranch.server.config.NodeConfig;
@@ -103,7 +104,7 @@ public final class ConsoleRoutes {
       JsonFormat.parser().merge(new String(call.body(), StandardCharsets.UTF_8), request);
       return request.build();
     } catch (InvalidProtocolBufferException e) {
-      throw new ApiException(Code.INVALID_ARGUMENT, "invalid request body: " + e.getMessage());
+      throw Errors.createInvalidArgument("invalid request body: %s", e.getMessage());
     }
   }
 

@@ -6,6 +6,7 @@ import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
 import dev.anabranch.protocol.admin.FailoverNamespaceResponse;
@@ -67,14 +68,12 @@ public final class FailoverClient {
     if (!Durations.isValid(timeout)
         || !Durations.isPositive(timeout)
         || Durations.compare(timeout, MAX_TIMEOUT) > 0) {
-      throw new ApiException(
-          Code.INVALID_ARGUMENT,
-          "The timeout must be positive and at most %d seconds: %d."
-              .formatted(MAX_TIMEOUT.getSeconds(), timeout.getSeconds()));
+      throw Errors.createInvalidArgument(
+          "The timeout must be positive and at most %d seconds: %d.",
+          MAX_TIMEOUT.getSeconds(), timeout.getSeconds());
     }
     if (request.getReason().length() > MAX_REASON_LENGTH) {
-      throw new ApiException(
-          Code.INVALID_ARGUMENT, "The reason exceeds " + MAX_REASON_LENGTH + " characters.");
+      throw Errors.createInvalidArgument("The reason exceeds %s characters.", MAX_REASON_LENGTH);
     }
     return StartFailoverCommand.newBuilder()
         .setNamespaceId(namespace.getId())

@@ -8,6 +8,7 @@ import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
@@ -81,10 +82,9 @@ final class FailoverRequests {
   private boolean needsAttempt(NamespaceRecord namespace, StartFailoverCommand command) {
     String targetSite = command.getTargetSite();
     if (!namespace.getSitesList().contains(targetSite)) {
-      throw new ApiException(
-          Code.INVALID_ARGUMENT,
-          "Site '%s' does not store namespace %s. Its sites are %s."
-              .formatted(targetSite, namespace.getName(), namespace.getSitesList()));
+      throw Errors.createInvalidArgument(
+          "Site '%s' does not store namespace %s. Its sites are %s.",
+          targetSite, namespace.getName(), namespace.getSitesList());
     }
     FailoverRecord pending = namespace.getPendingFailover();
     boolean isActive = namespace.getActiveSite().equals(targetSite);

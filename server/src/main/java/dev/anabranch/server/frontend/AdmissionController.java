@@ -1,9 +1,9 @@
 package dev.anabranch.server.frontend;
 
 import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.matching.QueueKey;
-import dev.anabranch.server.matching.ResourceErrors;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import java.util.List;
@@ -58,7 +58,7 @@ final class AdmissionController {
     CallPriority priority = CallPriority.forMethod(method);
     NamespaceLimits limits =
         limitsByNamespace.computeIfAbsent(namespace.getId(), id -> new NamespaceLimits());
-    ResourceErrors.requireBelowLimit(
+    Errors.requireBelowLimit(
         "bytes of requests in progress on this node",
         requestBytes.get(),
         priority.getShare(MAX_REQUEST_BYTES));
@@ -67,7 +67,7 @@ final class AdmissionController {
     }
     int workflowIndex = Math.floorMod(key.workflowId().hashCode(), WORKFLOW_COUNTER_COUNT);
     if (method.isLongPoll()) {
-      ResourceErrors.requireBelowLimit(
+      Errors.requireBelowLimit(
           "history, update and query waits on this node", longPollCount.get(), MAX_LONG_POLL_COUNT);
     } else {
       checkCapacity(priority, limits, workflowIndex);
@@ -97,10 +97,10 @@ final class AdmissionController {
 
   private void checkCapacity(CallPriority priority, NamespaceLimits limits, int workflowIndex) {
     long freeCount = Math.max(0, priority.getShare(MAX_CALL_COUNT) - callCount.get());
-    ResourceErrors.requireBelowLimit(
+    Errors.requireBelowLimit(
         "calls of this namespace in progress on this node", limits.getCallCount().get(), freeCount);
     if (priority != CallPriority.TASK_RESULT) {
-      ResourceErrors.requireBelowLimit(
+      Errors.requireBelowLimit(
           "calls to this workflow ID in progress on this node",
           workflowCallCounts.get(workflowIndex),
           MAX_CALLS_PER_WORKFLOW);

@@ -3,7 +3,7 @@ package dev.anabranch.server.frontend;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import com.google.rpc.Code;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 
 /** Parses the page tokens that clients send back to list calls. */
@@ -20,7 +20,7 @@ public final class PageTokens {
   }
 
   public static ApiException createTokenError() {
-    return new ApiException(
-        Code.INVALID_ARGUMENT, "The page token does not come from this call at this site.");
+    return Errors.createInvalidArgument(
+        "The page token does not come from this call at this site.");
   }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.server.matching.Matcher;
@@ -111,14 +112,15 @@ final class PollCalls {
     }
     Poll poll = matcher.addPoll(request);
     context.addCancellationListener(poll::cancelPoll);
-    return poll.getResult().thenApply(task -> addPollerAdvice(request.queue(), poll, task));
+    return poll.getResult()
+        .thenApply(task -> addPollerScalingDecision(request.queue(), poll, task));
   }
 
   /**
    * Workers with poller autoscaling follow the scaling decision. Others stop taking new workflows
    * while the backlog count of their sticky queue exceeds their poller count.
    */
-  private static ByteString addPollerAdvice(QueueKey queue, Poll poll, StartedTask task) {
+  private static ByteString addPollerScalingDecision(QueueKey queue, Poll poll, StartedTask task) {
     if (task.getResponse().isEmpty()) {
       return task.getResponse();
     }
@@ -178,7 +180,7 @@ final class PollCalls {
   private QueueKey resolveQueue(String namespace, TaskQueue taskQueue, boolean isActivityQueue) {
     String namespaceId = directory.getByName(namespace).getId();
     if (taskQueue.getName().isEmpty()) {
-      throw new ApiException(Code.INVALID_ARGUMENT, "TaskQueue is not set on request.");
+      throw Errors.createInvalidArgument("TaskQueue is not set on request.");
     }
     WorkflowRouter.requireIdLength("TaskQueue", taskQueue.getName());
     return new QueueKey(namespaceId, taskQueue.getName(), isActivityQueue);
@@ -204,8 +206,7 @@ final class PollCalls {
     }
     double rate = metadata.getMaxTasksPerSecond().getValue();
     if (Double.isNaN(rate) || rate < 0) {
-      throw new ApiException(
-          Code.INVALID_ARGUMENT, "max_tasks_per_second must not be negative: " + rate);
+      throw Errors.createInvalidArgument("max_tasks_per_second must not be negative: %s", rate);
     }
     // The Go SDK declares its default of 100,000 on every poll, and means no limit by it.
     return rate >= PollRequest.UNLIMITED_TASKS_PER_SECOND

@@ -4,12 +4,13 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import dev.anabranch.server.workflow.WorkflowMethods;
-import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import java.time.Duration;
@@ -61,8 +62,7 @@ final class ReplicaReader {
       WorkflowKey key, String runId, CallContext context) {
     DescribeWorkflowExecutionRequest request =
         DescribeWorkflowExecutionRequest.newBuilder()
-            .setExecution(
-                WorkflowExecution.newBuilder().setWorkflowId(key.workflowId()).setRunId(runId))
+            .setExecution(Runs.toExecution(key.workflowId(), runId))
             .build();
     return router
         .callWorkflow(DESCRIBE_AT_ACTIVE_SITE, key, request, context)
@@ -83,9 +83,8 @@ final class ReplicaReader {
                 throw new ApiException(
                     Code.UNAVAILABLE, "The run has not replicated from the active site yet.");
               }
-              CompletableFuture<Void> delay = new CompletableFuture<>();
-              loop.schedule(RETRY_DELAY, () -> delay.complete(null));
-              return delay.thenCompose(_ -> readAfterArrival(read, context, retryCount - 1));
+              return Futures.awaitDelay(loop, RETRY_DELAY)
+                  .thenCompose(_ -> readAfterArrival(read, context, retryCount - 1));
             });
   }
 

@@ -9,6 +9,7 @@ import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.WorkflowCall;
@@ -81,7 +82,7 @@ public final class WorkflowRouter {
   public WorkflowKey resolveWorkflow(String namespace, String workflowId) {
     String namespaceId = directory.getByName(namespace).getId();
     if (workflowId.isEmpty()) {
-      throw new ApiException(Code.INVALID_ARGUMENT, "WorkflowId is not set on request.");
+      throw Errors.createInvalidArgument("WorkflowId is not set on request.");
     }
     requireIdLength("WorkflowId", workflowId);
     return new WorkflowKey(namespaceId, workflowId);
@@ -93,8 +94,8 @@ public final class WorkflowRouter {
    */
   WorkflowKey resolveToken(String namespace, String namespaceId, String workflowId) {
     if (!namespace.isEmpty() && !directory.getByName(namespace).getId().equals(namespaceId)) {
-      throw new ApiException(
-          Code.INVALID_ARGUMENT, "The task token does not belong to namespace " + namespace);
+      throw Errors.createInvalidArgument(
+          "The task token does not belong to namespace %s", namespace);
     }
     requireIdLength("The task token's workflow ID", workflowId);
     return new WorkflowKey(namespaceId, workflowId);

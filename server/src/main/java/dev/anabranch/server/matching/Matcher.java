@@ -5,6 +5,7 @@ import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.Transport;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.matching.AnnounceTasksResponse;
 import dev.anabranch.protocol.matching.AssignTasksResponse;
 import dev.anabranch.protocol.matching.QueueDescription;
@@ -54,7 +55,7 @@ public final class Matcher {
 
   /** Holds a poll on this node until a task is started for it or it expires. */
   public Poll addPoll(PollRequest request) {
-    ResourceErrors.requireBelowLimit("open polls on this node", pollCount.get(), MAX_POLL_COUNT);
+    Errors.requireBelowLimit("open polls on this node", pollCount.get(), MAX_POLL_COUNT);
     Poll poll = null;
     while (poll == null) {
       poll = queues.computeIfAbsent(request.queue(), this::createQueue).addPoll(request);
@@ -136,8 +137,7 @@ public final class Matcher {
   }
 
   private PollQueue createQueue(QueueKey key) {
-    ResourceErrors.requireBelowLimit(
-        "polled task queues on this node", queues.size(), MAX_QUEUE_COUNT);
+    Errors.requireBelowLimit("polled task queues on this node", queues.size(), MAX_QUEUE_COUNT);
     return new PollQueue(context, leaderClient, key, queue -> queues.remove(key, queue));
   }
 

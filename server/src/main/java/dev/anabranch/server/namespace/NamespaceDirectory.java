@@ -1,6 +1,7 @@
 package dev.anabranch.server.namespace;
 
 import com.google.rpc.Code;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import io.temporal.api.errordetails.v1.NamespaceNotFoundFailure;
@@ -45,7 +46,7 @@ public interface NamespaceDirectory {
       return namespace;
     }
     if (name.isEmpty()) {
-      throw new ApiException(Code.INVALID_ARGUMENT, "Namespace not set on request.");
+      throw Errors.createInvalidArgument("Namespace not set on request.");
     }
     if (!wasLoaded) {
       throw new ApiException(Code.UNAVAILABLE, "This node has not loaded the namespaces yet.");

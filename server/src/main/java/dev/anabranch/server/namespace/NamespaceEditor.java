@@ -1,6 +1,7 @@
 package dev.anabranch.server.namespace;
 
 import com.google.rpc.Code;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.CreateNamespaceCommand;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
@@ -37,10 +38,9 @@ public final class NamespaceEditor {
     List<String> sites = resolveSites(command);
     if (!sites.contains(command.getActiveSite())
         || directory.getSite(command.getActiveSite()).getRetired()) {
-      throw new ApiException(
-          Code.INVALID_ARGUMENT,
-          "The active site '%s' must be one of %s, and not retired."
-              .formatted(command.getActiveSite(), sites));
+      throw Errors.createInvalidArgument(
+          "The active site '%s' must be one of %s, and not retired.",
+          command.getActiveSite(), sites);
     }
     NamespaceRecord.Builder namespace =
         NamespaceRecord.newBuilder()
@@ -87,9 +87,8 @@ public final class NamespaceEditor {
 
   private static void requireAvailableName(DirectorySnapshot directory, String name) {
     if (!NAME_FORMAT.matcher(name).matches()) {
-      throw new ApiException(
-          Code.INVALID_ARGUMENT,
-          "A namespace name must have 1 to 255 characters and no whitespace: '" + name + "'.");
+      throw Errors.createInvalidArgument(
+          "A namespace name must have 1 to 255 characters and no whitespace: '%s'.", name);
     }
     if (directory.findByName(name) != null) {
       throw new ApiException(
@@ -107,9 +106,8 @@ public final class NamespaceEditor {
   /** Throws {@code INVALID_ARGUMENT} unless {@code site} is one of {@code deploymentSites}. */
   public static void checkKnownSite(List<String> deploymentSites, String site) {
     if (!deploymentSites.contains(site)) {
-      throw new ApiException(
-          Code.INVALID_ARGUMENT,
-          "Unknown site '%s'. The sites are %s.".formatted(site, deploymentSites));
+      throw Errors.createInvalidArgument(
+          "Unknown site '%s'. The sites are %s.", site, deploymentSites);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.anabranch.server.namespace;
 import com.google.protobuf.Duration;
 import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
@@ -54,10 +55,9 @@ final class SettingsEditor {
         .forEach((name, type) -> addSearchAttribute(updated, name, type));
     NamespaceSettings result = updated.build();
     if (result.getSerializedSize() > MAX_SETTINGS_BYTES) {
-      throw new ApiException(
-          Code.INVALID_ARGUMENT,
-          "The namespace's settings have %d bytes; the limit is %d."
-              .formatted(result.getSerializedSize(), MAX_SETTINGS_BYTES));
+      throw Errors.createInvalidArgument(
+          "The namespace's settings have %d bytes; the limit is %d.",
+          result.getSerializedSize(), MAX_SETTINGS_BYTES);
     }
     return result;
   }
@@ -67,8 +67,8 @@ final class SettingsEditor {
     if (name.isEmpty()
         || type == IndexedValueType.INDEXED_VALUE_TYPE_UNSPECIFIED
         || type == IndexedValueType.UNRECOGNIZED) {
-      throw new ApiException(
-          Code.INVALID_ARGUMENT, "The search attribute '" + name + "' needs a name and a type.");
+      throw Errors.createInvalidArgument(
+          "The search attribute '%s' needs a name and a type.", name);
     }
     IndexedValueType existingType = settings.getCustomSearchAttributesOrDefault(name, type);
     if (existingType != type) {
@@ -84,11 +84,9 @@ final class SettingsEditor {
     if (!Durations.isValid(value)
         || Durations.compare(value, minimum) < 0
         || Durations.compare(value, maximum) > 0) {
-      throw new ApiException(
-          Code.INVALID_ARGUMENT,
-          "The %s must be between %d and %d seconds: %d."
-              .formatted(
-                  settingName, minimum.getSeconds(), maximum.getSeconds(), value.getSeconds()));
+      throw Errors.createInvalidArgument(
+          "The %s must be between %d and %d seconds: %d.",
+          settingName, minimum.getSeconds(), maximum.getSeconds(), value.getSeconds());
     }
   }
 }

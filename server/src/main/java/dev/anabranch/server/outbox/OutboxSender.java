@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Comparators;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.state.Decision;
@@ -233,10 +234,8 @@ final class OutboxSender {
             });
   }
 
-  private CompletableFuture<Void> awaitDelay(Duration delay) {
-    CompletableFuture<Void> elapsed = new CompletableFuture<>();
-    partition.getSession().getLoop().schedule(delay, () -> elapsed.complete(null));
-    return elapsed;
+  private CompletableFuture<Boolean> awaitDelay(Duration delay) {
+    return Futures.awaitDelay(partition.getSession().getLoop(), delay);
   }
 
   /** Stops the sender when its last operation has ended, or when any has failed. */

@@ -33,16 +33,14 @@ public final class Failures {
                 .formatted(key.workflowId(), runId));
   }
 
-  static ApiException createSessionClosedError() {
+  public static ApiException createSessionClosedError() {
     return new ApiException(Code.UNAVAILABLE, "This node no longer leads the partition.");
   }
 
   static ApiException createBranchChangedError(WorkflowKey key) {
-    return new ApiException(
-        Code.INVALID_ARGUMENT,
-        "Current branch changed: events of workflow ID \"%s\" were rolled back after a failover."
-                .formatted(key.workflowId())
-            + " Read the history again from the first page.");
+    return Errors.createInvalidArgument(
+        "Current branch changed: events of workflow ID \"%s\" were rolled back after a failover. Read the history again from the first page.",
+        key.workflowId());
   }
 
   static ApiException createQuarantineError(WorkflowKey key, String reason) {

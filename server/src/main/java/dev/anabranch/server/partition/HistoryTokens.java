@@ -2,7 +2,7 @@ package dev.anabranch.server.partition;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.rpc.Code;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.HistoryPageToken;
@@ -49,6 +49,6 @@ final class HistoryTokens {
   }
 
   private static ApiException createInvalidTokenError() {
-    return new ApiException(Code.INVALID_ARGUMENT, "Invalid NextPageToken.");
+    return Errors.createInvalidArgument("Invalid NextPageToken.");
   }
 }

@@ -2,6 +2,7 @@ package dev.anabranch.server.replication;
 
 import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.server.partition.Failures;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,7 +29,7 @@ final class ConditionWaiters {
   CompletableFuture<Void> await(
       BooleanSupplier condition, Duration timeout, Supplier<ApiException> timeoutError) {
     if (!session.leader().isOpen()) {
-      return CompletableFuture.failedFuture(ReplicationSession.createClosedError());
+      return CompletableFuture.failedFuture(Failures.createSessionClosedError());
     }
     if (condition.getAsBoolean()) {
       return CompletableFuture.completedFuture(null);
@@ -52,7 +53,7 @@ final class ConditionWaiters {
 
   void close() {
     for (Waiter waiter : List.copyOf(waiters)) {
-      waiter.remove().completeExceptionally(ReplicationSession.createClosedError());
+      waiter.remove().completeExceptionally(Failures.createSessionClosedError());
     }
   }
 

@@ -8,6 +8,7 @@ import dev.anabranch.protocol.replication.LogEntry;
 import dev.anabranch.protocol.replication.LogSegment;
 import dev.anabranch.protocol.replication.ShipResponse;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.partition.Failures;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -69,7 +70,7 @@ final class LogReceiver {
 
   void close() {
     for (ReceivedSegment received : waitingSegments) {
-      received.outcome.completeExceptionally(ReplicationSession.createClosedError());
+      received.outcome.completeExceptionally(Failures.createSessionClosedError());
     }
   }
 

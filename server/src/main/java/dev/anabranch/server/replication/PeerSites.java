@@ -1,6 +1,7 @@
 package dev.anabranch.server.replication;
 
 import com.google.rpc.Code;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.replication.Watermark;
@@ -43,9 +44,8 @@ final class PeerSites {
   PeerSite getPeer(String site) {
     PeerSite peer = peersBySite.get(site);
     if (peer == null) {
-      throw new ApiException(
-          Code.INVALID_ARGUMENT,
-          "Site " + site + " is not one of this node's peer sites " + peersBySite.keySet() + ".");
+      throw Errors.createInvalidArgument(
+          "Site %s is not one of this node's peer sites %s.", site, peersBySite.keySet());
     }
     return peer;
   }

@@ -1,7 +1,6 @@
 package dev.anabranch.server.replication;
 
 import com.google.protobuf.MessageLite;
-import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.cluster.transport.PeerMethod;
@@ -70,9 +69,5 @@ record ReplicationSession(LeaderSession leader, ReplicationContext context) {
   /** Runs {@code task} when the staged writes have committed, unless the session closes first. */
   void runAfterCommit(Runnable task) {
     leader.awaitCommit().thenRun(() -> leader.getLoop().execute(task));
-  }
-
-  static ApiException createClosedError() {
-    return new ApiException(Code.UNAVAILABLE, "The partition's leader has changed.");
   }
 }

@@ -7,6 +7,7 @@ import dev.anabranch.protocol.replication.SeedPage;
 import dev.anabranch.protocol.replication.SeedRequest;
 import dev.anabranch.protocol.replication.SeedResponse;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.partition.Failures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +31,7 @@ final class SeedReceiver {
     String namespaceId = request.getNamespaceId();
     SeedPage page = MessageCodec.decompressMessage(SeedPage.parser(), request.getCompressedPage());
     if (page.hasSessionId() && page.getSessionId() != sessionId) {
-      throw ReplicationSession.createClosedError();
+      throw Failures.createSessionClosedError();
     }
     CompletableFuture<Void> stored = new CompletableFuture<>();
     pagesInProgress.removeIf(CompletableFuture::isDone);
@@ -47,7 +48,7 @@ final class SeedReceiver {
 
   void close() {
     for (CompletableFuture<Void> stored : List.copyOf(pagesInProgress)) {
-      stored.completeExceptionally(ReplicationSession.createClosedError());
+      stored.completeExceptionally(Failures.createSessionClosedError());
     }
   }
 

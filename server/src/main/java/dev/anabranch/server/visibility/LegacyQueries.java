@@ -3,8 +3,7 @@ package dev.anabranch.server.visibility;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Timestamp;
 import com.google.protobuf.util.Timestamps;
-import com.google.rpc.Code;
-import dev.anabranch.protocol.ApiException;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.visibility.Filter;
 import dev.anabranch.protocol.visibility.SortOrder;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
@@ -69,8 +68,8 @@ final class LegacyQueries {
     if (!Timestamps.isValid(times.getEarliestTime())
         || !Timestamps.isValid(latest)
         || Timestamps.compare(times.getEarliestTime(), latest) > 0) {
-      throw new ApiException(
-          Code.INVALID_ARGUMENT, "EarliestTime must be a valid time that is not after LatestTime.");
+      throw Errors.createInvalidArgument(
+          "EarliestTime must be a valid time that is not after LatestTime.");
     }
     ByteString end = Terms.getPrefixEnd(RunField.encodeTimestamp(latest));
     return Filters.matchRange(

@@ -1,6 +1,6 @@
 package dev.anabranch.server.visibility;
 
-import com.google.rpc.Code;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.visibility.Filter;
@@ -80,7 +80,7 @@ final class QueryParser {
   }
 
   static ApiException createQueryError(String problem) {
-    return new ApiException(Code.INVALID_ARGUMENT, "invalid query: " + problem);
+    return Errors.createInvalidArgument("invalid query: %s", problem);
   }
 
   private String rewriteToken(MatchResult token) {

@@ -9,7 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
-import com.google.rpc.Code;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import io.temporal.api.common.v1.Payload;
@@ -108,20 +108,16 @@ public final class SearchAttributeTypes {
   private static Payload validateAttribute(
       NamespaceRecord namespace, String name, Payload payload) {
     if (RunField.findByName(name) != null) {
-      throw new ApiException(
-          Code.INVALID_ARGUMENT, name + " attribute can't be set in SearchAttributes");
+      throw Errors.createInvalidArgument("%s attribute can't be set in SearchAttributes", name);
     }
     IndexedValueType type = findType(namespace, name);
     if (type == null) {
-      throw new ApiException(
-          Code.INVALID_ARGUMENT,
-          "Namespace %s has no mapping defined for search attribute %s"
-              .formatted(namespace.getName(), name));
+      throw Errors.createInvalidArgument(
+          "Namespace %s has no mapping defined for search attribute %s", namespace.getName(), name);
     }
     if (!AttributeValues.parseElements(payload).stream().allMatch(value -> hasType(value, type))) {
-      throw new ApiException(
-          Code.INVALID_ARGUMENT,
-          "invalid value for search attribute %s of type %s".formatted(name, formatType(type)));
+      throw Errors.createInvalidArgument(
+          "invalid value for search attribute %s of type %s", name, formatType(type));
     }
     return payload.containsMetadata("type") ? payload : addTypeMetadata(payload, type);
   }

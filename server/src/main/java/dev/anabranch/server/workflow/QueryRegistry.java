@@ -2,7 +2,6 @@ package dev.anabranch.server.workflow;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
@@ -10,8 +9,8 @@ import dev.anabranch.protocol.frontend.QueryToken;
 import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.server.matching.Matcher;
-import dev.anabranch.server.matching.ResourceErrors;
 import dev.anabranch.server.matching.StartedTasks;
+import dev.anabranch.server.partition.Failures;
 import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowUpdate;
 import io.temporal.api.query.v1.WorkflowQuery;
@@ -48,12 +47,12 @@ final class QueryRegistry {
 
   CompletableFuture<QueryWorkflowResponse> runQuery(LeaderCall call, QueryWorkflowRequest request) {
     if (request.getQuery().getQueryType().isEmpty()) {
-      throw new ApiException(Code.INVALID_ARGUMENT, "QueryType is not set on request.");
+      throw Errors.createInvalidArgument("QueryType is not set on request.");
     }
     WorkflowKey key = call.getKey();
-    ResourceErrors.requireBelowLimit(
+    Errors.requireBelowLimit(
         "unanswered queries of this workflow", getQueries(key).size(), MAX_QUERIES_PER_WORKFLOW);
-    ResourceErrors.requireBelowLimit(
+    Errors.requireBelowLimit(
         "unanswered queries in this partition", queryCount, MAX_QUERIES_PER_PARTITION);
     String id = matcher.createClaimId();
     PendingQuery query = new PendingQuery(id, call, request, matcher, clock);
@@ -120,7 +119,7 @@ final class QueryRegistry {
   }
 
   void failAllQueries() {
-    ApiException error = new ApiException(Code.UNAVAILABLE, "The partition's leader has changed");
+    ApiException error = Failures.createSessionClosedError();
     List<PendingQuery> queries =
         queriesByWorkflow.values().stream().flatMap(byId -> byId.values().stream()).toList();
     queries.forEach(query -> query.failQuery(error));

@@ -2,9 +2,8 @@ package dev.anabranch.server.workflow;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.rpc.Code;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Runs;
-import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.QueryToken;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.WorkflowKey;
@@ -18,12 +17,11 @@ public final class QueryTokens {
     try {
       QueryToken token = QueryToken.parseFrom(bytes);
       if (token.getNamespaceId().isEmpty() || token.getQueryId().isEmpty()) {
-        throw new ApiException(Code.INVALID_ARGUMENT, "The task token does not name a query");
+        throw Errors.createInvalidArgument("The task token does not name a query");
       }
       return token;
     } catch (InvalidProtocolBufferException failure) {
-      throw new ApiException(
-          Code.INVALID_ARGUMENT, "Malformed task token: " + failure.getMessage());
+      throw Errors.createInvalidArgument("Malformed task token: %s", failure.getMessage());
     }
   }
 

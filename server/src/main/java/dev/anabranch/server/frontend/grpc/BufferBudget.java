@@ -1,6 +1,6 @@
 package dev.anabranch.server.frontend.grpc;
 
-import dev.anabranch.server.matching.ResourceErrors;
+import dev.anabranch.engine.state.Errors;
 import io.grpc.Attributes;
 import io.grpc.ServerTransportFilter;
 import java.util.concurrent.atomic.AtomicLong;
@@ -52,7 +52,7 @@ final class BufferBudget {
   void requireCapacity() {
     long limit =
         nodeBytes.get() < MAX_NODE_BYTES ? MAX_CONNECTION_BYTES : GUARANTEED_CONNECTION_BYTES;
-    ResourceErrors.requireBelowLimit(description, connectionBytes.get(), limit);
+    Errors.requireBelowLimit(description, connectionBytes.get(), limit);
   }
 
   /** Adds buffered bytes, or removes them if {@code byteCount} is negative. */

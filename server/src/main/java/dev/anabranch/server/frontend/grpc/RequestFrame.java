@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.rpc.Code;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.ClientMessages;
 import io.grpc.KnownLength;
@@ -76,7 +77,7 @@ sealed interface RequestFrame {
   }
 
   private static ApiException createMalformedError(IOException cause) {
-    return new ApiException(Code.INVALID_ARGUMENT, "Malformed request: " + cause.getMessage());
+    return Errors.createInvalidArgument("Malformed request: %s", cause.getMessage());
   }
 
   /** A request within the size limit. */

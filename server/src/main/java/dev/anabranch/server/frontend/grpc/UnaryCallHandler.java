@@ -3,8 +3,8 @@ package dev.anabranch.server.frontend.grpc;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
-import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
@@ -116,7 +116,7 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
     @Override
     public void onMessage(RequestFrame frame) {
       if (hasRequest) {
-        sendError(new ApiException(Code.INVALID_ARGUMENT, "The call has a second request message"));
+        sendError(Errors.createInvalidArgument("The call has a second request message"));
         return;
       }
       hasRequest = true;
@@ -134,7 +134,7 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
     @Override
     public void onHalfClose() {
       if (!hasRequest) {
-        sendError(new ApiException(Code.INVALID_ARGUMENT, "The call has no request message"));
+        sendError(Errors.createInvalidArgument("The call has no request message"));
       }
     }
 
