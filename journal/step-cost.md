@@ -123,3 +123,46 @@ futures between a commit and its reply are about 1%. Neither was changed.
 The runs with ten times the open workflows and history length. Four short alternating pairs compared the
 SDK with the protocol driver at 700 steps/s: the driver's cost differed by +16%, -7%, +14% and +35%, which
 settles nothing.
+
+## The result
+
+Three sites of three nodes on an idle 32-vCPU AMD EPYC guest, alternating, with the load generator of
+d1be37b. Each figure is from the last phase of
+`anabranch bench --dir sites --driver protocol --pollers 1024 --rate 5000,10000,10000 --warm-up 2s --duration 38s`.
+
+| Measure | baseline | d1be37b | Target |
+| --- | --- | --- | --- |
+| Steps/s | 9,500; 9,875; 9,739 | 9,600; 9,858; 9,590 | |
+| Active-site µs per step | 767, 745, 732 | 533, 479, 497 | 500 |
+| Standby µs per step, central | 231, 221, 203 | 165, 143, 145 | 300 |
+| Step latency p50, ms | 18, 14, 16 | 18, 16, 16 | |
+| Step latency p99, ms | 44, 39, 38 | 41, 33, 34 | 25 |
+| Lag p99, ms | 236, 242, 225 | 226, 222, 223 | 250 |
+| Temporal's dev server with the SDK, µs per step | 16,778; 15,443; 16,694 | 17,920; 15,716; 17,110 | |
+| Its cost over ours | 22, 21, 23 | 34, 33, 34 | 20 |
+
+The median meets the target of 500 µs with no margin, on a store of about 1 GB per node. By
+journal/compaction.md, 20 GB adds about 80 µs. The baseline already met the standby target: its earlier
+miss came from the method.
+
+## Where the remaining microseconds go
+
+Thread totals are from the median run, in a window a few seconds off the benchmark's. The 246 µs of the
+data loops are divided by a profile at 6,500 steps/s on a busy machine, so those rows are estimates.
+
+| Part of the active site | µs | Roofline | Why it is above |
+| --- | --- | --- | --- |
+| gRPC threads | 126 | 110–145 | |
+| Peer sockets, forwarding, and handing replies to gRPC | 92 | none counted | Two of three calls reach a node that does not lead their partition |
+| Parsing requests and deciding | 54 | none counted | Protobuf objects on cold caches: about three decisions per wake-up |
+| Serializing and staging transitions | 27 | none counted | |
+| Building and serializing replies | 22 | none counted | |
+| Raft, and the write-ahead log's thread | 59 | 12–115 | |
+| Memtable inserts, reads, flushes and compactions | 64 | 145 | |
+| Compressing and shipping to two sites | 7 | none counted | |
+| Parking the data loops | 12 | none counted | |
+| Collector, compiler, control loop and the rest | 23 | none counted | |
+| Total | 486 | 300–450 | |
+
+The three parts that the roofline counted take 249 µs, which is below it. The other 237 are work that it
+omitted. The largest is forwarding, which needs SDKs that know where a partition's leader is.
