@@ -4,7 +4,7 @@ import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.testkit.check.CheckReport.Verdict;
 import dev.anabranch.testkit.check.record.CheckRecord;
 import dev.anabranch.testkit.check.record.PublishedReports;
-import dev.anabranch.testkit.check.record.TextPayloads;
+import dev.anabranch.testkit.check.record.SdkPayloads;
 import dev.anabranch.testkit.check.rule.Promise;
 import dev.anabranch.testkit.check.workload.CheckWorkload;
 import dev.anabranch.testkit.check.workload.Deployment;
@@ -143,7 +143,7 @@ public record Checker(long seed, int workflowCount, Path directory, ProgressLog 
             .map(
                 signal ->
                     signal.getInput().getEvent().getWorkflowExecutionSignaledEventAttributes())
-            .map(signal -> TextPayloads.decodeText(signal.getInput()))
+            .map(signal -> SdkPayloads.decodeText(signal.getInput()))
             .collect(Collectors.toSet());
     DescribeNamespaceResponse namespace = reports.describeNamespace(activeSite);
     namespace

@@ -61,7 +61,7 @@ public final class DiskEmulator {
             "-ldl",
             "-lpthread");
     try {
-      Commands.runCommand(compiler);
+      Subprocesses.runCommand(compiler);
     } catch (IOException failure) {
       throw new IOException(
           "the disk emulator needs Linux and a C compiler named cc: " + failure.getMessage(),

@@ -95,6 +95,6 @@ class DiskEmulatorIT {
             option);
     command.environment().putAll(environment);
     command.environment().put("LC_ALL", "C");
-    Commands.runCommand(command);
+    Subprocesses.runCommand(command);
   }
 }

@@ -10,8 +10,8 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.testkit.simulation.client.RequestFactory;
 import dev.anabranch.testkit.simulation.client.SiteBalancer;
 import dev.anabranch.testkit.simulation.scenario.Scenario;
+import dev.anabranch.testkit.simulation.scenario.ScenarioClient;
 import dev.anabranch.testkit.simulation.scenario.ScenarioOptions;
-import dev.anabranch.testkit.simulation.scenario.SiteClient;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.QueryResultType;
 import io.temporal.api.enums.v1.WorkerVersioningMode;
@@ -28,8 +28,8 @@ import org.junit.jupiter.api.Test;
 class ExecutionCallsTest {
   private final Scenario scenario =
       Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(1));
-  private final ProtocolWorker worker = new ProtocolWorker(scenario, "east", "worker");
-  private final SiteClient client = worker.getClient();
+  private final ManualWorker worker = new ManualWorker(scenario, "east", "worker");
+  private final ScenarioClient client = worker.getClient();
   private final RequestFactory requests = scenario.getRequests();
 
   @Test
@@ -52,7 +52,7 @@ class ExecutionCallsTest {
 
   @Test
   void completesAnActivityByItsId() {
-    worker.scheduleActivities("shipment", List.of(ProtocolWorker.createActivity("customs", 0)));
+    worker.scheduleActivities("shipment", List.of(ManualWorker.createActivity("customs", 0)));
     worker.pollActivity();
 
     client.call(

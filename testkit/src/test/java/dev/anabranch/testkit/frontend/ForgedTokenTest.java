@@ -24,12 +24,12 @@ import org.junit.jupiter.api.Test;
 class ForgedTokenTest {
   private final Scenario scenario =
       Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(1));
-  private final ProtocolWorker worker = new ProtocolWorker(scenario, "east", "worker");
+  private final ManualWorker worker = new ManualWorker(scenario, "east", "worker");
   private ByteString token;
 
   @BeforeEach
   void startActivity() {
-    worker.scheduleActivities("shipment", List.of(ProtocolWorker.createActivity("step", 0)));
+    worker.scheduleActivities("shipment", List.of(ManualWorker.createActivity("step", 0)));
     token = worker.pollActivity().getTaskToken();
   }
 

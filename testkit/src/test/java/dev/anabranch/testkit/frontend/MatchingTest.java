@@ -45,7 +45,7 @@ class MatchingTest {
   private final Scenario scenario =
       Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")).withPartitionCount(4));
   private final SimulatedSite east = scenario.getSite("east");
-  private final ProtocolWorker worker = new ProtocolWorker(scenario, "east", "worker");
+  private final ManualWorker worker = new ManualWorker(scenario, "east", "worker");
 
   @Test
   void stepTakesTwoCommitsWhenAWorkerWaits() {
@@ -75,8 +75,8 @@ class MatchingTest {
       worker.scheduleActivities(
           "shipment-" + index,
           List.of(
-              ProtocolWorker.createActivity(normalIds.getLast(), 0),
-              ProtocolWorker.createActivity(urgentIds.getLast(), 1)));
+              ManualWorker.createActivity(normalIds.getLast(), 0),
+              ManualWorker.createActivity(urgentIds.getLast(), 1)));
       scenario.runFor(Duration.ofSeconds(1));
     }
 
@@ -91,7 +91,7 @@ class MatchingTest {
   void backlogOfSeveralPagesSurvivesTheDeathOfANode(int nodeIndex) {
     List<String> activityIds = scheduleBacklog(2, 150);
     east.getNodes().get(nodeIndex).getMachine().cutPower();
-    ProtocolWorker survivor = new ProtocolWorker(scenario, "east", "survivor");
+    ManualWorker survivor = new ManualWorker(scenario, "east", "survivor");
 
     assertThat(pollActivities(survivor, activityIds.size()))
         .containsExactlyInAnyOrderElementsOf(activityIds);
@@ -110,7 +110,7 @@ class MatchingTest {
   void everyQueueIsServedWhenThereAreMoreThanALeaderKeepsInMemory() {
     List<Command> activities = new ArrayList<>();
     for (int index = 0; index < 700; index++) {
-      Command.Builder activity = ProtocolWorker.createActivity("step-" + index, 0).toBuilder();
+      Command.Builder activity = ManualWorker.createActivity("step-" + index, 0).toBuilder();
       activity
           .getScheduleActivityTaskCommandAttributesBuilder()
           .getTaskQueueBuilder()
@@ -138,7 +138,7 @@ class MatchingTest {
   void pollsOnASuspectedNodeAreServedByTheNextRendezvousNode() {
     List<CompletableFuture<PollActivityTaskQueueResponse>> polls = new ArrayList<>();
     for (int index = 0; index < 60; index++) {
-      polls.add(new ProtocolWorker(scenario, "east", "worker-" + index).startActivityPoll());
+      polls.add(new ManualWorker(scenario, "east", "worker-" + index).startActivityPoll());
     }
     scenario.runFor(Duration.ofSeconds(1));
     var request =
@@ -168,7 +168,7 @@ class MatchingTest {
 
   @Test
   void cancelledPollTakesNoTask() {
-    ProtocolWorker deadWorker = new ProtocolWorker(scenario, "east", "dead");
+    ManualWorker deadWorker = new ManualWorker(scenario, "east", "dead");
     deadWorker.startActivityPoll();
     scenario.runFor(Duration.ofSeconds(1));
     deadWorker.getClient().getChannel().close();
@@ -184,7 +184,7 @@ class MatchingTest {
   void taskWhosePollIsCancelledDuringItsStartGoesToAnotherWorker() {
     cancelPollDuringStart();
 
-    assertThat(new ProtocolWorker(scenario, "east", "other").pollActivity().getAttempt())
+    assertThat(new ManualWorker(scenario, "east", "other").pollActivity().getAttempt())
         .isEqualTo(1);
   }
 
@@ -220,7 +220,7 @@ class MatchingTest {
     scenario.runFor(Duration.ofSeconds(1));
     worker.startActivityPoll();
     scenario.runFor(Duration.ofSeconds(1));
-    worker.scheduleActivities("second", List.of(ProtocolWorker.createActivity("step", 0)));
+    worker.scheduleActivities("second", List.of(ManualWorker.createActivity("step", 0)));
 
     var decision = scenario.getScheduler().awaitResult(firstPoll).getPollerScalingDecision();
     assertThat(decision.getPollRequestDeltaSuggestion()).isEqualTo(-1);
@@ -270,7 +270,7 @@ class MatchingTest {
     long startNanos = scenario.getScheduler().getNowNanos();
 
     for (int index = 0; index < 40; index++) {
-      ProtocolWorker poller = new ProtocolWorker(scenario, "east", "limited");
+      ManualWorker poller = new ManualWorker(scenario, "east", "limited");
       var task =
           poller
               .getClient()
@@ -287,7 +287,7 @@ class MatchingTest {
   void describeReportsPollersAndBacklogOfAllNodes() {
     scheduleBacklog(4, 3);
     for (int index = 0; index < 5; index++) {
-      new ProtocolWorker(scenario, "east", "worker-" + index).pollActivity();
+      new ManualWorker(scenario, "east", "worker-" + index).pollActivity();
     }
 
     var description =
@@ -307,7 +307,7 @@ class MatchingTest {
 
   /** Leaves a started task at the node of {@code worker}, whose next poll goes there too. */
   private void cancelPollDuringStart() {
-    worker.scheduleActivities("shipment", List.of(ProtocolWorker.createActivity("customs", 0)));
+    worker.scheduleActivities("shipment", List.of(ManualWorker.createActivity("customs", 0)));
 
     long commitCount = east.getCounterTotal(DECISION_COUNTER);
     worker.startActivityPoll();
@@ -337,14 +337,14 @@ class MatchingTest {
       List<Command> activities = new ArrayList<>();
       for (int activity = 0; activity < activitiesPerWorkflow; activity++) {
         activityIds.add(workflow + "/" + activity);
-        activities.add(ProtocolWorker.createActivity(activityIds.getLast(), 0));
+        activities.add(ManualWorker.createActivity(activityIds.getLast(), 0));
       }
       worker.scheduleActivities("shipment-" + workflow, activities);
     }
     return activityIds;
   }
 
-  private static List<String> pollActivities(ProtocolWorker poller, int count) {
+  private static List<String> pollActivities(ManualWorker poller, int count) {
     return Stream.generate(() -> poller.pollActivity().getActivityId()).limit(count).toList();
   }
 }

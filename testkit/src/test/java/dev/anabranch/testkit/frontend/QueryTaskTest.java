@@ -14,8 +14,8 @@ import dev.anabranch.testkit.simulation.client.TextPayloads;
 import dev.anabranch.testkit.simulation.environment.NetworkFault;
 import dev.anabranch.testkit.simulation.environment.Route;
 import dev.anabranch.testkit.simulation.scenario.Scenario;
+import dev.anabranch.testkit.simulation.scenario.ScenarioClient;
 import dev.anabranch.testkit.simulation.scenario.ScenarioOptions;
-import dev.anabranch.testkit.simulation.scenario.SiteClient;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.enums.v1.QueryResultType;
@@ -47,8 +47,8 @@ class QueryTaskTest {
           .build();
 
   private final Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withNodesPerSite(1));
-  private final ProtocolWorker worker = new ProtocolWorker(scenario, "east", "worker");
-  private final SiteClient client = worker.getClient();
+  private final ManualWorker worker = new ManualWorker(scenario, "east", "worker");
+  private final ScenarioClient client = worker.getClient();
 
   @Test
   void replyIsRefusedAfterALaterWorkflowTaskAndStillAnswersItsQuery() {
@@ -103,11 +103,11 @@ class QueryTaskTest {
     scenario.awaitReplication();
     NetworkFault hold = holdReplicationOfCentral();
     client.signalWorkflow(WORKFLOW_ID, "tracking");
-    SiteClient central = scenario.getSite("central").getClient();
+    ScenarioClient central = scenario.getSite("central").getClient();
     central.failOverByForce();
     central.terminateWorkflow(WORKFLOW_ID);
     String laterRunId = central.startWorkflow(WORKFLOW_ID);
-    ProtocolWorker westWorker = new ProtocolWorker(scenario, "west", "west-worker");
+    ManualWorker westWorker = new ManualWorker(scenario, "west", "west-worker");
     westWorker.getClient().failOverByForce();
     startQuery(westWorker.getClient());
     scenario.runFor(Duration.ofMillis(100));
@@ -184,11 +184,11 @@ class QueryTaskTest {
     NetworkFault hold = holdReplicationOfCentral();
     String losingSignal = client.signalWorkflow(WORKFLOW_ID, "tracking").getRequestId();
     completeNextTask(worker);
-    SiteClient central = scenario.getSite("central").getClient();
+    ScenarioClient central = scenario.getSite("central").getClient();
     central.failOverByForce();
     String winningSignal = central.signalWorkflow(WORKFLOW_ID, "tracking").getRequestId();
-    ProtocolWorker westWorker = new ProtocolWorker(scenario, "west", "west-worker");
-    SiteClient west = westWorker.getClient();
+    ManualWorker westWorker = new ManualWorker(scenario, "west", "west-worker");
+    ScenarioClient west = westWorker.getClient();
     west.failOverByForce();
     CompletableFuture<QueryWorkflowResponse> answer = startQuery(west);
     var queryTask = westWorker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
@@ -207,7 +207,7 @@ class QueryTaskTest {
     client.signalWorkflow(WORKFLOW_ID, "tracking");
     PollWorkflowTaskQueueResponse task = worker.pollWorkflowTask(STICKY_QUEUE);
     scenario.awaitReplication();
-    ProtocolWorker movedWorker = new ProtocolWorker(scenario, "west", "worker");
+    ManualWorker movedWorker = new ManualWorker(scenario, "west", "worker");
     movedWorker.getClient().failOverByForce();
 
     assertThatThrownBy(() -> movedWorker.completeTask(movedWorker.createCompletion(task)))
@@ -239,12 +239,12 @@ class QueryTaskTest {
                 StickyExecutionAttributes.newBuilder().setWorkerTaskQueue(STICKY_QUEUE)));
   }
 
-  private static void completeNextTask(ProtocolWorker worker) {
+  private static void completeNextTask(ManualWorker worker) {
     worker.completeTask(
         worker.createCompletion(worker.pollWorkflowTask(RequestFactory.TASK_QUEUE)));
   }
 
-  private CompletableFuture<QueryWorkflowResponse> startQuery(SiteClient sender) {
+  private CompletableFuture<QueryWorkflowResponse> startQuery(ScenarioClient sender) {
     QueryWorkflowRequest request = scenario.getRequests().createQuery(WORKFLOW_ID);
     return sender
         .getChannel()
@@ -256,7 +256,7 @@ class QueryTaskTest {
   }
 
   private static void assertReplyIsRefused(
-      SiteClient sender, PollWorkflowTaskQueueResponse task, String text) {
+      ScenarioClient sender, PollWorkflowTaskQueueResponse task, String text) {
     assertThat(task.hasQuery()).isTrue();
     assertThatThrownBy(() -> sendReply(sender, task, text))
         .isInstanceOfSatisfying(
@@ -265,7 +265,7 @@ class QueryTaskTest {
   }
 
   private static void sendReply(
-      SiteClient sender, PollWorkflowTaskQueueResponse task, String text) {
+      ScenarioClient sender, PollWorkflowTaskQueueResponse task, String text) {
     sender.callOnce(
         WorkflowServiceGrpc.getRespondQueryTaskCompletedMethod(),
         RespondQueryTaskCompletedRequest.newBuilder()

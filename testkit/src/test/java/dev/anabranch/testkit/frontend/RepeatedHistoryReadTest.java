@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.testkit.simulation.client.RequestFactory;
 import dev.anabranch.testkit.simulation.scenario.Scenario;
+import dev.anabranch.testkit.simulation.scenario.ScenarioClient;
 import dev.anabranch.testkit.simulation.scenario.ScenarioOptions;
-import dev.anabranch.testkit.simulation.scenario.SiteClient;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -19,8 +19,8 @@ class RepeatedHistoryReadTest {
 
   private final Scenario scenario =
       Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")).withPartitionCount(1));
-  private final ProtocolWorker worker = new ProtocolWorker(scenario, "east", "worker");
-  private final SiteClient client = worker.getClient();
+  private final ManualWorker worker = new ManualWorker(scenario, "east", "worker");
+  private final ScenarioClient client = worker.getClient();
 
   @Test
   void historyEqualsTheStoredOneUntilAndBeyondTheLimitOfOnePage() {

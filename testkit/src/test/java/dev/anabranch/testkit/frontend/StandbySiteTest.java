@@ -17,10 +17,10 @@ import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.testkit.simulation.client.ApiChannel;
 import dev.anabranch.testkit.simulation.client.RequestFactory;
 import dev.anabranch.testkit.simulation.scenario.Scenario;
+import dev.anabranch.testkit.simulation.scenario.ScenarioClient;
 import dev.anabranch.testkit.simulation.scenario.ScenarioOptions;
 import dev.anabranch.testkit.simulation.scenario.SimulatedNode;
 import dev.anabranch.testkit.simulation.scenario.SimulatedSite;
-import dev.anabranch.testkit.simulation.scenario.SiteClient;
 import io.grpc.MethodDescriptor;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.EventType;
@@ -58,7 +58,8 @@ class StandbySiteTest {
     Scenario scenario = startScenario(FORWARDING);
     SimulatedSite west = scenario.getSite("west");
     ApiChannel channel = west.getBalancer().openChannel(CallHeaders.JAVA_SDK.withoutRedirection());
-    SiteClient pinnedClient = new SiteClient(scenario.getContext(Scenario.NAMESPACE), channel);
+    ScenarioClient pinnedClient =
+        new ScenarioClient(scenario.getContext(Scenario.NAMESPACE), channel);
 
     String runId = west.getClient().startWorkflow("forwarded");
     ApiException refusal =
@@ -72,7 +73,7 @@ class StandbySiteTest {
   void readOfForwardedStartWaitsForItsRunToReplicate() {
     Scenario scenario = startScenario(FORWARDING);
     SimulatedSite east = scenario.getSite("east");
-    SiteClient west = scenario.getSite("west").getClient();
+    ScenarioClient west = scenario.getSite("west").getClient();
     west.startWorkflow("shipment");
     west.terminateWorkflow("shipment");
     scenario.awaitReplication();
@@ -111,7 +112,7 @@ class StandbySiteTest {
   @Test
   void notFoundNamesTheOpenLagWindow() {
     Scenario scenario = startScenario(OPTIONS);
-    SiteClient west = scenario.getSite("west").getClient();
+    ScenarioClient west = scenario.getSite("west").getClient();
     scenario.getSite("east").holdReplication();
     scenario.getSite("east").getClient().startWorkflow("stranded");
     west.failOverByForce();
@@ -127,9 +128,9 @@ class StandbySiteTest {
   @Test
   void heldPollGetsATaskOnActivation() {
     Scenario scenario = startScenario(OPTIONS);
-    new ProtocolWorker(scenario, "east", "east-worker")
-        .scheduleActivities("shipment", List.of(ProtocolWorker.createActivity("step", 0)));
-    var poll = new ProtocolWorker(scenario, "west", "west-worker").startActivityPoll();
+    new ManualWorker(scenario, "east", "east-worker")
+        .scheduleActivities("shipment", List.of(ManualWorker.createActivity("step", 0)));
+    var poll = new ManualWorker(scenario, "west", "west-worker").startActivityPoll();
     scenario.runFor(Duration.ofSeconds(10));
     assertThat(poll).isNotDone();
 
@@ -142,10 +143,10 @@ class StandbySiteTest {
   @Test
   void relaysTheResultOfAStepThatSpansAFailover() {
     Scenario scenario = startScenario(OPTIONS);
-    ProtocolWorker worker = new ProtocolWorker(scenario, "east", "worker");
-    worker.scheduleActivities("shipment", List.of(ProtocolWorker.createActivity("step", 0)));
+    ManualWorker worker = new ManualWorker(scenario, "east", "worker");
+    worker.scheduleActivities("shipment", List.of(ManualWorker.createActivity("step", 0)));
     ByteString token = worker.pollActivity().getTaskToken();
-    SiteClient west = scenario.getSite("west").getClient();
+    ScenarioClient west = scenario.getSite("west").getClient();
     west.failOverGracefully();
 
     worker.completeActivity(token);
@@ -227,7 +228,7 @@ class StandbySiteTest {
   private static Scenario startScenario(ScenarioOptions options) {
     Scenario scenario = Scenario.start(options);
     for (SimulatedSite site : scenario.getSites()) {
-      SiteClient client = site.getClient();
+      ScenarioClient client = site.getClient();
       client.pollUntil("the namespace at " + site.getName(), client::describeNamespace, _ -> true);
     }
     return scenario;

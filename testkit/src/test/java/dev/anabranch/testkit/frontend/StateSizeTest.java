@@ -27,14 +27,14 @@ class StateSizeTest {
 
   private final Scenario scenario =
       Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(1));
-  private final ProtocolWorker worker = new ProtocolWorker(scenario, "east", "worker");
+  private final ManualWorker worker = new ManualWorker(scenario, "east", "worker");
 
   @Test
   void stateAboveTheLimitGrowsOnlyAfterItHasShrunk() {
     int acceptedCount = StateSizeLimit.MAX_STATE_BYTES / DETAILS_BYTES + 1;
     List<Command> activities =
         IntStream.rangeClosed(0, acceptedCount)
-            .mapToObj(index -> ProtocolWorker.createActivity("upload-" + index, 0))
+            .mapToObj(index -> ManualWorker.createActivity("upload-" + index, 0))
             .toList();
     worker.scheduleActivities("shipment", activities);
     List<ByteString> tokens =

@@ -31,7 +31,7 @@ class StickyQueueTest {
               .withSites(List.of("east"))
               .withNodesPerSite(1)
               .withPartitionCount(1));
-  private final ProtocolWorker worker = new ProtocolWorker(scenario, "east", "worker");
+  private final ManualWorker worker = new ManualWorker(scenario, "east", "worker");
 
   @Test
   void runThatStaysCachedKeepsItsWorker() {

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.anabranch.testkit.simulation.scenario.Scenario;
+import dev.anabranch.testkit.simulation.scenario.ScenarioClient;
 import dev.anabranch.testkit.simulation.scenario.ScenarioOptions;
-import dev.anabranch.testkit.simulation.scenario.SiteClient;
 import io.temporal.api.enums.v1.WorkerStatus;
 import io.temporal.api.workflowservice.v1.DescribeWorkerRequest;
 import io.temporal.api.workflowservice.v1.ListWorkersRequest;
@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class WorkerRegistryTest {
   private final Scenario scenario =
       Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")));
-  private final SiteClient client = scenario.getSite("east").getClient();
+  private final ScenarioClient client = scenario.getSite("east").getClient();
 
   @BeforeEach
   void recordHeartbeats() {

@@ -12,10 +12,10 @@ import dev.anabranch.protocol.node.ListNodesRequest;
 import dev.anabranch.protocol.node.NodeRequest;
 import dev.anabranch.protocol.node.NodeServiceGrpc;
 import dev.anabranch.testkit.simulation.scenario.Scenario;
+import dev.anabranch.testkit.simulation.scenario.ScenarioClient;
 import dev.anabranch.testkit.simulation.scenario.ScenarioOptions;
 import dev.anabranch.testkit.simulation.scenario.SimulatedNode;
 import dev.anabranch.testkit.simulation.scenario.SimulatedSite;
-import dev.anabranch.testkit.simulation.scenario.SiteClient;
 import dev.anabranch.testkit.simulation.worker.Step;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
@@ -199,7 +199,7 @@ final class SiteResizeTest {
     finishWorkload(east.getClient());
   }
 
-  private void finishWorkload(SiteClient client) {
+  private void finishWorkload(ScenarioClient client) {
     IntStream.range(0, WORKFLOW_COUNT).forEach(index -> client.awaitResult("shipment-" + index));
     scenario.finish();
   }

@@ -5,7 +5,7 @@ import com.google.common.collect.Multiset;
 import dev.anabranch.testkit.check.record.CheckRecord;
 import dev.anabranch.testkit.check.record.FinalRun;
 import dev.anabranch.testkit.check.record.Observation.Write;
-import dev.anabranch.testkit.check.record.TextPayloads;
+import dev.anabranch.testkit.check.record.SdkPayloads;
 import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.ArrayList;
@@ -60,7 +60,7 @@ final class InputDeliveryRule implements Rule {
 
   private static String getInputId(HistoryEvent event) {
     return event.hasWorkflowExecutionSignaledEventAttributes()
-        ? TextPayloads.decodeText(event.getWorkflowExecutionSignaledEventAttributes().getInput())
+        ? SdkPayloads.decodeText(event.getWorkflowExecutionSignaledEventAttributes().getInput())
         : event.getWorkflowExecutionUpdateAcceptedEventAttributes().getProtocolInstanceId();
   }
 

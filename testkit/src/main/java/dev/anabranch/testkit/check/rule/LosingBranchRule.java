@@ -4,7 +4,7 @@ import com.google.protobuf.util.Timestamps;
 import dev.anabranch.testkit.check.record.CheckRecord;
 import dev.anabranch.testkit.check.record.FinalRun;
 import dev.anabranch.testkit.check.record.Observation.StepDispatch;
-import dev.anabranch.testkit.check.record.TextPayloads;
+import dev.anabranch.testkit.check.record.SdkPayloads;
 import dev.anabranch.testkit.check.rule.ActivePeriods.ActivePeriod;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.HashSet;
@@ -42,7 +42,7 @@ final class LosingBranchRule implements Rule {
       boolean isScheduled = event.hasActivityTaskScheduledEventAttributes();
       if (isScheduled) {
         lastInput =
-            TextPayloads.decodeText(event.getActivityTaskScheduledEventAttributes().getInput());
+            SdkPayloads.decodeText(event.getActivityTaskScheduledEventAttributes().getInput());
       } else if (event.hasActivityTaskCompletedEventAttributes()) {
         lastInput = "";
       }

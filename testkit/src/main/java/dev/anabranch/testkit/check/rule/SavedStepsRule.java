@@ -5,7 +5,7 @@ import com.google.common.collect.Multimaps;
 import dev.anabranch.testkit.check.record.CheckRecord;
 import dev.anabranch.testkit.check.record.Observation.SavedStep;
 import dev.anabranch.testkit.check.record.Observation.StepDispatch;
-import dev.anabranch.testkit.check.record.TextPayloads;
+import dev.anabranch.testkit.check.record.SdkPayloads;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +45,7 @@ final class SavedStepsRule implements Rule {
             .flatMap(run -> run.events().stream())
             .filter(HistoryEvent::hasActivityTaskCompletedEventAttributes)
             .map(event -> event.getActivityTaskCompletedEventAttributes().getResult())
-            .map(TextPayloads::decodeText)
+            .map(SdkPayloads::decodeText)
             .collect(Collectors.toSet());
     return record.getObservations(SavedStep.class).stream()
         .filter(saved -> !finalResults.contains(saved.result()))

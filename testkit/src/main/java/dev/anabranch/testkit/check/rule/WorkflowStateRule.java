@@ -4,8 +4,8 @@ import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.testkit.check.record.CheckRecord;
 import dev.anabranch.testkit.check.record.FinalRun;
+import dev.anabranch.testkit.check.record.SdkPayloads;
 import dev.anabranch.testkit.check.record.StepText;
-import dev.anabranch.testkit.check.record.TextPayloads;
 import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.ArrayList;
@@ -75,13 +75,13 @@ final class WorkflowStateRule implements Rule {
         }
         case EVENT_TYPE_ACTIVITY_TASK_SCHEDULED -> {
           String input =
-              TextPayloads.decodeText(event.getActivityTaskScheduledEventAttributes().getInput());
+              SdkPayloads.decodeText(event.getActivityTaskScheduledEventAttributes().getInput());
           inputsByPendingEventId.put(event.getEventId(), input);
           yield input.equals(StepText.formatInput(stepCount++, previousResult, signalCount));
         }
         case EVENT_TYPE_ACTIVITY_TASK_COMPLETED -> {
           var completed = event.getActivityTaskCompletedEventAttributes();
-          previousResult = TextPayloads.decodeText(completed.getResult());
+          previousResult = SdkPayloads.decodeText(completed.getResult());
           String input = inputsByPendingEventId.remove(completed.getScheduledEventId());
           yield input != null && StepText.isResultOf(input, previousResult);
         }
@@ -108,7 +108,7 @@ final class WorkflowStateRule implements Rule {
           var completed = event.getWorkflowExecutionUpdateCompletedEventAttributes();
           String updateId = completed.getMeta().getUpdateId();
           yield pendingUpdateIds.remove(updateId)
-              && TextPayloads.decodeText(completed.getOutcome().getSuccess()).equals(updateId);
+              && SdkPayloads.decodeText(completed.getOutcome().getSuccess()).equals(updateId);
         }
         case EVENT_TYPE_WORKFLOW_TASK_FAILED ->
             event.getWorkflowTaskFailedEventAttributes().getCause()

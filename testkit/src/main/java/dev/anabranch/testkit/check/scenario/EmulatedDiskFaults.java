@@ -70,10 +70,10 @@ record EmulatedDiskFaults(LocalCluster cluster, CheckRun run) {
       cluster.kill(node);
       DiskEmulator disk = cluster.getDiskEmulator(node);
       RandomGenerator random = new SplittableRandom(run.getRandom().nextLong());
-      List<ByteString> logFiles = DiskFaults.readLogFiles(cluster.getDataDirectory(node));
+      List<ByteString> logFiles = DataDirectoryFaults.readLogFiles(cluster.getDataDirectory(node));
       disk.dropUnsyncedWrites(random);
       boolean isLogIntact =
-          logFiles.equals(DiskFaults.readLogFiles(cluster.getDataDirectory(node)));
+          logFiles.equals(DataDirectoryFaults.readLogFiles(cluster.getDataDirectory(node)));
       run.addCount("logs that lost unsynced writes", isLogIntact ? 0 : 1);
       disk.removeFaults();
     }

@@ -61,11 +61,12 @@ record NodeFaultInjector(LocalCluster cluster, CheckRun run, String site) {
       }
       case TORN_LOG -> {
         cluster.kill(node);
-        DiskFaults.tearLog(cluster.getDataDirectory(node), run.getRandom());
+        DataDirectoryFaults.tearLog(cluster.getDataDirectory(node), run.getRandom());
       }
       case CORRUPT_FILE -> {
         cluster.kill(node);
-        Path file = DiskFaults.corruptFile(cluster.getDataDirectory(node), run.getRandom());
+        Path file =
+            DataDirectoryFaults.corruptFile(cluster.getDataDirectory(node), run.getRandom());
         run.getLog().printLine("Changed one byte of %s", file.getFileName());
       }
       case LOST_MAJORITY_DISK -> loseMajorityDisk(node, nodes.get(1), nodes.get(2));
@@ -135,7 +136,7 @@ record NodeFaultInjector(LocalCluster cluster, CheckRun run, String site) {
   private Path copyDiskAndResume(String node) throws IOException {
     Path dataDirectory = cluster.getDataDirectory(node);
     Path copy = Files.createTempDirectory(dataDirectory.resolveSibling(""), "copy").resolve("data");
-    DiskFaults.copyDirectory(dataDirectory, copy);
+    DataDirectoryFaults.copyDirectory(dataDirectory, copy);
     cluster.resume(node);
     cluster.start(node);
     cluster.waitUntilReady(node);

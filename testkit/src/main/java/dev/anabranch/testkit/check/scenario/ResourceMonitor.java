@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.anabranch.testkit.check.CheckReport.Measurement;
 import dev.anabranch.testkit.cluster.ClusterStatus;
-import dev.anabranch.testkit.cluster.Commands;
 import dev.anabranch.testkit.cluster.LocalCluster;
+import dev.anabranch.testkit.cluster.Subprocesses;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -128,7 +128,7 @@ final class ResourceMonitor {
 
   private static Map<Resource, Long> readSample(long pid, String httpAddress) throws IOException {
     String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
-    Commands.runCommand(new ProcessBuilder(jcmd, Long.toString(pid), "GC.run"));
+    Subprocesses.runCommand(new ProcessBuilder(jcmd, Long.toString(pid), "GC.run"));
     String metrics;
     try (InputStream response =
         URI.create("http://" + httpAddress + "/metrics").toURL().openStream()) {

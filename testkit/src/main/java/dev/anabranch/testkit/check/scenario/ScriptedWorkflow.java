@@ -4,7 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.testkit.check.CheckRun;
-import dev.anabranch.testkit.check.record.TextPayloads;
+import dev.anabranch.testkit.check.record.SdkPayloads;
 import dev.anabranch.testkit.cluster.Polling;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.command.v1.ScheduleActivityTaskCommandAttributes;
@@ -83,7 +83,7 @@ record ScriptedWorkflow(CheckRun run, String workflowId) {
                     .setActivityId("step")
                     .setActivityType(ActivityType.newBuilder().setName(TYPE))
                     .setTaskQueue(getTaskQueue())
-                    .setInput(TextPayloads.encodeValue(input))
+                    .setInput(SdkPayloads.encodeValue(input))
                     .setStartToCloseTimeout(Durations.fromSeconds(TASK_TIMEOUT_SECONDS)));
     RespondWorkflowTaskCompletedRequest request =
         RespondWorkflowTaskCompletedRequest.newBuilder()
@@ -99,7 +99,7 @@ record ScriptedWorkflow(CheckRun run, String workflowId) {
         RespondActivityTaskCompletedRequest.newBuilder()
             .setNamespace(getNamespace())
             .setTaskToken(activityToken)
-            .setResult(TextPayloads.encodeValue(result))
+            .setResult(SdkPayloads.encodeValue(result))
             .build();
     callSite(site, service -> service.respondActivityTaskCompleted(request));
   }
@@ -111,7 +111,7 @@ record ScriptedWorkflow(CheckRun run, String workflowId) {
             .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId))
             .setRequestId(UUID.randomUUID().toString())
             .setSignalName(TYPE)
-            .setInput(TextPayloads.encodeValue(input))
+            .setInput(SdkPayloads.encodeValue(input))
             .build();
     callSite(site, service -> service.signalWorkflowExecution(request));
   }

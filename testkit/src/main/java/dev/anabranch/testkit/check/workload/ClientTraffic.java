@@ -2,7 +2,7 @@ package dev.anabranch.testkit.check.workload;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
-import dev.anabranch.testkit.check.record.TextPayloads;
+import dev.anabranch.testkit.check.record.SdkPayloads;
 import dev.anabranch.testkit.check.workload.CheckedWorkflow.Parameters;
 import dev.anabranch.testkit.client.SiteClient;
 import dev.anabranch.testkit.client.Zipf;
@@ -158,9 +158,9 @@ final class ClientTraffic implements AutoCloseable {
         service -> {
           var outcome = service.updateWorkflowExecution(request).getOutcome();
           if (outcome.hasSuccess()
-              && !TextPayloads.decodeText(outcome.getSuccess()).equals(inputId)) {
+              && !SdkPayloads.decodeText(outcome.getSuccess()).equals(inputId)) {
             unexpectedErrors.add(
-                "update " + inputId + " returned " + TextPayloads.decodeText(outcome.getSuccess()));
+                "update " + inputId + " returned " + SdkPayloads.decodeText(outcome.getSuccess()));
           }
         });
   }

@@ -8,7 +8,7 @@ import dev.anabranch.testkit.check.record.Call;
 import dev.anabranch.testkit.check.record.Observation;
 import dev.anabranch.testkit.check.record.Observation.StepDispatch;
 import dev.anabranch.testkit.check.record.Observation.WriteKind;
-import dev.anabranch.testkit.check.record.TextPayloads;
+import dev.anabranch.testkit.check.record.SdkPayloads;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -102,7 +102,7 @@ public final class Recorder {
         recordWrite(call, start.getWorkflowId(), runId, WriteKind.START, "");
       }
       case SignalWorkflowExecutionRequest signal -> {
-        String inputId = TextPayloads.decodeText(signal.getInput());
+        String inputId = SdkPayloads.decodeText(signal.getInput());
         if (!inputId.isEmpty()) {
           String workflowId = signal.getWorkflowExecution().getWorkflowId();
           recordWrite(call, workflowId, "", WriteKind.SIGNAL, inputId);
@@ -110,7 +110,7 @@ public final class Recorder {
       }
       case SignalWithStartWorkflowExecutionRequest signal -> {
         String runId = ((SignalWithStartWorkflowExecutionResponse) response).getRunId();
-        String inputId = TextPayloads.decodeText(signal.getSignalInput());
+        String inputId = SdkPayloads.decodeText(signal.getSignalInput());
         recordWrite(call, signal.getWorkflowId(), runId, WriteKind.SIGNAL, inputId);
       }
       case ResetWorkflowExecutionRequest reset -> {
@@ -120,7 +120,7 @@ public final class Recorder {
       case RespondActivityTaskCompletedRequest completion -> {
         StepDispatch dispatch = dispatchesByToken.get(completion.getTaskToken());
         if (dispatch != null) {
-          String result = TextPayloads.decodeText(completion.getResult());
+          String result = SdkPayloads.decodeText(completion.getResult());
           observations.add(new Observation.SavedStep(call, dispatch, result));
         }
       }
@@ -154,7 +154,7 @@ public final class Recorder {
             task.getWorkflowExecution().getWorkflowId(),
             task.getWorkflowExecution().getRunId(),
             task.getActivityId(),
-            TextPayloads.decodeText(task.getInput()),
+            SdkPayloads.decodeText(task.getInput()),
             task.getAttempt(),
             Timestamps.toMillis(task.getScheduledTime()),
             Timestamps.toMillis(task.getStartedTime()));

@@ -2,7 +2,7 @@ package dev.anabranch.testkit.check.workload;
 
 import com.google.protobuf.Duration;
 import com.google.protobuf.util.Durations;
-import dev.anabranch.testkit.check.record.TextPayloads;
+import dev.anabranch.testkit.check.record.SdkPayloads;
 import dev.anabranch.testkit.check.workload.CheckedWorkflow.Parameters;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.common.v1.WorkflowType;
@@ -32,7 +32,7 @@ record WriteRequests(String namespace, String taskQueue) {
         .setWorkflowType(WorkflowType.newBuilder().setName(CheckedWorkflow.TYPE))
         .setTaskQueue(TaskQueue.newBuilder().setName(taskQueue))
         .setWorkflowTaskTimeout(TASK_TIMEOUT)
-        .setInput(TextPayloads.encodeValue(parameters))
+        .setInput(SdkPayloads.encodeValue(parameters))
         .build();
   }
 
@@ -40,7 +40,7 @@ record WriteRequests(String namespace, String taskQueue) {
     return createFinishSignal(workflowId).toBuilder()
         .setRequestId(inputId)
         .setSignalName(CheckedWorkflow.INPUT_SIGNAL)
-        .setInput(TextPayloads.encodeValue(inputId))
+        .setInput(SdkPayloads.encodeValue(inputId))
         .build();
   }
 
@@ -62,9 +62,9 @@ record WriteRequests(String namespace, String taskQueue) {
         .setWorkflowType(WorkflowType.newBuilder().setName(CheckedWorkflow.TYPE))
         .setTaskQueue(TaskQueue.newBuilder().setName(taskQueue))
         .setWorkflowTaskTimeout(TASK_TIMEOUT)
-        .setInput(TextPayloads.encodeValue(parameters))
+        .setInput(SdkPayloads.encodeValue(parameters))
         .setSignalName(CheckedWorkflow.INPUT_SIGNAL)
-        .setSignalInput(TextPayloads.encodeValue(inputId))
+        .setSignalInput(SdkPayloads.encodeValue(inputId))
         .build();
   }
 
@@ -83,7 +83,7 @@ record WriteRequests(String namespace, String taskQueue) {
                 .setInput(
                     Input.newBuilder()
                         .setName(CheckedWorkflow.UPDATE)
-                        .setArgs(TextPayloads.encodeValue(inputId))))
+                        .setArgs(SdkPayloads.encodeValue(inputId))))
         .build();
   }
 

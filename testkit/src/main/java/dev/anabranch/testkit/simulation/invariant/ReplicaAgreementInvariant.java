@@ -9,7 +9,7 @@ import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.consensus.AppliedState;
 import dev.anabranch.testkit.simulation.ledger.PartitionRows;
-import dev.anabranch.testkit.simulation.ledger.ReplicaRows;
+import dev.anabranch.testkit.simulation.ledger.StoredReplicas;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -40,7 +40,7 @@ public final class ReplicaAgreementInvariant implements Invariant {
   public static Optional<String> findUnsettledReplica(Map<NodeId, KeyValueReader> stores) {
     Table<Integer, NodeId, AppliedState> states = TreeBasedTable.create();
     stores.forEach(
-        (node, store) -> states.column(node).putAll(ReplicaRows.readAppliedStates(store)));
+        (node, store) -> states.column(node).putAll(StoredReplicas.readAppliedStates(store)));
     for (int groupNumber : states.rowKeySet()) {
       Map<NodeId, AppliedState> replicas = states.row(groupNumber);
       AppliedState newest =
@@ -72,14 +72,14 @@ public final class ReplicaAgreementInvariant implements Invariant {
 
   @Override
   public void observeRow(String site, byte[] key, byte[] value) {
-    if (!ReplicaRows.isAppliedStateKey(key)) {
+    if (!StoredReplicas.isAppliedStateKey(key)) {
       return;
     }
     AppliedState state = PartitionRows.parseRow(AppliedState.parser(), ByteString.copyFrom(value));
-    int groupNumber = ReplicaRows.getGroupNumber(key);
+    int groupNumber = StoredReplicas.getGroupNumber(key);
     var index =
         new LogIndex(
-            groupNumber == ReplicaRows.GLOBAL_GROUP_NUMBER ? "" : site,
+            groupNumber == StoredReplicas.GLOBAL_GROUP_NUMBER ? "" : site,
             groupNumber,
             state.getIndex());
     long knownTerm = termsByIndex.computeIfAbsent(index, _ -> state.getTerm());
@@ -106,7 +106,7 @@ public final class ReplicaAgreementInvariant implements Invariant {
     if (state.hasTransfer()) {
       return false;
     }
-    long maxLag = groupNumber <= ReplicaRows.GLOBAL_GROUP_NUMBER ? MAX_METADATA_LAG : 0;
+    long maxLag = groupNumber <= StoredReplicas.GLOBAL_GROUP_NUMBER ? MAX_METADATA_LAG : 0;
     return isMember(node, newest)
         ? newest.getIndex() - state.getIndex() <= maxLag
         : state.getIndex() == 0;
@@ -121,9 +121,9 @@ public final class ReplicaAgreementInvariant implements Invariant {
 
   private static void compareRows(
       NodeId node, KeyValueReader store, Map<LogIndex, Long> checksums) {
-    for (var replica : ReplicaRows.readAppliedStates(store).entrySet()) {
+    for (var replica : StoredReplicas.readAppliedStates(store).entrySet()) {
       var index = new LogIndex(node.site(), replica.getKey(), replica.getValue().getIndex());
-      long checksum = ReplicaRows.computeChecksum(store, replica.getKey());
+      long checksum = StoredReplicas.computeChecksum(store, replica.getKey());
       verify(
           checksums.computeIfAbsent(index, _ -> checksum) == checksum,
           "%s differs from another replica at %s",

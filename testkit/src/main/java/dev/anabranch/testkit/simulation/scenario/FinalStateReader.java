@@ -25,7 +25,7 @@ final class FinalStateReader {
   private FinalStateReader() {}
 
   static FinalState readState(Scenario scenario, String namespace, List<String> siteNames) {
-    SiteClient firstClient = scenario.createClient(siteNames.getFirst(), namespace);
+    ScenarioClient firstClient = scenario.createClient(siteNames.getFirst(), namespace);
     String namespaceId = firstClient.describeNamespace().getNamespace().getId();
     List<WorkflowTree> trees =
         scenario.getLedger().getTrees().stream()
@@ -41,7 +41,7 @@ final class FinalStateReader {
   private static FinalState.SiteState readSite(
       Scenario scenario, SimulatedSite site, String namespace, List<WorkflowTree> trees) {
     ApiChannel channel = site.getBalancer().openChannel(CallHeaders.JAVA_SDK.withoutRedirection());
-    SiteClient client = new SiteClient(scenario.getContext(namespace), channel);
+    ScenarioClient client = new ScenarioClient(scenario.getContext(namespace), channel);
     DescribeNamespaceResponse description =
         client.pollUntil(
             "an answer from every partition of " + site.getName(),

@@ -136,14 +136,14 @@ public final class Scenario {
   }
 
   /** Returns a new client of {@code namespace} at {@code site}. */
-  public SiteClient createClient(String site, String namespace) {
-    return new SiteClient(
+  public ScenarioClient createClient(String site, String namespace) {
+    return new ScenarioClient(
         getContext(namespace), getSite(site).getBalancer().openChannel(CallHeaders.JAVA_SDK));
   }
 
   /** Creates a namespace on all sites, and waits until it accepts writes. */
   public void createNamespace(String namespace, String activeSite, SettingsUpdate settings) {
-    SiteClient client = createClient(activeSite, namespace);
+    ScenarioClient client = createClient(activeSite, namespace);
     client.call(
         AdminServiceGrpc.getCreateNamespaceMethod(),
         CreateNamespaceRequest.newBuilder()

@@ -24,7 +24,7 @@ public final class SimulatedSite {
   private final InvariantMonitor monitor;
   private final WorkerContext workerContext;
   private final SiteBalancer balancer;
-  private final SiteClient client;
+  private final ScenarioClient client;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final Set<NodeId> nodesWithReplacedDisk = new HashSet<>();
   private int workerCount;
@@ -41,7 +41,7 @@ public final class SimulatedSite {
     this.monitor = monitor;
     this.workerContext = workerContext;
     this.balancer = new SiteBalancer(environment.getScheduler(), name, monitor::observeCall);
-    this.client = new SiteClient(workerContext, balancer.openChannel(CallHeaders.JAVA_SDK));
+    this.client = new ScenarioClient(workerContext, balancer.openChannel(CallHeaders.JAVA_SDK));
   }
 
   public String getName() {
@@ -53,7 +53,7 @@ public final class SimulatedSite {
   }
 
   /** Returns a client of the namespace {@code default}. */
-  public SiteClient getClient() {
+  public ScenarioClient getClient() {
     return client;
   }
 

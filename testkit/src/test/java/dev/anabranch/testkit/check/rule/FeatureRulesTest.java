@@ -15,7 +15,7 @@ import dev.anabranch.testkit.check.record.PublishedReports;
 import dev.anabranch.testkit.check.record.PublishedReports.SiteRollback;
 import dev.anabranch.testkit.check.record.RetentionRecord;
 import dev.anabranch.testkit.check.record.RetentionRecord.RunView;
-import dev.anabranch.testkit.check.record.TextPayloads;
+import dev.anabranch.testkit.check.record.SdkPayloads;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -183,7 +183,7 @@ class FeatureRulesTest {
     HistoryEvent.Builder event = HistoryEvent.newBuilder();
     event
         .getWorkflowExecutionSignaledEventAttributesBuilder()
-        .setInput(TextPayloads.encodeValue(inputId));
+        .setInput(SdkPayloads.encodeValue(inputId));
     return event;
   }
 

@@ -18,8 +18,8 @@ import dev.anabranch.testkit.check.record.Observation.OpenRun;
 import dev.anabranch.testkit.check.record.Observation.OpenRunList;
 import dev.anabranch.testkit.check.record.Observation.Write;
 import dev.anabranch.testkit.check.record.Observation.WriteKind;
+import dev.anabranch.testkit.check.record.SdkPayloads;
 import dev.anabranch.testkit.check.record.StepText;
-import dev.anabranch.testkit.check.record.TextPayloads;
 import io.temporal.api.enums.v1.EventType;
 import java.util.Arrays;
 import java.util.List;
@@ -191,7 +191,7 @@ class PromiseTest {
     record
         .addFinalEvent(EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDULED)
         .getActivityTaskScheduledEventAttributesBuilder()
-        .setInput(TextPayloads.encodeValue(StepText.formatInput(2, "lost-result", 1)));
+        .setInput(SdkPayloads.encodeValue(StepText.formatInput(2, "lost-result", 1)));
     assertViolated(Promise.WORKFLOW_STATE);
   }
 
@@ -200,14 +200,13 @@ class PromiseTest {
     record
         .addFinalEvent(EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDULED)
         .getActivityTaskScheduledEventAttributesBuilder()
-        .setInput(
-            TextPayloads.encodeValue(StepText.formatInput(2, RecordBuilder.SECOND_RESULT, 1)));
+        .setInput(SdkPayloads.encodeValue(StepText.formatInput(2, RecordBuilder.SECOND_RESULT, 1)));
     long scheduledEventId = record.finalEvents.size();
     record
         .addFinalEvent(EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED)
         .getActivityTaskCompletedEventAttributesBuilder()
         .setScheduledEventId(scheduledEventId)
-        .setResult(TextPayloads.encodeValue(StepText.formatResult("another input", 3)));
+        .setResult(SdkPayloads.encodeValue(StepText.formatResult("another input", 3)));
     assertViolated(Promise.WORKFLOW_STATE);
   }
 
@@ -222,7 +221,7 @@ class PromiseTest {
             .addFinalEvent(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_COMPLETED)
             .getWorkflowExecutionUpdateCompletedEventAttributesBuilder();
     completed.getMetaBuilder().setUpdateId("update");
-    completed.getOutcomeBuilder().setSuccess(TextPayloads.encodeValue("another update"));
+    completed.getOutcomeBuilder().setSuccess(SdkPayloads.encodeValue("another update"));
     assertViolated(Promise.WORKFLOW_STATE);
   }
 

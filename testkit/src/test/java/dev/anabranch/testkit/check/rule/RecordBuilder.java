@@ -31,8 +31,8 @@ import dev.anabranch.testkit.check.record.Observation.WriteKind;
 import dev.anabranch.testkit.check.record.PublishedReports;
 import dev.anabranch.testkit.check.record.PublishedReports.SiteRollback;
 import dev.anabranch.testkit.check.record.RetentionRecord;
+import dev.anabranch.testkit.check.record.SdkPayloads;
 import dev.anabranch.testkit.check.record.StepText;
-import dev.anabranch.testkit.check.record.TextPayloads;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.time.Duration;
@@ -132,7 +132,7 @@ final class RecordBuilder {
   void addFinalSignal(String inputId) {
     addFinalEvent(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED)
         .getWorkflowExecutionSignaledEventAttributesBuilder()
-        .setInput(TextPayloads.encodeValue(inputId));
+        .setInput(SdkPayloads.encodeValue(inputId));
   }
 
   /** Returns the record with the run completed, or open if {@code completesRun} is false. */
@@ -164,11 +164,11 @@ final class RecordBuilder {
             .setEventTime(Timestamps.fromMillis(step.scheduledMillis()));
     scheduled
         .getActivityTaskScheduledEventAttributesBuilder()
-        .setInput(TextPayloads.encodeValue(step.input()));
+        .setInput(SdkPayloads.encodeValue(step.input()));
     addFinalEvent(EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED)
         .getActivityTaskCompletedEventAttributesBuilder()
         .setScheduledEventId(scheduled.getEventId())
-        .setResult(TextPayloads.encodeValue(result));
+        .setResult(SdkPayloads.encodeValue(result));
   }
 
   private static RollbackRecord.Builder createRollback() {

@@ -135,7 +135,7 @@ class BackupScenarioTest {
   @Test
   void closesSnapshotsOfAbandonedBackup() {
     Scenario scenario = Scenario.start(ONE_SITE);
-    SiteClient client = scenario.getSite("east").getClient();
+    ScenarioClient client = scenario.getSite("east").getClient();
     BackupManifest manifest = SimulatedBackup.openBackup(client);
     scenario.runFor(Duration.ofMinutes(6));
     assertThatThrownBy(() -> getBackup().downloadFiles(client, manifest))
@@ -146,11 +146,11 @@ class BackupScenarioTest {
     return new SimulatedBackup(directory);
   }
 
-  private static long getFailoverVersion(SiteClient client) {
+  private static long getFailoverVersion(ScenarioClient client) {
     return client.describeNamespace().getNamespace().getFailoverVersion();
   }
 
-  private static void startWorkflows(SiteClient client) {
+  private static void startWorkflows(ScenarioClient client) {
     for (int index = 0; index < WORKFLOW_COUNT; index++) {
       client.startWorkflow("shipment-" + index, new Step.AwaitSignal("arrived"));
     }

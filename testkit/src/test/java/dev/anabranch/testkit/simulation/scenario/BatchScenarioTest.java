@@ -31,7 +31,7 @@ final class BatchScenarioTest {
   void batchSignalReachesEachRunOnceThroughAForcedFailover() {
     Scenario scenario = startWorkflows(SMALL);
     SimulatedSite east = scenario.getSite("east");
-    SiteClient west = scenario.getSite("west").getClient();
+    ScenarioClient west = scenario.getSite("west").getClient();
     StartBatchOperationRequest.Builder request = createRequest().setMaxOperationsPerSecond(1);
     request.getSignalOperationBuilder().setSignal("recalled");
     east.getClient().call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
@@ -56,7 +56,7 @@ final class BatchScenarioTest {
   @Test
   void batchResetDoesNotResetTheRunsThatItCreates() {
     Scenario scenario = startWorkflows(SMALL.withSites(List.of("east")));
-    SiteClient client = scenario.getSite("east").getClient();
+    ScenarioClient client = scenario.getSite("east").getClient();
     scenario.getSite("east").startWorker();
     scenario.runFor(Duration.ofSeconds(2));
     StartBatchOperationRequest.Builder request = createRequest().setMaxOperationsPerSecond(5);
@@ -80,7 +80,7 @@ final class BatchScenarioTest {
   @Test
   void stoppedBatchLeavesTheRemainingRunsAlone() {
     Scenario scenario = startWorkflows(SMALL.withSites(List.of("east")));
-    SiteClient client = scenario.getSite("east").getClient();
+    ScenarioClient client = scenario.getSite("east").getClient();
     StartBatchOperationRequest.Builder request = createRequest().setMaxOperationsPerSecond(1);
     request.getTerminationOperationBuilder();
     client.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
@@ -136,7 +136,7 @@ final class BatchScenarioTest {
         .setVisibilityQuery("ExecutionStatus = 'Running'");
   }
 
-  private static DescribeBatchOperationResponse awaitEnd(SiteClient client) {
+  private static DescribeBatchOperationResponse awaitEnd(ScenarioClient client) {
     DescribeBatchOperationRequest request =
         DescribeBatchOperationRequest.newBuilder()
             .setNamespace(Scenario.NAMESPACE)

@@ -34,8 +34,8 @@ class BetweenWorkflowsScenarioTest {
 
   private final Scenario scenario =
       Scenario.start(ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT));
-  private final SiteClient east = scenario.getSite("east").getClient();
-  private final SiteClient west = scenario.getSite("west").getClient();
+  private final ScenarioClient east = scenario.getSite("east").getClient();
+  private final ScenarioClient west = scenario.getSite("west").getClient();
   private String parentId;
   private String childId;
 
@@ -97,7 +97,7 @@ class BetweenWorkflowsScenarioTest {
 
     hold.heal();
     scenario.finish();
-    for (SiteClient client : List.of(east, west)) {
+    for (ScenarioClient client : List.of(east, west)) {
       assertThat(client.getHistory(childId, childRunId).getLast().getEventType())
           .isEqualTo(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CONTINUED_AS_NEW);
     }

@@ -44,8 +44,8 @@ final class FailoverFixture {
     scenario.runFor(Duration.ofSeconds(7));
   }
 
-  WriteProbe startProbe(SimulatedSite site) {
-    return WriteProbe.start(scenario, site.getName(), WORKFLOW_ID);
+  SignalProbe startProbe(SimulatedSite site) {
+    return SignalProbe.start(scenario, site.getName(), WORKFLOW_ID);
   }
 
   /** Returns the namespace as {@code site} knows it, without calling its partitions. */

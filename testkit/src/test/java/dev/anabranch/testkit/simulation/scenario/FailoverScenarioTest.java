@@ -34,7 +34,7 @@ final class FailoverScenarioTest {
   void gracefulFailoverPausesWritesForLessThanTwoSecondsAndRollsNothingBack() {
     FailoverFixture fixture =
         new FailoverFixture(SMALL.withSettings(SettingsUpdate.newBuilder().setForwardWrites(true)));
-    WriteProbe probe = fixture.startProbe(fixture.east);
+    SignalProbe probe = fixture.startProbe(fixture.east);
     fixture.scenario.runFor(Duration.ofSeconds(1));
 
     fixture.west.getClient().failOverGracefully();
@@ -73,7 +73,7 @@ final class FailoverScenarioTest {
   void gracefulFailoverDoesNotPauseWritesWhileTheLagIsHigh() {
     FailoverFixture fixture = new FailoverFixture(SMALL);
     fixture.east.holdReplication();
-    WriteProbe probe = fixture.startProbe(fixture.east);
+    SignalProbe probe = fixture.startProbe(fixture.east);
     fixture.scenario.runFor(Duration.ofSeconds(2));
 
     assertThatThrownBy(fixture.west.getClient()::failOverGracefully)
@@ -213,7 +213,7 @@ final class FailoverScenarioTest {
   @Test
   void lostSiteIsRetiredWithALostWindowAndAnEmptySiteJoins() {
     FailoverFixture fixture = new FailoverFixture(ScenarioOptions.DEFAULT);
-    SiteClient west = fixture.west.getClient();
+    ScenarioClient west = fixture.west.getClient();
     RetireSiteRequest request = RetireSiteRequest.newBuilder().setSite("east").build();
     assertThatThrownBy(() -> west.call(AdminServiceGrpc.getRetireSiteMethod(), request))
         .hasMessageContaining("not known to be down");
@@ -246,7 +246,7 @@ final class FailoverScenarioTest {
     fixture.east.cutPower();
     fixture.east.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
     fixture.east.startNodes();
-    WriteProbe probe = fixture.startProbe(fixture.east);
+    SignalProbe probe = fixture.startProbe(fixture.east);
     fixture.awaitSuccessor();
     probe.stop();
 
@@ -269,7 +269,7 @@ final class FailoverScenarioTest {
     fixture.east.cutPower();
     disk.restoreImage(oldImage);
     fixture.east.startNodes();
-    WriteProbe probe = fixture.startProbe(fixture.east);
+    SignalProbe probe = fixture.startProbe(fixture.east);
     fixture.awaitSuccessor();
     probe.stop();
 

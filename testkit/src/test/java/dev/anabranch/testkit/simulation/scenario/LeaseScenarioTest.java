@@ -30,11 +30,11 @@ final class LeaseScenarioTest {
   @Test
   void isolatedSiteStopsWritingBeforeItsSuccessorStarts() {
     FailoverFixture fixture = new FailoverFixture(AUTOMATIC);
-    WriteProbe oldSite = fixture.startProbe(fixture.east);
+    SignalProbe oldSite = fixture.startProbe(fixture.east);
     fixture.east.startWorker();
 
     fixture.east.isolate();
-    WriteProbe newSite = fixture.startProbe(fixture.awaitSuccessor());
+    SignalProbe newSite = fixture.startProbe(fixture.awaitSuccessor());
     fixture.scenario.runFor(Duration.ofSeconds(2));
     oldSite.stop();
     newSite.stop();
@@ -53,7 +53,7 @@ final class LeaseScenarioTest {
   void nodePausedPastTheLeaseAcknowledgesNothingAtTheOldVersion() {
     FailoverFixture fixture = new FailoverFixture(AUTOMATIC);
     fixture.east.startWorker();
-    WriteProbe probe = fixture.startProbe(fixture.east);
+    SignalProbe probe = fixture.startProbe(fixture.east);
     fixture.scenario.runFor(Duration.ofMillis(1_001));
 
     fixture.east.getNodes().getFirst().getMachine().pauseProcess();
@@ -74,7 +74,7 @@ final class LeaseScenarioTest {
     FailoverFixture fixture =
         new FailoverFixture(ScenarioOptions.DEFAULT.withAutomaticFailover(true));
     fixture.moveGlobalLeaderTo(fixture.central);
-    WriteProbe probe = fixture.startProbe(fixture.east);
+    SignalProbe probe = fixture.startProbe(fixture.east);
 
     fixture.central.cutPower();
     fixture.scenario.runFor(Duration.ofSeconds(15));
@@ -124,7 +124,7 @@ final class LeaseScenarioTest {
         new FailoverFixture(ScenarioOptions.DEFAULT.withAutomaticFailover(true));
 
     fixture.awaitLeader(fixture.east, GroupId.SITE_METADATA).getMachine().cutPower();
-    WriteProbe probe = fixture.startProbe(fixture.east);
+    SignalProbe probe = fixture.startProbe(fixture.east);
     fixture.scenario.runFor(Duration.ofSeconds(12));
     probe.stop();
 
@@ -146,7 +146,7 @@ final class LeaseScenarioTest {
               case "incoming" -> Route.matchOneWay("central", "east");
               default -> Route.matchBothWays("east", "central");
             });
-    WriteProbe probe = fixture.startProbe(fixture.east);
+    SignalProbe probe = fixture.startProbe(fixture.east);
 
     fixture.scenario.runFor(Duration.ofSeconds(30));
     probe.stop();
@@ -197,7 +197,7 @@ final class LeaseScenarioTest {
     fixture.west.cutPower();
     fixture.east.cutPower();
     fixture.east.startNodes();
-    WriteProbe probe = fixture.startProbe(fixture.east);
+    SignalProbe probe = fixture.startProbe(fixture.east);
     fixture.scenario.runFor(Duration.ofSeconds(10));
     probe.stop();
 
@@ -276,7 +276,7 @@ final class LeaseScenarioTest {
     disk.restoreImage(imageBeforeFailover);
     fixture.central.startNodes();
     isolation.heal();
-    WriteProbe probe = fixture.startProbe(fixture.east);
+    SignalProbe probe = fixture.startProbe(fixture.east);
     fixture.scenario.runFor(Duration.ofSeconds(20));
     probe.stop();
 
@@ -347,7 +347,7 @@ final class LeaseScenarioTest {
   }
 
   private static void assertEastStopsBeforeWestStarts(FailoverFixture fixture) {
-    WriteProbe oldSite = fixture.startProbe(fixture.east);
+    SignalProbe oldSite = fixture.startProbe(fixture.east);
     fixture.scenario.getScheduler().awaitResult(fixture.startFailover(fixture.west, true));
     long activationNanos = fixture.scenario.getScheduler().getNowNanos();
     fixture.scenario.runFor(Duration.ofSeconds(6));

@@ -73,7 +73,7 @@ final class NamespaceScenarioTest {
 
   @Test
   void registrationRefusesAUsedNameAnUnknownSiteAndAnInvalidRetention() {
-    SiteClient client = Scenario.start(SMALL).getSite("east").getClient();
+    ScenarioClient client = Scenario.start(SMALL).getSite("east").getClient();
     RegisterNamespaceRequest request =
         RegisterNamespaceRequest.newBuilder().setNamespace("new").build();
 
@@ -90,7 +90,7 @@ final class NamespaceScenarioTest {
   @Test
   void nameOfADeletedNamespaceCanBeReusedWithoutItsWorkflows() {
     Scenario scenario = Scenario.start(SMALL);
-    SiteClient client = scenario.getSite("east").getClient();
+    ScenarioClient client = scenario.getSite("east").getClient();
     client.startWorkflow("shipment", AWAIT_ARRIVAL);
 
     client.call(
@@ -110,7 +110,7 @@ final class NamespaceScenarioTest {
   }
 
   private static void assertRefused(
-      SiteClient client, RegisterNamespaceRequest.Builder request, String expectedMessage) {
+      ScenarioClient client, RegisterNamespaceRequest.Builder request, String expectedMessage) {
     assertThatThrownBy(
             () -> client.call(WorkflowServiceGrpc.getRegisterNamespaceMethod(), request.build()))
         .hasMessageContaining(expectedMessage);

@@ -21,7 +21,7 @@ class ReplicationScenarioTest {
   @Test
   void thirdSiteRelaysEntriesAroundACutLink() {
     Scenario scenario = Scenario.start(OPTIONS);
-    SiteClient east = scenario.getSite("east").getClient();
+    ScenarioClient east = scenario.getSite("east").getClient();
     scenario.getNetwork().cutRoutes(Route.matchBothWays("east", "west"));
 
     east.startWorkflow("shipment", new Step.AwaitSignal("arrived"));
@@ -37,7 +37,7 @@ class ReplicationScenarioTest {
   void newSiteTakesADeadSitesEntriesFromTheThirdSiteBeforeItActivates() {
     Scenario scenario = Scenario.start(OPTIONS);
     SimulatedSite east = scenario.getSite("east");
-    SiteClient west = scenario.getSite("west").getClient();
+    ScenarioClient west = scenario.getSite("west").getClient();
     NetworkFault hold = scenario.getSite("west").holdReplication();
     scenario.getNetwork().cutRoutes(Route.matchBothWays("east", "west"));
     east.getClient().startWorkflow("shipment", new Step.AwaitSignal("arrived"));
@@ -141,7 +141,7 @@ class ReplicationScenarioTest {
     assertThat(countCopies(scenario)).isZero();
   }
 
-  private static List<String> runShipments(SiteClient client) {
+  private static List<String> runShipments(ScenarioClient client) {
     List<String> workflowIds = new ArrayList<>();
     for (int index = 0; index < 8; index++) {
       String workflowId = "shipment-" + index;
@@ -153,7 +153,7 @@ class ReplicationScenarioTest {
   }
 
   private static void assertSameHistories(
-      List<String> workflowIds, SiteClient actual, SiteClient expected) {
+      List<String> workflowIds, ScenarioClient actual, ScenarioClient expected) {
     for (String workflowId : workflowIds) {
       assertThat(actual.getHistory(workflowId, "")).isEqualTo(expected.getHistory(workflowId, ""));
     }
@@ -165,7 +165,7 @@ class ReplicationScenarioTest {
         .sum();
   }
 
-  private static DescribeNamespaceResponse describeNamespace(SiteClient client) {
+  private static DescribeNamespaceResponse describeNamespace(ScenarioClient client) {
     return client.call(
         AdminServiceGrpc.getDescribeNamespaceMethod(),
         DescribeNamespaceRequest.newBuilder().setNamespace(Scenario.NAMESPACE).build());

@@ -42,7 +42,7 @@ final class ScheduleScenarioTest {
   void eachTimeStartsOneRunThroughAForcedFailoverWithStrandedStarts() {
     Scenario scenario = Scenario.start(SMALL);
     SimulatedSite east = scenario.getSite("east");
-    SiteClient west = scenario.getSite("west").getClient();
+    ScenarioClient west = scenario.getSite("west").getClient();
     createSchedule(scenario, createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_ALLOW_ALL));
     scenario.runFor(Duration.ofSeconds(5));
     NetworkFault hold = east.holdReplication();
@@ -91,7 +91,7 @@ final class ScheduleScenarioTest {
   @Test
   void skipPolicyStartsNothingWhileAWorkflowRuns() {
     Scenario scenario = Scenario.start(ONE_SITE);
-    SiteClient client = scenario.getSite("east").getClient();
+    ScenarioClient client = scenario.getSite("east").getClient();
 
     createSchedule(scenario, createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_SKIP));
     scenario.runFor(Duration.ofSeconds(10));
@@ -120,7 +120,7 @@ final class ScheduleScenarioTest {
   @Test
   void bufferedBackfillRunsOneWorkflowAtATimeWhileTheScheduleIsPaused() {
     Scenario scenario = Scenario.start(ONE_SITE);
-    SiteClient client = scenario.getSite("east").getClient();
+    ScenarioClient client = scenario.getSite("east").getClient();
     scenario.getSite("east").startWorker();
     Schedule.Builder schedule = createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_BUFFER_ALL);
     schedule.getStateBuilder().setPaused(true);
@@ -147,7 +147,7 @@ final class ScheduleScenarioTest {
   @Test
   void failedWorkflowPausesAScheduleThatAsksForIt() {
     Scenario scenario = Scenario.start(ONE_SITE);
-    SiteClient client = scenario.getSite("east").getClient();
+    ScenarioClient client = scenario.getSite("east").getClient();
     Schedule.Builder schedule = createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
     schedule.getPoliciesBuilder().setPauseOnFailure(true);
     schedule
@@ -165,7 +165,7 @@ final class ScheduleScenarioTest {
   @Test
   void scheduleIsListedOnceAfterItsRunIsReplacedAndNotAfterItsDeletion() {
     Scenario scenario = Scenario.start(ONE_SITE);
-    SiteClient client = scenario.getSite("east").getClient();
+    ScenarioClient client = scenario.getSite("east").getClient();
     createSchedule(scenario, createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_SKIP));
     ListSchedulesRequest list =
         ListSchedulesRequest.newBuilder()
@@ -192,7 +192,7 @@ final class ScheduleScenarioTest {
   @Test
   void updateWithAStaleConflictTokenIsRefused() {
     Scenario scenario = Scenario.start(ONE_SITE);
-    SiteClient client = scenario.getSite("east").getClient();
+    ScenarioClient client = scenario.getSite("east").getClient();
     createSchedule(scenario, createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_SKIP));
     DescribeScheduleResponse before = describeSchedule(client);
     UpdateScheduleRequest.Builder update =
@@ -251,7 +251,7 @@ final class ScheduleScenarioTest {
                 .build());
   }
 
-  private static void patchSchedule(SiteClient client, SchedulePatch.Builder patch) {
+  private static void patchSchedule(ScenarioClient client, SchedulePatch.Builder patch) {
     client.call(
         WorkflowServiceGrpc.getPatchScheduleMethod(),
         PatchScheduleRequest.newBuilder()
@@ -261,7 +261,7 @@ final class ScheduleScenarioTest {
             .build());
   }
 
-  private static DescribeScheduleResponse describeSchedule(SiteClient client) {
+  private static DescribeScheduleResponse describeSchedule(ScenarioClient client) {
     return client.call(
         WorkflowServiceGrpc.getDescribeScheduleMethod(),
         DescribeScheduleRequest.newBuilder()
@@ -270,7 +270,7 @@ final class ScheduleScenarioTest {
             .build());
   }
 
-  private static List<WorkflowExecutionInfo> listRuns(Scenario scenario, SiteClient client) {
+  private static List<WorkflowExecutionInfo> listRuns(Scenario scenario, ScenarioClient client) {
     return client
         .call(
             WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),

@@ -22,12 +22,12 @@ public record SimulatedBackup(Path directory) {
     return new BackupFiles(new FileDisk(directory));
   }
 
-  public static BackupManifest openBackup(SiteClient client) {
+  public static BackupManifest openBackup(ScenarioClient client) {
     return client.call(
         BackupServiceGrpc.getOpenBackupMethod(), OpenBackupRequest.getDefaultInstance());
   }
 
-  public void downloadFiles(SiteClient client, BackupManifest manifest) throws IOException {
+  public void downloadFiles(ScenarioClient client, BackupManifest manifest) throws IOException {
     for (SnapshotInfo snapshot : manifest.getSnapshotsList()) {
       var request =
           BackupChunkRequest.newBuilder().setSnapshot(snapshot).setStartKey(ByteString.EMPTY);

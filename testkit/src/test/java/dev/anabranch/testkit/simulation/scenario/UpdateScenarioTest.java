@@ -26,8 +26,8 @@ class UpdateScenarioTest {
   private static final String WORKFLOW_ID = "shipment";
 
   private final Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withNodesPerSite(1));
-  private final SiteClient east = scenario.getSite("east").getClient();
-  private final SiteClient west = scenario.getSite("west").getClient();
+  private final ScenarioClient east = scenario.getSite("east").getClient();
+  private final ScenarioClient west = scenario.getSite("west").getClient();
   private String firstRunId;
 
   @BeforeEach
@@ -97,7 +97,7 @@ class UpdateScenarioTest {
         .isEqualTo(runId);
   }
 
-  private void continueAsNew(SiteClient client) {
+  private void continueAsNew(ScenarioClient client) {
     client.signalWorkflow(WORKFLOW_ID, "departed");
     client.pollUntil(
         "continue-as-new",
@@ -109,13 +109,13 @@ class UpdateScenarioTest {
     return scenario.getRequests().createUpdate(WORKFLOW_ID, name);
   }
 
-  private static Outcome sendUpdate(SiteClient client, UpdateWorkflowExecutionRequest request) {
+  private static Outcome sendUpdate(ScenarioClient client, UpdateWorkflowExecutionRequest request) {
     return client
         .call(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), request)
         .getOutcome();
   }
 
-  private static long countEvents(SiteClient client, String runId, EventType type) {
+  private static long countEvents(ScenarioClient client, String runId, EventType type) {
     return client.getHistory(WORKFLOW_ID, runId).stream()
         .filter(event -> event.getEventType() == type)
         .count();

@@ -25,7 +25,7 @@ final class VisibilityScenarioTest {
   void listAndCountFollowARollbackAtEverySite() {
     Scenario scenario = Scenario.start(SMALL);
     SimulatedSite east = scenario.getSite("east");
-    SiteClient west = scenario.getSite("west").getClient();
+    ScenarioClient west = scenario.getSite("west").getClient();
     String reopenedRunId =
         east.getClient().startWorkflow("reopened", new Step.Sleep(Duration.ofSeconds(1)));
     scenario.awaitReplication();
@@ -53,7 +53,7 @@ final class VisibilityScenarioTest {
   @Test
   void pagesReturnEachRunOnceWhileRunsStartAndClose() {
     Scenario scenario = Scenario.start(ONE_SITE.withPartitionCount(4));
-    SiteClient client = scenario.getSite("east").getClient();
+    ScenarioClient client = scenario.getSite("east").getClient();
     List<String> expectedIds = new ArrayList<>();
     for (int index = 0; index < 40; index++) {
       client.startWorkflow("old-" + index, AWAIT_ARRIVAL);
@@ -97,7 +97,7 @@ final class VisibilityScenarioTest {
   @Test
   void legacyCallsSeparateOpenRunsFromClosedRuns() {
     Scenario scenario = Scenario.start(ONE_SITE);
-    SiteClient client = scenario.getSite("east").getClient();
+    ScenarioClient client = scenario.getSite("east").getClient();
     client.startWorkflow("open", AWAIT_ARRIVAL);
     client.startWorkflow("closed", AWAIT_ARRIVAL);
     client.terminateWorkflow("closed");
@@ -130,13 +130,13 @@ final class VisibilityScenarioTest {
   }
 
   private static List<WorkflowExecutionInfo> listPage(
-      SiteClient client, ListWorkflowExecutionsRequest.Builder request) {
+      ScenarioClient client, ListWorkflowExecutionsRequest.Builder request) {
     return client
         .call(WorkflowServiceGrpc.getListWorkflowExecutionsMethod(), request.build())
         .getExecutionsList();
   }
 
-  private static long countRuns(SiteClient client, String query) {
+  private static long countRuns(ScenarioClient client, String query) {
     return client
         .call(
             WorkflowServiceGrpc.getCountWorkflowExecutionsMethod(),

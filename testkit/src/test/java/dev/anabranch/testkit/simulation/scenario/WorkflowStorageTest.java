@@ -35,7 +35,7 @@ class WorkflowStorageTest {
               .withNodesPerSite(1)
               .withPartitionCount(1));
   private final SimulatedSite site = scenario.getSite("east");
-  private final SiteClient client = site.getClient();
+  private final ScenarioClient client = site.getClient();
 
   @Test
   void pagesOfAnySizeGiveTheSameEventsInBothDirections() {

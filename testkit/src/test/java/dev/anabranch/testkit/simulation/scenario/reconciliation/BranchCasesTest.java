@@ -18,8 +18,8 @@ import dev.anabranch.testkit.simulation.client.RequestFactory;
 import dev.anabranch.testkit.simulation.client.TextPayloads;
 import dev.anabranch.testkit.simulation.environment.NetworkFault;
 import dev.anabranch.testkit.simulation.scenario.Scenario;
+import dev.anabranch.testkit.simulation.scenario.ScenarioClient;
 import dev.anabranch.testkit.simulation.scenario.SimulatedSite;
-import dev.anabranch.testkit.simulation.scenario.SiteClient;
 import dev.anabranch.testkit.simulation.worker.Step;
 import io.temporal.api.enums.v1.HistoryEventFilterType;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
@@ -123,7 +123,7 @@ class BranchCasesTest extends ThreeSiteFixture {
     central.holdReplication();
     central.getClient().failOverByForce();
     workflowIds.forEach(workflowId -> central.getClient().signalWorkflow(workflowId, "second"));
-    SiteClient last = scenario.getSite(lastSite).getClient();
+    ScenarioClient last = scenario.getSite(lastSite).getClient();
     last.failOverByForce();
     workflowIds.forEach(workflowId -> last.signalWorkflow(workflowId, "third"));
     scenario.healFaults();

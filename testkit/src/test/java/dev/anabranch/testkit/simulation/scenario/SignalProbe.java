@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Signals a workflow at one site at a fixed rate, without retries, and records the outcomes. */
-final class WriteProbe {
+final class SignalProbe {
   private static final Duration INTERVAL = Duration.ofMillis(200);
 
   private final Scenario scenario;
@@ -21,15 +21,15 @@ final class WriteProbe {
   private int pendingCount;
   private boolean isStopped;
 
-  private WriteProbe(Scenario scenario, String site, String workflowId) {
+  private SignalProbe(Scenario scenario, String site, String workflowId) {
     this.scenario = scenario;
     this.scheduler = scenario.getScheduler();
     this.channel = scenario.createClient(site, Scenario.NAMESPACE).getChannel();
     this.workflowId = workflowId;
   }
 
-  static WriteProbe start(Scenario scenario, String site, String workflowId) {
-    WriteProbe probe = new WriteProbe(scenario, site, workflowId);
+  static SignalProbe start(Scenario scenario, String site, String workflowId) {
+    SignalProbe probe = new SignalProbe(scenario, site, workflowId);
     probe.sendSignal();
     return probe;
   }

@@ -15,12 +15,12 @@ import java.util.zip.CRC32C;
  * Locates the replicas in a node's store. A group's rows start with its 16-bit number. Its applied
  * state has the prefix 0, followed by the number in 32 bits.
  */
-public final class ReplicaRows {
+public final class StoredReplicas {
   public static final int GLOBAL_GROUP_NUMBER = 2;
 
   private static final byte[] APPLIED_STATE_PREFIX = {0, 0};
 
-  private ReplicaRows() {}
+  private StoredReplicas() {}
 
   public static boolean isAppliedStateKey(byte[] storeKey) {
     return storeKey.length == APPLIED_STATE_PREFIX.length + Integer.BYTES

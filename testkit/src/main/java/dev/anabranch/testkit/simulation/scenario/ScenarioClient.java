@@ -36,7 +36,7 @@ import java.util.function.Supplier;
  * A client for scripts. Each method runs the simulation until its call ends, and throws the call's
  * {@link ApiException}. All methods but {@link #callOnce} retry as an SDK does.
  */
-public final class SiteClient {
+public final class ScenarioClient {
   private static final int LIST_PAGE_SIZE = 20;
   private static final Duration LONG_CALL_TIMEOUT = Duration.ofSeconds(70);
   private static final Duration POLLING_INTERVAL = Duration.ofMillis(100);
@@ -46,7 +46,7 @@ public final class SiteClient {
   private final RequestFactory requests;
   private final ApiChannel channel;
 
-  public SiteClient(WorkerContext context, ApiChannel channel) {
+  public ScenarioClient(WorkerContext context, ApiChannel channel) {
     this.scheduler = context.scheduler();
     this.scripts = context.scripts();
     this.requests = context.requests();

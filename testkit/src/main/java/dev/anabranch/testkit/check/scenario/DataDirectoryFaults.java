@@ -12,10 +12,10 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Copies and damages the data directory of a stopped or paused node. */
-final class DiskFaults {
+final class DataDirectoryFaults {
   private static final int TORN_RECORD_BYTES = 300;
 
-  private DiskFaults() {}
+  private DataDirectoryFaults() {}
 
   static void copyDirectory(Path source, Path destination) throws IOException {
     try (Stream<Path> paths = Files.walk(source)) {
@@ -29,7 +29,7 @@ final class DiskFaults {
   static void tearLog(Path dataDirectory, RandomGenerator random) throws IOException {
     Path logFile =
         listFiles(dataDirectory).stream()
-            .filter(DiskFaults::isLogFile)
+            .filter(DataDirectoryFaults::isLogFile)
             .max(Comparator.comparingLong(file -> file.toFile().lastModified()))
             .orElseThrow(() -> new IOException(dataDirectory + " has no log file"));
     byte[] fragment = new byte[TORN_RECORD_BYTES];

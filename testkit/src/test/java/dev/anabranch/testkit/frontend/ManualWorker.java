@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.testkit.simulation.client.RequestFactory;
 import dev.anabranch.testkit.simulation.scenario.Scenario;
-import dev.anabranch.testkit.simulation.scenario.SiteClient;
+import dev.anabranch.testkit.simulation.scenario.ScenarioClient;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.command.v1.ScheduleActivityTaskCommandAttributes;
 import io.temporal.api.common.v1.ActivityType;
@@ -24,19 +24,19 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A worker that a test drives one call at a time. No timeout of its tasks ends within a test. */
-final class ProtocolWorker {
+final class ManualWorker {
   private static final com.google.protobuf.Duration ACTIVITY_TIMEOUT = Durations.fromHours(1);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(70);
 
   private final String identity;
-  private final SiteClient client;
+  private final ScenarioClient client;
 
-  ProtocolWorker(Scenario scenario, String site, String identity) {
+  ManualWorker(Scenario scenario, String site, String identity) {
     this.identity = identity;
     this.client = scenario.createClient(site, Scenario.NAMESPACE);
   }
 
-  SiteClient getClient() {
+  ScenarioClient getClient() {
     return client;
   }
 

@@ -5,8 +5,8 @@ import io.temporal.common.converter.DefaultDataConverter;
 import java.util.Optional;
 
 /** Converts between payloads and values in the SDK's default encoding. */
-public final class TextPayloads {
-  private TextPayloads() {}
+public final class SdkPayloads {
+  private SdkPayloads() {}
 
   public static Payloads encodeValue(Object value) {
     return DefaultDataConverter.STANDARD_INSTANCE.toPayloads(value).orElseThrow();

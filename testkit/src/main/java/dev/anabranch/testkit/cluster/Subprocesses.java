@@ -6,8 +6,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 
 /** Runs short-lived programs. */
-public final class Commands {
-  private Commands() {}
+public final class Subprocesses {
+  private Subprocesses() {}
 
   /** Returns the program's output, or throws an exception with it if the exit code is not 0. */
   @CanIgnoreReturnValue
