@@ -62,8 +62,8 @@ The waits that remain have surviving disks identical to those of the hard case, 
 ## Two restarts before an admission
 
 `check --scenario node-faults --seed 38` left the global group without a leader for a minute, with six of nine
-voters running. Its logs were lost. A scripted case has the same symptom: a site restarts twice within
-4.5 s, and then one node of each site dies. The first partition replica to be admitted starts a new run, while the
+voters running. Its schedule has a power cut 5 s before a crash of the site. A scripted case has the same symptom: a site
+restarts twice within 4.5 s, and then one node of each site dies. The first partition replica to be admitted starts a new run, while the
 global replica still belongs to the run before. Witnesses attested only the last run.
 
 | Option | Outcome |
@@ -75,7 +75,8 @@ global replica still belongs to the run before. Witnesses attested only the last
 
 The disk keeps the last marks of four runs, and witnesses store an observation of each. A replica counts if
 its run and every later one are attested, each by the same rule as before. Before the change, the case in
-`OldDiskTest` passed with one restart and failed with two and four.
+`OldDiskTest` passed with one restart and failed with two and four. Afterwards, one run of seed 38 passed, and
+the nodes' logs showed earlier runs being attested.
 
 ## A leader that cannot receive
 
@@ -104,7 +105,8 @@ was dropped. Static initializers and lambdas remain, and concurrent initializati
 from a training run should cover more, and was not tried.
 
 The leader now steps down after 1.5 s, the shortest timeout of a follower, which takes 0.5 s off an inbound cut.
-Five cuts, each one second after a restart of the whole site, took 0.6, 1.8, 2.4, 2.9 and 3.0 s at a load
+All five seeds of `ReplicationTest` now pause for less than 2 s, and none did before. On real processes,
+five cuts, each one second after a restart of the whole site, took 0.6, 1.8, 2.4, 2.9 and 3.0 s at a load
 average of 25. Four such cuts had taken 0.6, 2.4, 2.4 and 2.9 s before, so these samples are too few to show the gain, and
 the probe's longest write can still exceed 3 s. The 4.2 s was not reproduced.
 

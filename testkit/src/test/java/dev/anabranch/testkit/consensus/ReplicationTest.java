@@ -105,7 +105,7 @@ class ReplicationTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
-  void pausesAtMostThreeSecondsAfterLeaderStopsReceiving(long seed) {
+  void pausesAtMostTwoSecondsAfterLeaderStopsReceiving(long seed) {
     var cluster = ReplicaCluster.startCluster(seed, ConsensusOptions.DEFAULT, NODES, 30);
     cluster.waitUntilCaughtUp();
 
@@ -115,7 +115,7 @@ class ReplicationTest {
     cluster.waitForWrites(10);
 
     assertThat(cluster.getLedgers().stream().map(Ledger::pollLongestPause))
-        .allMatch(pause -> pause.compareTo(MAX_PAUSE) < 0);
+        .allMatch(pause -> pause.compareTo(Duration.ofSeconds(2)) < 0);
     cluster.getNetwork().healAll();
     cluster.verifyConvergence();
   }
