@@ -219,3 +219,13 @@ fixes were removed in a scratch copy.
 | 523754, 7006207 | None: the rebuild and input cases pass without these fixes. Both need a switch during one read of the store |
 | 514311, 645139, the second defect of 7002713 | None found. Only random seeds cover them |
 | 94, 273, 5206 | None. The order of start-up excludes the defect |
+
+## Reads at a site that forwards writes
+
+A standby relayed the read of a run that had not arrived, and `StableHistoryInvariant` compared such a read with the site that
+answered it. That accepted a breach of promise 2, which the audit then found. Reads now come from the site's own replica, and are
+compared only with it. One exception returned after 24 of about 85,000 seeds failed (11024182, 11019683): a wait for the current
+run's result can end with the rollback of the run that the active site named during the call. The events must still be local.
+
+Seed 11056390 found a child that the winning branch had deleted and purged. A losing branch then arrived with the same run ID, and
+the run read as rolled back. It now reads as not found, for as long as it is the last deleted run of its workflow ID.

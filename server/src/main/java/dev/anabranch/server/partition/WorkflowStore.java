@@ -135,7 +135,10 @@ public final class WorkflowStore implements Partition {
     if (snapshot.state().hasRun() && (runId.isEmpty() || runId.equals(currentRun.getRunId()))) {
       return CompletableFuture.completedFuture(RunRecord.newBuilder().setRun(currentRun).build());
     }
-    if (runId.isEmpty() || snapshot.tree().isEmpty()) {
+    // A losing branch can have a child of the same run ID, and a purge removes the deletion's
+    // record.
+    boolean isDeleted = runId.equals(snapshot.state().getDeletedRunId());
+    if (runId.isEmpty() || isDeleted || snapshot.tree().isEmpty()) {
       return CompletableFuture.failedFuture(Failures.createNotFoundError(snapshot.key(), runId));
     }
     return readRows(snapshot.key(), rows -> rows.readRunRecords(runId))

@@ -47,7 +47,7 @@ public final class InvariantMonitor implements WorkerListener {
         List.of(
             new SavedStepInvariant(ledger),
             new SingleOpenRunInvariant(),
-            new StableHistoryInvariant(ledger),
+            new StableHistoryInvariant(ledger, relays),
             new RollbackReportInvariant(),
             new LagWindowInvariant(),
             new SignalDeliveryInvariant(),

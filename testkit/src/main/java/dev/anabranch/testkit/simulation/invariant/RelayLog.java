@@ -4,6 +4,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.frontend.WorkflowCall;
@@ -62,9 +63,13 @@ final class RelayLog {
    * the call. The last one is the site that answered last.
    */
   List<String> listAnsweringSites(CallRecord call) {
+    return listAnsweringSites(call, call.request());
+  }
+
+  /** Like {@link #listAnsweringSites(CallRecord)}, for a {@code request} that the call causes. */
+  List<String> listAnsweringSites(CallRecord call, Message request) {
     List<String> sites = new ArrayList<>(List.of(call.site()));
-    for (Answer answer :
-        answers.get(new ClientRequest(call.site(), call.request().toByteString()))) {
+    for (Answer answer : answers.get(new ClientRequest(call.site(), request.toByteString()))) {
       if (answer.timeNanos() >= call.startNanos()) {
         sites.add(answer.site());
       }

@@ -37,6 +37,7 @@ import java.util.stream.Stream;
  */
 final class StableHistoryInvariant implements Invariant {
   private final TransitionLedger ledger;
+  private final RelayLog relays;
 
   /** The last event of the page that returned each token, by site and token. */
   private final Map<List<Object>, HistoryEvent> lastEventsByToken = new HashMap<>();
@@ -44,7 +45,8 @@ final class StableHistoryInvariant implements Invariant {
   /** When each site last gave a worker a query of each workflow ID. */
   private final Table<String, String, Long> queryDispatchNanos = TreeBasedTable.create();
 
-  StableHistoryInvariant(TransitionLedger ledger) {
+  StableHistoryInvariant(TransitionLedger ledger, RelayLog relays) {
+    this.relays = relays;
     this.ledger = ledger;
   }
 
@@ -87,7 +89,7 @@ final class StableHistoryInvariant implements Invariant {
     List<RunEvent> candidateRuns = new ArrayList<>();
     List<StoredTransition> tips = listTips(call, tree);
     Predicate<String> isRequestedRun =
-        runId.isEmpty() ? matchAwaitedRun(request, tips) : runId::equals;
+        runId.isEmpty() ? matchAwaitedRun(call, request, tree) : runId::equals;
     for (StoredTransition tip : tips) {
       SequencedMap<String, RunEvent> runs = tip.getRuns();
       if (isLostRun(tree, isRequestedRun.and(id -> !runs.containsKey(id)), events)) {
@@ -104,13 +106,19 @@ final class StableHistoryInvariant implements Invariant {
         tree.getWorkflowId() + " run " + runId);
   }
 
-  /** A long poll stays with the run that was current during its first call. */
-  private static Predicate<String> matchAwaitedRun(
-      GetWorkflowExecutionHistoryRequest request, List<StoredTransition> tips) {
+  /**
+   * A long poll stays with the run that was current during its first call. A site that forwards
+   * writes asks the active site which run that is.
+   */
+  private Predicate<String> matchAwaitedRun(
+      CallRecord call, GetWorkflowExecutionHistoryRequest request, WorkflowTree tree) {
+    DescribeWorkflowExecutionRequest lookup =
+        DescribeWorkflowExecutionRequest.newBuilder().setExecution(request.getExecution()).build();
     return runId ->
         request.getWaitNewEvent()
             && (!request.getNextPageToken().isEmpty()
-                || tips.stream()
+                || relays.listAnsweringSites(call, lookup).stream()
+                    .flatMap(site -> tree.getTipsSince(site, call.startNanos()).stream())
                     .map(StoredTransition::findLastEvent)
                     .anyMatch(event -> event != null && event.getRunId().equals(runId)));
   }
