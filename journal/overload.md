@@ -62,11 +62,17 @@ reached 5 s. The threshold is now 70%, and those waits are left out.
 
 ## Ten minutes
 
-docs/limits.md has the run with these rules on 4-core nodes. In the first seven minutes step p50 stayed between 0.15 and 0.35 s, and the heap after a
+The first run with these rules on 4-core nodes (c77128e) peaked at 8,419 steps/s, held 82% of that on average and 48% in its worst 10 s, and
+recovered in 13 s. It had no failover and no failed call. In the first seven minutes step p50 stayed between 0.15 and 0.35 s, and the heap after a
 collection near 200 MB, so the queue is bounded. The throughput is not steady: 26 of 60 intervals of 10 s were below 80% of the highest. The worst
 minute, at 5,100 steps/s, began when every node started a long compaction with up to three threads on its four cores. All replicas store the same rows, so they
 compact at the same time. Fewer compaction threads on small nodes, or a rate limit, would spread that cost and is the next thing to try. Recovery takes
 about 10 s because the admitted workflows still have their remaining steps to run; a lower target wait shortens it and lowers the throughput.
+
+A second run (127d8f3), in docs/limits.md, had one compaction thread and was worse: 58% on average. Its first 130 s averaged 7,600 steps/s. Then one
+node lost a core to other guests, and step p90 stayed near 4 s while the nodes used under 2.7 of 4 cores. One slow node therefore seems to hold
+back the site, since the load generator's workflows queue behind it. That was not profiled, and the run cannot show what the thread limit gains. Its
+machines were removed before the checker gave its verdict.
 
 ## A client that stops reading
 

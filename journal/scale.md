@@ -1,9 +1,9 @@
 # Three sites of 30 machines
 
 90 nodes of 4 cores and 15 load generators of 8, with round trips of 40, 95 and 150 ms and 0.5% loss each
-way. docs/performance.md has the steady figures. The commit was 10bc52e, and eb984be for the last rates.
+way. The first series ran at 10bc52e, and eb984be for the last rates.
 
-## What ran
+## First series
 
 30 million workflows of five events were created through the API in about nine minutes, and took 1.6 GB per
 node. 120,000 workers then attached, with a connection and four polls each, on 12 to 15 task queues.
@@ -25,13 +25,52 @@ the killed site's connections. The cap stands in for held replication, and also 
 
 - **A client at a standby could not read what it had just written.** With `forward-writes`, a start was
   relayed, but the wait for its result was served locally and got `NOT_FOUND`: 4% of workflows. Such reads
-  are now relayed. The fix has a scripted test, and has not been run at this size.
+  are now relayed. That broke promise 2, and such reads now wait for the run (journal/simulator.md).
 - **Few pollers limit throughput before the servers do.** With 16 per worker, 100,000 steps/s offered gave
   43,000, below the 52,000 at a lower rate, because a task from the backlog takes a commit of its own. With
   48, 75,000 steps/s were sustained.
 - The machines' user-space network took about a core of each node, so latency here is an upper bound.
 
+## Second series
+
+The same size with 12 load generators and 1% loss each way. The 30-node figures of docs/performance.md are from 7d00b3e, and those of
+3 and 10 nodes from 127d8f3. Three of 33 machines for the active site were left out after a CPU test, because they were the slowest or lost the
+most time to other guests. Creation took nine minutes at 55,000 starts/s, and 2.4 GB per node. Time limited the histories to five events: the
+disks had room for about eight times the data.
+
+With `anabranch check --scenario external` beside the load: a node was killed for 60 s, the namespaces moved away and back, and the links
+of the active site were capped at 1 Mbit/s per node. The checker passed, with 18,148 steps, 7,908 signals, 79 forks and 109 re-injected inputs.
+
+The plan was 45 s of that cap and then a kill. The cap also queued lease traffic, so the site lost its lease after about 15 s, while alive, and
+the window was 18.5 s. It was killed 30 s later. The time from a kill to the first step was therefore measured separately, without lag. When
+the site returned, it was 5.7 million events behind. The load generators counted 56,000 repeated steps, whose results were stranded, and 421
+waits for workflows whose starts were stranded ended in `NOT_FOUND`.
+
+### Bottlenecks
+
+Single runs, with the highest rate held and its p99.
+
+| Nodes | e733575 | Afterwards | What limits it now |
+| --- | --- | --- | --- |
+| 3 | 5,600 steps/s, 830 ms | 13,200, 290 ms | CPU. Data loops 42%, gRPC 22%, compaction 12%, beside 0.8 cores for the machines' network |
+| 10 | 21,500, 366–1,054 ms | 41,500, 290 ms | Not saturated: 2.6 of 4 cores. Queueing at the slowest machine |
+| 30 | 75,000, 220 ms (eb984be) | 104,800, 287–799 ms | Data loops 37%, compaction 23%, gRPC 18%, with 3.3 of 4 cores on the busiest machine |
+
+The first column is not a clean baseline. It had fewer pollers at 3 nodes, which forced tasks through the backlog, and at 10 nodes one machine
+lost half of its time. Its profile at 10 nodes had 27% in context switches and wake-ups, and 14% in the log writer. That led to
+[sockets on the loops](socket-loops.md) and direct log writes.
+
+A p99 of 50 ms is out of reach here at any useful rate. A step crosses the site's network six times there and back, and the p50 at the lowest
+rates is 27 to 35 ms.
+
+### Wrong guesses
+
+- The first run on one queue had latencies of seconds. I blamed the load generators' collector and changed it, to no effect. Their workers
+  had equal sticky queue names, so twelve processes took each other's tasks.
+- With 40,000 workers on one 8-core load generator, the reconnection looked slow. The generator was saturated: spread over twelve, it takes 2 to 4 s.
+- The 1,500-byte runs set that size on the routes between sites only.
+
 ## Not run
 
-The highest throughput at 3 and 10 nodes, lag with 1,500-byte packets, 40,000 workers on one queue at this
-size, and all of them reconnecting at once.
+Fairness across partitions under a backlog is tested only in the simulator (`MatchingTest`). No run had 1.2 million stranded events or long
+histories at this size.
