@@ -229,3 +229,24 @@ run's result can end with the rollback of the run that the active site named dur
 
 Seed 11056390 found a child that the winning branch had deleted and purged. A losing branch then arrived with the same run ID, and
 the run read as rolled back. It now reads as not found, for as long as it is the last deleted run of its workflow ID.
+
+## A retry that spans a failover and a failback
+
+Seeds 11023059 and 11040934 failed `SingleActiveSiteInvariant` on 127d8f3. The first guess was a missing lease check on the reply path.
+The traces show a correct server and a wrong check.
+
+| | 11023059 (signal) | 11040934 (start) |
+| --- | --- | --- |
+| The first call fails with `UNAVAILABLE`, its write uncommitted at east | 29.6 s | 13.6 s |
+| The client's last retry begins | 30.7 s | 18.6 s |
+| The successor writes | 30.8 s | 18.0 s |
+| The write commits at east, and is not acknowledged | 33.4 s, version 20 | 23.3 s, version 10 |
+| East is active again and writes | 36.28 s, version 30 | 31.67 s, version 20 |
+| The retry succeeds as a duplicate, with the write on the winning branch | 36.37 s | 31.69 s |
+
+The check attributed a reply to any matching transition that committed during the call. It already accepted the same reply to a retry
+that began after the late commit. The server has no better answer: it holds the lease, and the write is in the winning history.
+
+The check now accepts a late transition only if its partition has activated a later version of the same site, that version had no
+successor yet, and the transition was on the winning branch there. `SingleActiveSiteInvariantTest` violates each condition in turn.
+The check of dispatched tasks is unchanged.

@@ -52,7 +52,7 @@ public final class InvariantMonitor implements WorkerListener {
             new LagWindowInvariant(),
             new SignalDeliveryInvariant(),
             dispatchInvariant,
-            new SingleActiveSiteInvariant(ledger, relays, sites),
+            new SingleActiveSiteInvariant(ledger, relays, new ActivationLog(scheduler), sites),
             new SingleEffectInvariant(),
             new VisibilityInvariant(),
             new WellFormedHistoryInvariant(),

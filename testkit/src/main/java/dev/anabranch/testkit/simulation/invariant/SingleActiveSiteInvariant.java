@@ -23,12 +23,13 @@ import java.util.TreeMap;
 
 /**
  * A site that cannot confirm that it is active refuses writes (R1). Each version has one writer,
- * and a transition that commits after a later version has begun is never acknowledged by its site
- * and starts no task.
+ * and a transition that commits after a later version has begun starts no task. Its site
+ * acknowledges it only after becoming active again, from the winning branch.
  */
 final class SingleActiveSiteInvariant implements Invariant {
   private final TransitionLedger ledger;
   private final RelayLog relays;
+  private final ActivationLog activations;
   private final List<String> sites;
 
   /** For each namespace ID, the first transition of each failover version. */
@@ -39,9 +40,11 @@ final class SingleActiveSiteInvariant implements Invariant {
   private final ListMultimap<String, StoredTransition> transitionsByWrite =
       MultimapBuilder.hashKeys().arrayListValues().build();
 
-  SingleActiveSiteInvariant(TransitionLedger ledger, RelayLog relays, List<String> sites) {
+  SingleActiveSiteInvariant(
+      TransitionLedger ledger, RelayLog relays, ActivationLog activations, List<String> sites) {
     this.ledger = ledger;
     this.relays = relays;
+    this.activations = activations;
     this.sites = sites;
   }
 
@@ -58,7 +61,6 @@ final class SingleActiveSiteInvariant implements Invariant {
     for (TransitionRecord record : transition.getRecords()) {
       HistoryEvent event = StoredTransition.getRecordedEvent(record);
       if (record.hasRunStarted()) {
-
         transitionsByWrite.put(record.getRunStarted().getRequestId(), transition);
       } else if (record.hasInput()) {
         Payloads input = event.getWorkflowExecutionSignaledEventAttributes().getInput();
@@ -68,6 +70,11 @@ final class SingleActiveSiteInvariant implements Invariant {
         transitionsByWrite.put(TextPayloads.decodeText(result), transition);
       }
     }
+  }
+
+  @Override
+  public void observeRow(String site, byte[] key, byte[] value) {
+    activations.observeRow(site, key, value);
   }
 
   @Override
@@ -98,7 +105,29 @@ final class SingleActiveSiteInvariant implements Invariant {
         .filter(transition -> transition.getOriginSite().equals(site))
         .filter(transition -> transition.getCommitNanos() >= call.startNanos())
         .findFirst()
+        .filter(transition -> !isConfirmedByLaterVersion(transition, call))
         .ifPresent(transition -> checkNoSuccessor(transition, call, "acknowledged"));
+  }
+
+  /**
+   * Returns whether the origin of {@code transition} could answer {@code call} as a duplicate: its
+   * partition has activated a later version of its own, that version had no successor yet, and
+   * {@code transition} was on the winning branch there.
+   */
+  private boolean isConfirmedByLaterVersion(StoredTransition transition, CallRecord call) {
+    String site = transition.getOriginSite();
+    for (var activation : activations.getLaterActivations(transition).entrySet()) {
+      long version = activation.getKey();
+      long sinceNanos = Math.max(activation.getValue(), call.startNanos());
+      if (sites.get(FailoverVersions.getSiteIndex(version)).equals(site)
+          && getFirstTransitions(transition).tailMap(version, false).values().stream()
+              .allMatch(successor -> sinceNanos < successor.getCommitNanos())
+          && transition.getTree().getTipsSince(site, sinceNanos).stream()
+              .anyMatch(tip -> tip.descendsFrom(transition))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void checkNoSuccessor(StoredTransition transition, CallRecord call, String action) {

@@ -26,7 +26,7 @@ public final class PartitionRows {
   private PartitionRows() {}
 
   /** Returns the partition of {@code storeKey}, or a negative number for any other row. */
-  static int getPartitionIndex(byte[] storeKey) {
+  public static int getPartitionIndex(byte[] storeKey) {
     return Short.toUnsignedInt(Shorts.fromByteArray(storeKey)) - FIRST_PARTITION_PREFIX;
   }
 
@@ -37,7 +37,7 @@ public final class PartitionRows {
   }
 
   /** Returns a parser that is positioned after the table's byte. */
-  static KeyParser parseKey(byte[] storeKey) {
+  public static KeyParser parseKey(byte[] storeKey) {
     return new KeyParser(Arrays.copyOfRange(storeKey, PREFIX_BYTES + 1, storeKey.length));
   }
 
