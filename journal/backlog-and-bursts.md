@@ -29,6 +29,16 @@ results arrive during one task, which fails it. In two of its open-loop phases, 
 
 A task from the backlog still takes a commit of its own, so a fixed small poller count still caps a queue.
 
+## The other workloads at their sizes
+
+One run each, on one site of three nodes that shares 8 cores with the load generator.
+
+| Workload | Result |
+| --- | --- |
+| `timers`, a million due in one minute | About 2,900 steps/s with all cores busy, so the last step is about five minutes late. The run first waited 30 minutes, because it estimates the time to start the workflows from uncompiled code. |
+| `signals`, 1,000 workflows, 2,000 steps/s offered to new nodes | 1,565 steps/s, p50 325 ms, p99 14 s |
+| `long-history`, 6,500 steps | 829 steps/s, p99 14 ms, every history checked |
+
 ## A burst to one workflow ID
 
 10,000 signals with 1,000 in flight were accepted in half a second, by filling the partition's loop. A

@@ -74,7 +74,7 @@ steps/s, with 83 and 90% cache misses. The driver now prevents that feedback, an
 
 ## Where the time goes
 
-737d9ad and its successors on the nodes of 4 cores, 3,000 steps/s, one window of 15 s.
+6bd6a44 on the nodes of 4 cores, 3,000 steps/s, one window of 15 s.
 
 | Work | µs | Roofline |
 | --- | --- | --- |
@@ -90,6 +90,31 @@ steps/s, with 83 and 90% cache misses. The driver now prevents that feedback, an
 
 The target is at the top of a roofline that counts no reads and no forwarding. The profile is flat: context
 switches are its largest frame, at 9%. Their share falls with load, which these nodes cannot add.
+
+## Thirty minutes
+
+9eb7f43 on three nodes of 4 cores, six standby nodes of 3 and a load generator of 8, all 3 ms apart, with a million
+workflows. The target is 10,000 steps/s. Short phases had held 3,000 and failed at 4,000, so the run offered 3,000.
+
+| Minutes | Steps/s | p50; p99 | Lag p99, ms | Cache misses |
+| --- | --- | --- | --- | --- |
+| 0 to 4 | 3,000 | 50–58; 222–240 ms | 179–258 | 50% |
+| 4 to 12 | 1,780–2,184 | rising to 143; 273 s | 335–1,430 | 61–66% |
+| 12 to 30 | 2,635–3,678 | 154–211; 287–373 s | 269–460 | 63–77% |
+
+**It failed.** No result was wrong, and no step repeated. The active site used 6.4 cores at first, which is 2,140 µs
+per step. The decline began when one node's young collections rose to 105–260 ms, as its heap first grew beyond 2 GiB.
+Whether first use of those pages or the host caused that was not determined; `-XX:+AlwaysPreTouch` is the thing to try.
+That node then refused 38,791 starts, against under 2,000 for each other node. The run had the driver whose misses rise
+with latency, but the corrected one also reached only 3,115 of 4,000 steps/s afterwards. Resident memory levelled off
+at 4.5 GiB with a heap of 4 GiB at the active site, and was still rising through 2.2 GiB at the standbys.
+
+## The protocol driver against the SDK
+
+Agreement within 15% is **not confirmed**. On `warm` at 1,500 steps/s the SDK cost the server +35%, +6% and -2% in
+three pairs, the first with the compiler still running. On `cold`, an SDK worker cannot be told to miss: with 200 cached
+workflows it missed 15 to 22% of tasks, and with 8 or 40 it overloaded itself on replays. With 24, on a busy machine, the
+SDK cost 2,847 and 3,978 µs and the protocol driver 3,365 and 3,876, at 34 to 37% misses.
 
 ## Ten times the workflows, ten times the history
 
