@@ -35,7 +35,7 @@ One run each, on one site of three nodes that shares 8 cores with the load gener
 
 | Workload | Result |
 | --- | --- |
-| `timers`, a million due in one minute | About 2,900 steps/s with all cores busy, so the last step is about five minutes late. The run first waited 30 minutes, because it estimates the time to start the workflows from uncompiled code. |
+| `timers`, a million due in one minute | 3,320 steps/s with all cores busy, p50 154 s and at most 249 s late, every result checked. The first timer was set 29 minutes ahead, because the run estimates the time to start the workflows from uncompiled code. |
 | `signals`, 1,000 workflows, 2,000 steps/s offered to new nodes | 1,565 steps/s, p50 325 ms, p99 14 s |
 | `long-history`, 6,500 steps | 829 steps/s, p99 14 ms, every history checked |
 
