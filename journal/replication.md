@@ -60,3 +60,14 @@ would be faster, but would overwrite that tail.
 A delayed exchange can show an old watermark, which looks like a wiped site. Only the response to a
 site's own call can lower a position, and a copy starts with a quorum-confirmed read of the
 receiver's watermarks, so a stale message cannot start one.
+
+## A segment that waits while a copy arrives
+
+Seed 11061157 stalled with two transitions left. West got a copy from central that ended inside
+east's current log, while a later segment from east waited behind a gap. The copy closed the gap, but
+only a new segment or the sink made `LogReceiver` store again. The segment now counted as queued, so
+it was never dropped, and both senders were told to wait for it. The next write to that partition
+would have ended the stall, so only an idle partition shows it.
+
+The last page of a copy now resumes the receiver of each log. Retrying in the 2 s response timer would
+also have worked, but delays the segment and would hide any other missed notification.

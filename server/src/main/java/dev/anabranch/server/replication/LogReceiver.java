@@ -68,6 +68,16 @@ final class LogReceiver {
         .orElseGet(() -> respondAfterCommit(ShipResponse.newBuilder()));
   }
 
+  /**
+   * Must follow each {@link OriginLog#skipTo}, which can close the gap before a waiting segment.
+   * That segment then counts as queued, so no sender sends it again.
+   */
+  void resumeAfterSkip() {
+    if (!waitingSegments.isEmpty()) {
+      session.leader().getLoop().execute(this::storeSegments);
+    }
+  }
+
   void close() {
     for (ReceivedSegment received : waitingSegments) {
       received.outcome.completeExceptionally(Failures.createSessionClosedError());

@@ -101,7 +101,7 @@ public final class PartitionReplication implements PeerBranches {
   /** Starts shipping, receiving into {@code transitionSink}, and activating namespaces. */
   public void start(TransitionSink transitionSink) {
     sink = transitionSink;
-    seedReceiver = new SeedReceiver(session, logs, transitionSink);
+    seedReceiver = new SeedReceiver(session, logs, transitionSink, this::resumeReceiver);
     peers.start(transitionSink);
     new LogTrimmer(session, logs, peers).start();
 
@@ -163,6 +163,13 @@ public final class PartitionReplication implements PeerBranches {
     return logReceivers.computeIfAbsent(
         logs.getOrCreateLog(namespaceId, failoverVersion),
         log -> new LogReceiver(session, log, requireNonNull(sink)));
+  }
+
+  private void resumeReceiver(OriginLog log) {
+    LogReceiver receiver = logReceivers.get(log);
+    if (receiver != null) {
+      receiver.resumeAfterSkip();
+    }
   }
 
   private CompletableFuture<SiteWatermarks> exchangeWatermarks(SiteWatermarks request) {

@@ -11,19 +11,26 @@ import dev.anabranch.server.partition.Failures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Stores the pages of a {@link SeedSender}, and adopts its watermarks after the last one. */
 final class SeedReceiver {
   private final ReplicationSession session;
   private final OriginLogs logs;
   private final TransitionSink sink;
+  private final Consumer<OriginLog> skipListener;
   private final long sessionId;
   private final List<CompletableFuture<Void>> pagesInProgress = new ArrayList<>();
 
-  SeedReceiver(ReplicationSession session, OriginLogs logs, TransitionSink sink) {
+  SeedReceiver(
+      ReplicationSession session,
+      OriginLogs logs,
+      TransitionSink sink,
+      Consumer<OriginLog> skipListener) {
     this.session = session;
     this.logs = logs;
     this.sink = sink;
+    this.skipListener = skipListener;
     this.sessionId = session.context().runtime().getRandom().nextLong();
   }
 
@@ -78,7 +85,9 @@ final class SeedReceiver {
     }
     for (LogDescriptor copiedLog : page.getLogsList()) {
       long version = copiedLog.getTrimmedThrough().getFailoverVersion();
-      logs.getOrCreateLog(namespaceId, version).skipTo(copiedLog);
+      OriginLog log = logs.getOrCreateLog(namespaceId, version);
+      log.skipTo(copiedLog);
+      skipListener.accept(log);
     }
     stored.complete(null);
   }

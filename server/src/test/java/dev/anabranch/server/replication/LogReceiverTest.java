@@ -29,7 +29,11 @@ class LogReceiverTest {
 
   private final ManualLoop loop = new ManualLoop();
   private final CompletableFuture<Void> permit = new CompletableFuture<>();
-  private final LogReceiver receiver = createReceiver();
+  private final ReplicationSession session = createSession();
+  private final OriginLog log =
+      new OriginLog(
+          session, "namespace", LogDescriptor.getDefaultInstance(), createWatermark(1), _ -> {});
+  private final LogReceiver receiver = new LogReceiver(session, log, createSink());
 
   @Test
   void segmentStaysQueuedUntilTheSinkStoresIt() {
@@ -66,23 +70,33 @@ class LogReceiverTest {
     assertThat(receiver.awaitSegment(3).resultNow()).isEqualTo(createResponse(1));
   }
 
+  @Test
+  void segmentIsStoredWhenACopyClosesTheGapBeforeIt() {
+    permit.complete(null);
+    CompletableFuture<ShipResponse> response = receiver.receiveSegment(createSegment(3));
+    loop.runTasks();
+
+    log.skipTo(LogDescriptor.newBuilder().setTrimmedThrough(createWatermark(2)).build());
+    receiver.resumeAfterSkip();
+    loop.fireTimers();
+
+    assertThat(response.resultNow().getQueued()).isFalse();
+    assertThat(response.resultNow().getWatermark().getSequence()).isEqualTo(3);
+  }
+
   @SuppressWarnings("NullAway") // A receiver does not use the node's context.
-  private LogReceiver createReceiver() {
+  private ReplicationSession createSession() {
     LeaderSession leader =
         Reflection.newProxy(
             LeaderSession.class,
             (_, method, _) -> method.getName().equals("getLoop") ? loop : completedFuture(null));
-    TransitionSink sink =
-        Reflection.newProxy(
-            TransitionSink.class,
-            (_, _, _) ->
-                permit.isDone() ? new StoreResult.Stored() : new StoreResult.Deferred(permit));
-    ReplicationSession session = new ReplicationSession(leader, null);
-    LogDescriptor descriptor = LogDescriptor.getDefaultInstance();
-    return new LogReceiver(
-        session,
-        new OriginLog(session, "namespace", descriptor, createWatermark(1), _ -> {}),
-        sink);
+    return new ReplicationSession(leader, null);
+  }
+
+  private TransitionSink createSink() {
+    return Reflection.newProxy(
+        TransitionSink.class,
+        (_, _, _) -> permit.isDone() ? new StoreResult.Stored() : new StoreResult.Deferred(permit));
   }
 
   private static LogSegment createSegment(long sequence) {
