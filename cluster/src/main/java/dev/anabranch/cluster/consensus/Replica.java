@@ -74,6 +74,8 @@ final class Replica {
             host.runtime().getRandom());
     replicatedLog = new RaftReplica(context);
     sessions = new SessionController(this, replicatedLog, log, replicaLoop.getListener());
+    // Without a status, a node whose loop has yet to run would seem to have no recovering replica.
+    status = isDropped() ? null : createStatus();
   }
 
   GroupId getGroupId() {
@@ -84,7 +86,7 @@ final class Replica {
     return replicaLoop.getLoop();
   }
 
-  /** Any thread can call this. Returns null until the first cycle, and while it is dropped. */
+  /** Any thread can call this. Returns null while the replica is dropped. */
   @Nullable ReplicaStatus getStatus() {
     return status;
   }
@@ -168,19 +170,9 @@ final class Replica {
   /** Refreshes {@link #getStatus}, and reports a change of role or members to the listener. */
   void publishStatus() {
     boolean isChanged = hasStatusChanged();
-    GroupMembers members = log.getMembers();
-    var next =
-        new ReplicaStatus(
-            group,
-            log.getCurrentTerm(),
-            replicatedLog.getLeader(),
-            members.voters(),
-            members.learners(),
-            replicatedLog.getLaggingMembers(),
-            isCatchingUp(),
-            getAppliedIndex());
+    ReplicaStatus next = createStatus();
     status = next;
-    publishedMembers = members;
+    publishedMembers = log.getMembers();
     if (isChanged) {
       LOGGER.debug("{}", next);
       replicaLoop.getListener().handleStatusChanged(next);
@@ -288,6 +280,19 @@ final class Replica {
       host.witness().startRun();
       log.saveHardState(log.getHardState().toBuilder().setAdmittedRunId(runId).build());
     }
+  }
+
+  private ReplicaStatus createStatus() {
+    GroupMembers members = log.getMembers();
+    return new ReplicaStatus(
+        group,
+        log.getCurrentTerm(),
+        replicatedLog.getLeader(),
+        members.voters(),
+        members.learners(),
+        replicatedLog.getLaggingMembers(),
+        isCatchingUp(),
+        getAppliedIndex());
   }
 
   private boolean isCatchingUp() {

@@ -55,6 +55,16 @@ class OldDiskTest {
     cluster.waitUntilCaughtUp();
   }
 
+  @Test
+  void reportsReplicasAsRecoveringBeforeTheirFirstCycle() {
+    cluster.getMachine(FORGETFUL).killProcess();
+    cluster.startNode(FORGETFUL);
+
+    assertThat(cluster.getHost(FORGETFUL).getStatuses())
+        .hasSize(cluster.getLedgers().size())
+        .allMatch(ReplicaStatus::recovering);
+  }
+
   @ParameterizedTest
   @MethodSource("getHardCases")
   void waitsForOnlyReplicaThatStillHasWrite(Absence absence, DiskLoss loss) {
