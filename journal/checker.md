@@ -144,3 +144,9 @@ skipped copies that the guarantees cover. The witness now stops 2 s after the co
 The goal of an interval under a second is therefore missed, narrowly in the first row. `OldDiskTest` now requires the refusal of a copy
 from 1.05 s before, at five phases of the tick. Syncing each mark on receipt would halve the first row, at two syncs a second per
 observed peer on an idle node. It would leave the second row, and so the stated assumption, unchanged, and was not built.
+
+## The first event of a lost run
+
+`failover` seed 36 failed on f77170d. A run's start lost at one site, and five seconds later its branch won again. In between, the site showed a
+first event that it had built from the termination, with another time and version. No rollback record covers the change back, so promise 2 broke.
+The record of a lost run now keeps the stored event. The simulator missed it because it compares only the termination of such a run.

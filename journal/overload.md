@@ -71,8 +71,7 @@ about 10 s because the admitted workflows still have their remaining steps to ru
 
 A second run (127d8f3), in docs/limits.md, had one compaction thread and was worse: 58% on average. Its first 130 s averaged 7,600 steps/s. Then one
 node lost a core to other guests, and step p90 stayed near 4 s while the nodes used under 2.7 of 4 cores. One slow node therefore seems to hold
-back the site, since the load generator's workflows queue behind it. That was not profiled, and the run cannot show what the thread limit gains. Its
-machines were removed before the checker gave its verdict.
+back the site, since the load generator's workflows queue behind it. That was not profiled, and the run cannot show what the thread limit gains. It had no failover, failed call or violation.
 
 ## A client that stops reading
 

@@ -156,7 +156,7 @@ public final class HistoryReader {
     RunState run = record.getRun();
     TransitionId tipId = snapshot.state().getTipId();
     if (record.getFate() == RunFate.RUN_FATE_LOST) {
-      return completedFuture(new RunHistory(run, LostRuns.getEvents(run), tipId));
+      return completedFuture(new RunHistory(run, LostRuns.getEvents(record), tipId));
     }
     long lastEventId = run.getNextEventId() - 1;
     store.getPacer().chargeCost((int) (lastEventId / EVENTS_PER_COST_UNIT));
@@ -221,7 +221,7 @@ public final class HistoryReader {
       WorkflowSnapshot snapshot, RunRecord record, HistoryPageToken token, int pageSize) {
     RunState run = record.getRun();
     if (record.getFate() == RunFate.RUN_FATE_LOST) {
-      return completedFuture(createLastPage(List.of(), LostRuns.getEvents(run).reversed()));
+      return completedFuture(createLastPage(List.of(), LostRuns.getEvents(record).reversed()));
     }
     HistoryPageToken position =
         token.hasPositionId()
@@ -331,7 +331,7 @@ public final class HistoryReader {
                     followsRun ? token.toByteString() : ByteString.EMPTY));
       }
       if (record.getFate() == RunFate.RUN_FATE_LOST) {
-        return completedFuture(createLastPage(List.of(), LostRuns.getEvents(run)));
+        return completedFuture(createLastPage(List.of(), LostRuns.getEvents(record)));
       }
       List<HistoryEvent> transientEvents =
           includesTransientEvents && !token.hasPositionId()

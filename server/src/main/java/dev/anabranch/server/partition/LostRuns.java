@@ -30,16 +30,17 @@ public final class LostRuns {
     List<RunRecord> records = new ArrayList<>(0);
     for (TransitionRecord record : transition.getRecordsList()) {
       if (record.hasRunStarted()) {
-        RunState run = createRun(transition, record.getRunStarted());
-        records.add(RunRecords.createRecord(RunFate.RUN_FATE_LOST, transition.getId(), run));
+        records.add(createRecord(transition, record.getRunStarted()));
       }
     }
     return records;
   }
 
-  static List<HistoryEvent> getEvents(RunState lostRun) {
+  /** The first event equals the stored one, which is shown again if its branch wins later. */
+  static List<HistoryEvent> getEvents(RunRecord record) {
+    RunState lostRun = record.getRun();
     HistoryEvent firstEvent =
-        lostRun.getCloseEvent().toBuilder()
+        record.getFirstEvent().toBuilder()
             .setEventId(1)
             .setEventType(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_STARTED)
             .setWorkflowExecutionStartedEventAttributes(lostRun.getStart())
@@ -47,7 +48,7 @@ public final class LostRuns {
     return List.of(firstEvent, lostRun.getCloseEvent());
   }
 
-  private static RunState createRun(Transition transition, RunStarted origin) {
+  private static RunRecord createRecord(Transition transition, RunStarted origin) {
     List<HistoryEvent> events = Transitions.getEvents(transition, origin.getRunId());
     HistoryEvent firstEvent =
         events.isEmpty() ? HistoryEvent.getDefaultInstance() : events.getFirst();
@@ -65,14 +66,18 @@ public final class LostRuns {
                     .setReason(reason)
                     .setIdentity(TERMINATION_IDENTITY))
             .build();
-    return RunState.newBuilder()
-        .setRunId(origin.getRunId())
-        .setStatus(WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED)
-        .setStart(firstEvent.getWorkflowExecutionStartedEventAttributes())
-        .setOrigin(origin)
-        .setStartTimeMillis(transition.getTimestampMillis())
-        .setNextEventId(closeEvent.getEventId() + 1)
-        .setCloseEvent(closeEvent)
+    RunState run =
+        RunState.newBuilder()
+            .setRunId(origin.getRunId())
+            .setStatus(WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED)
+            .setStart(firstEvent.getWorkflowExecutionStartedEventAttributes())
+            .setOrigin(origin)
+            .setStartTimeMillis(transition.getTimestampMillis())
+            .setNextEventId(closeEvent.getEventId() + 1)
+            .setCloseEvent(closeEvent)
+            .build();
+    return RunRecords.createRecord(RunFate.RUN_FATE_LOST, transition.getId(), run).toBuilder()
+        .setFirstEvent(firstEvent.toBuilder().clearAttributes())
         .build();
   }
 }

@@ -227,6 +227,7 @@ class BranchCasesTest extends ThreeSiteFixture {
     east.holdReplication();
     String lostRunId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     String stranded = sendSignal(east, "stranded");
+    HistoryEvent startEvent = east.getClient().getHistory(WORKFLOW_ID, lostRunId).getFirst();
     var waiter = awaitCloseEvent(east, lostRunId);
     central.getClient().failOverByForce();
     String winningRunId = central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
@@ -241,8 +242,8 @@ class BranchCasesTest extends ThreeSiteFixture {
       assertThat(getSignals(site)).containsExactly(stranded);
       assertThat(describeRun(site, lostRunId).getStatus())
           .isEqualTo(WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED);
-      assertThat(site.getClient().getHistory(WORKFLOW_ID, lostRunId).getLast())
-          .isEqualTo(closeEvent);
+      assertThat(site.getClient().getHistory(WORKFLOW_ID, lostRunId))
+          .containsExactly(startEvent, closeEvent);
     }
   }
 
