@@ -262,3 +262,9 @@ as `docs/storage.md` specifies for a survivor that had stopped earlier.
 The defect was the report, which readiness and `DiskWitness` also read. A replica now has a recovering status from its construction.
 The check is unchanged. With the fix the seed has the same stall, and its outage begins after the election at 38.3 s.
 `OldDiskTest` covers the status.
+
+## A worker that moves without a failover
+
+On later code, seed 8210066 met a case that had been only an assumption. A worker with a sticky task moved to a standby, fetched a losing branch
+there, and its relayed completion was accepted. Such a completion now fails the task, which runs again with the full history. The cost: a local
+activity that outlasts a workflow task at a standby starts again at the active site. A worker that moves away and back within one task is still not detected.

@@ -70,13 +70,15 @@ final class WorkerCachePolicy {
   /**
    * Returns whether the worker of {@code token} can have decided from another branch. A worker that
    * lacks the run fetches its history, and after a failover with loss it can get that from a site
-   * which has yet to receive the task's branch.
+   * which has yet to receive the task's branch. So can a worker that has moved from the active
+   * site, whose completion is then relayed.
    */
-  boolean canHaveFetchedOtherBranch(TaskToken token, Decision decision) {
+  boolean canHaveFetchedOtherBranch(TaskToken token, Decision decision, boolean isRelayed) {
     long taskVersion = token.getStartTransitionId().getFailoverVersion();
     return token.getHasPartialHistory()
-        && taskVersion != decision.getFailoverVersion()
-        && !isLossless(listFailovers(decision), taskVersion, decision.getFailoverVersion());
+        && (taskVersion == decision.getFailoverVersion()
+            ? isRelayed
+            : !isLossless(listFailovers(decision), taskVersion, decision.getFailoverVersion()));
   }
 
   private List<FailoverRecord> listFailovers(Decision decision) {
