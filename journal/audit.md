@@ -3,8 +3,8 @@
 A model that wrote neither the server nor `anabranch check` did this audit and wrote this page. It
 read the brief, the docs and the administration protocol, and none of the checker's code.
 
-**Result.** Eleven runs recorded 2.8 million calls. They found one violation of promise 2, which is
-fixed, and one undocumented exception to it. The three runs on the final code passed every rule.
+**Result.** Twelve runs recorded 3.0 million calls. They found one violation of promise 2, which is
+fixed, and one undocumented exception to it. The last four runs, on the three commits marked final, passed every rule.
 
 ## Method
 
@@ -69,6 +69,7 @@ row with replication held. Failovers are counted per namespace. Faults include f
 | 127d8f3 | 3 x 3 | 770606 | 288,080 | 22 | 14 | 26,126 | Passed |
 | f77170d, final | 3 x 30 | 990901 | 159,013 | 20 | 22 | 16,029 | Passed |
 | 75a4497, final | 3 x 3 | 990707 | 394,182 | 24 | 18 | 33,058 | Passed |
+| 71dfcdf, final | 3 x 3, tiny replication log | 990808 | 145,002 | 13 | 12 | 32,021 | Passed |
 
 Power cuts ran on three virtual machines of four cores, each with one node of each site, and a fourth
 for the clients. A cut drops unsynced writes: a control file lost its unsynced lines in every cut of the last two
@@ -82,7 +83,8 @@ to 150 to 500 operations per second, which lengthens the time between a write an
 | f77170d, final | 990303 | 237,361 | One machine, two machines, and twice all | Passed |
 
 In the last run, writes resumed 10 to 16 s after a cut of two or three machines, including the start of the JVMs.
-Commit 75a4497 adds a refactoring and a fix of purged children to f77170d. The seeds fix the order of
+Commit 75a4497 adds a refactoring and a fix of purged children to f77170d, and 71dfcdf three more
+fixes. The power cuts and the 90 processes were not repeated on those two. The seeds fix the order of
 faults and the distribution of traffic, not the timing, so a run cannot be repeated exactly.
 
 ## Findings
