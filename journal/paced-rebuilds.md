@@ -5,17 +5,18 @@
 A failover with 20 s of lag strands about 1.2 million events. When the link heals, the old site
 switches and rebuilds each forked workflow, and the new site re-injects their signals. The target is
 a live p99 of at most twice its steady value, and reconciliation within 60 s. **It is not met.**
+[At full size](#at-full-size) has the current figures and the profile.
 
 ## Design
 
 The switch commits at once and blocks only its workflow. The fold runs off the loop, in slices of at
 most 256 transitions or 256 KB. All background work of a node draws on one budget, whose rate follows
-the mean commit latency of live updates.
+the commit latency of live updates.
 
 A fixed rate was rejected without building it: no value suits both an idle standby and a busy node.
 Thread priorities cannot slow the part that runs on the loops and in Raft entries.
 
-## What each part gains
+## The first version
 
 All runs are `anabranch check --scenario stranded-storm`, with nine nodes and the clients on one
 machine. Each is a single run, on machines that were CPU-starved or shared. Differences below about
@@ -49,7 +50,7 @@ Checkpoints, at `--scale 0.04`: one node folded 15,092 transitions in 2,744 rebu
 18,775 in 2,703 without. The count understates the gain, because this scenario builds its long
 histories from few, very large transitions. No effect on latency was distinguishable from noise.
 
-## Wrong guesses
+### Wrong guesses
 
 - **That the fold is the cost.** On the rebuilding node it was 3% of CPU. JIT compilation of paths
   that had never run was 39%, and parsing received segments 6%.
@@ -67,9 +68,136 @@ histories from few, very large transitions. No effect on latency was distinguish
   the same rate (10,000 timers, on the shared machine) then ran at 1,736 per second, 2.7 s late at the
   median. The two runs are not comparable, and that burst has not been profiled.
 
-## Next
+## At full size
 
-The controller sees only its own node's mean latency. It misses the tail, followers on other nodes,
-and a third site that shares the machine and has no live traffic to slow it. Reconciliation in 60 s at
-full scale needs about 1,100 forks per second on each of three nodes, and the paced runs reached 200
-to 500. Measure on separate machines, with compiled code, before tuning further.
+Two set-ups appear below. *Full* is `--scale 1` with nine nodes and the clients on an idle 32-vCPU AMD
+EPYC guest. *Small* is `--scale 0.15 --nodes 1` on 8 vCPUs, run once on each of three machines whose
+speeds differ by up to 2x. CPU is that of all processes, from the heal to the end of reconciliation.
+Most runs were stopped there.
+
+The first full run (`e733575`, with more set-up calls in flight) kept every promise. It took 171 s and
+4,230 core-seconds, and live p99 rose from 19 to 62 ms. On 8 vCPUs it took 1,120 s, and also passed.
+
+### What the time went to
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| Retransmission | Reading segments was 10 to 29% of a node's CPU, most at the site that had nothing to send. A segment that waited 2 s for the pacer was dropped, its sender read and sent its whole window again, and the third site relayed the same entries. | The receiver keeps the segment and answers "queued". A site relays only to a peer that makes no progress. |
+| Compaction | 28% of all CPU, with every node's compaction thread saturated | See [compaction](compaction.md). Now 6 to 14%. |
+| Counting the backlog | 9% of the old site's CPU: each `describe` scanned all marks and pending inputs, on the threads that live reads use | A count of unfinished work is reused for up to 2 s. Each loop runs one long read at a time. |
+| Reads and commits per fork | Three page reads, two lookups and three commits to re-inject one signal | One lookup and one commit, and a page read only if the rows are not cached |
+| Garbage collection | G1 paused each node for 2% of the time, for up to 134 ms. The checker's own pauses, of up to 63 ms, counted against every step in flight. | The checker uses ZGC. For the nodes, see below. |
+
+### What each change gains
+
+Small set-up. Each row adds one commit to the row above. The three values are the three machines.
+
+| Commit | CPU, core-seconds | Reconciliation, s | Worse site's live p99, ms |
+| --- | --- | --- | --- |
+| `838ca87`, before | 370, 630, 263 | 48, 79, 32 | 488, 1,221, 259 |
+| `bbb75c2`, queued segments | 256, 413, 213 | 35, 60, 33 | 216, 325, 84 |
+| `5bd984c`, one commit per re-injection | 274, 326, 198 | 41, 42, 30 | 1,068, 428, 95 |
+| `1eb0c7c`, reused counts and one long read per loop | 289, 350, 209 | 45, 52, 33 | 167, 5,849, 81 |
+| `bb9271f`, geometric mean, ticks, paced reads | 213, 244, 143 | 25, 28, 18 | 378, 444, 1,026 |
+| `388b68c`, fewer scans | 222, 236, 179 | 26, 24, 21 | 329, 657, 316 |
+| `388b68c` without pacing | 204, 220, 119 | 22, 22, 13 | 2,517, 2,546, 2,767 |
+| `388b68c` without checkpoints | 231, 294, 168 | 27, 34, 22 | 1,109, 496, 180 |
+
+Steady p99 was 6 to 30 ms. Only the first change is a clear gain in cost, of 19 to 34%. The second,
+third and fifth are within the noise of this set-up. The fourth lowers CPU mainly because it ends
+sooner, and live traffic takes 3 to 4 cores throughout. It also made latency worse, which was a bug.
+
+### The controller did not control
+
+Halving its margin, from 1.8 to 1.3 times the baseline, changed a full run only from 75 to 81 s. A
+trace of the controller showed why. In the first second after the heal, code that has never run
+stalls commits for hundreds of milliseconds. The rate fell, the baseline began to drift towards the
+observed latency, and a few such windows took it from 0.4 to 4.9 ms. The target was then never
+reached again. Three fixes:
+
+- The baseline grows by a bounded factor per window.
+- Only a whole second without background work counts as idle. Before, each gap in a backlog did.
+- The rate rises only while at least half of it is used. It had reached twice the work done.
+
+A catch-up stream also waits, for at most 100 ms per batch, while more than 128 marked workflows are
+queued. It had run so far ahead that passes no longer found their rows in memory.
+
+A new stream starts with a window of 256 KB, which grows to 1 MB. A healed link had made every
+partition read and decompress a full window per peer at once. That change was not measured by itself,
+and the first 5 s still hold the slowest steps, of up to 575 ms.
+
+Small set-up again, on busier hosts, so compare only within this table:
+
+| Commit | CPU, core-seconds | Reconciliation, s | Worse site's live p99, ms |
+| --- | --- | --- | --- |
+| `83746e1`, stream waits for passes, gaps are not idle | 180, 197, 144 | 25, 25, 21 | 224, 1,107, 166 |
+| `ae63d4c`, bounded baseline | 290, 300, 187 | 46, 41, 29 | 190, 304, 841 |
+| `ae63d4c` without pacing | 178, 195, 136 | 22, 23, 17 | 3,324, 5,415, 3,236 |
+| `ae63d4c` without checkpoints | 280, 299, 209 | 44, 41, 32 | 205, 1,320, 183 |
+
+Pacing lowers p99 by 4 to 18x and takes about twice as long. Checkpoints make no measurable
+difference: the long histories of this scenario consist of few, large transitions, and the small
+forks, which have no checkpoint, are 98.5% of the rebuilds.
+
+### Full runs
+
+One run each. "ZGC" also means a 2 GB heap and the default store memory of 512 MiB, where a local
+cluster has G1, 1 GB and 96 MiB. The p99 is that of the worse site.
+
+| Code | Nodes | Reconciliation, s | CPU, core-seconds | Live p99, steady and during, ms |
+| --- | --- | --- | --- | --- |
+| `e733575` | G1 | 171 | 4,230 | 19 and 62 |
+| About `bb9271f`, noisy host | G1 | 108 | 2,090 | 12 and 54 |
+| The same | ZGC | 76 | 1,660 | 12 and 38 |
+| `9430249` | G1, pause goal 8 ms | 74 | 1,710 | 12 and 81 |
+| The same | ZGC | 75 | 1,550 | 9 and 39 |
+| The same, margin 1.3 | ZGC | 81 | 1,560 | 9 and 33 |
+| `3f438cb`, margin 1.8 and 1 ms | G1, pause goal 10 ms | 72 | 1,630 | 11 and 83 |
+| The same | ZGC | 61 | 1,310 | 11 and 49 |
+
+`3f438cb` had a worse p99 than the first run, so the margin became 1.5 and 0.5 ms (`d492fe1`). The
+final runs are of `6a6387a`, with G1. The first ran to the end and kept every promise.
+
+| Pacing | Reconciliation, s | CPU, core-seconds | Live p99, steady and during, ms |
+| --- | --- | --- | --- |
+| On | 85 | 1,690 | 7.9 and 34 |
+| On | 89 | 1,740 | 11.1 and 39 |
+| On | 78 | 1,570 | 8.8 and 35 |
+| Off, one run | 40 | 1,060 | 9.8 and 541 |
+
+### Why the target is missed
+
+The machine is the limit. Live traffic and the checker take about 5 cores, and a fork costs 5 to 6 ms
+over its nine replicas, its workflow task and its worker, down from about 17. Sixty seconds therefore
+need 22 to 26 of the 32 vCPUs, and at that load the median step already takes 2.5 to 3 times as long.
+The steady p99 has meanwhile fallen from 19 to about 9 ms, which lowers the limit to 18 ms: about one G1
+pause.
+
+The profile is flat. Shares of one node's CPU at `9430249`:
+
+| | Old site | New site |
+| --- | --- | --- |
+| Background reads | 36% | 26% |
+| of which folds, or histories for the woken workflows | 9% | 7% |
+| of which writing the store's buffer before a read | 6% | 6% |
+| of which segments to ship | 5% | 3% |
+| of which counting the backlog | 5% | under 2% |
+| Event loops, with Raft and peer sockets | 23% | 26% |
+| Compaction and flushes | 17% | 20% |
+| JIT compilation | 9% | 9% |
+| gRPC | 3% | 8% |
+
+### More wrong guesses
+
+- **That a lower G1 pause goal shortens the tail.** With 8 or 10 ms the nodes paused four times as
+  often, for 3.5% of the time instead of 1.3%, and the longest pause stayed at 35 to 60 ms.
+- **That the block cache was too small.** Five times the store memory left the cost of background
+  reads unchanged. The profile has it in iterator seeks and filter lookups.
+- **That a timed-out status meant no work.** The checker read a missing status as zero pending inputs.
+  It now waits for one.
+
+### Not tried
+
+- Sites on separate machines, where each has the cores that all three share here.
+- Folding the new branch in the read that collects the lost work, which would save one read per fork.
+- A signal that follows the tail. The geometric mean ignores pauses on purpose, and the target is a p99.

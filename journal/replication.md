@@ -22,7 +22,8 @@ origin knows that the peer has it, because that is the figure an operator can ac
 Push was chosen. It keeps R6 through a watermark exchange between each pair of leaders every 2 s: a
 site relays another site's log when the peer lacks entries that the relay has had for a whole
 exchange. Relaying at once would double the traffic in the normal case. Two cases skip the wait: a
-receiver that reports a missing parent, and a site that is about to activate.
+receiver that reports a missing parent, and a site that is about to activate. A peer that is behind
+but makes progress gets no relay; [paced rebuilds](paced-rebuilds.md) has the reason.
 
 The batch interval is 50 ms. At 10,000 steps/s on 128 partitions that is about four steps per call
 and per standby commit.
