@@ -150,3 +150,8 @@ observed peer on an idle node. It would leave the second row, and so the stated 
 `failover` seed 36 failed on f77170d. A run's start lost at one site, and five seconds later its branch won again. In between, the site showed a
 first event that it had built from the termination, with another time and version. No rollback record covers the change back, so promise 2 broke.
 The record of a lost run now keeps the stored event. The simulator missed it because it compares only the termination of such a run.
+
+## A read on a full disk
+
+`node-faults` seed 30 failed on ed59e61 with one `INTERNAL` error. A read first writes the store's buffer, so it met the full disk before the
+node stopped. An I/O error of a node is now `UNAVAILABLE`, which the router retries at the next leader.

@@ -4,6 +4,7 @@ import com.google.protobuf.Any;
 import com.google.protobuf.Message;
 import com.google.rpc.Code;
 import com.google.rpc.Status;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletionException;
 
 /**
@@ -28,6 +29,10 @@ public final class ApiException extends RuntimeException {
   public static ApiException fromFailure(Throwable failure) {
     if (failure instanceof CompletionException && failure.getCause() != null) {
       return fromFailure(failure.getCause());
+    }
+    if (failure instanceof UncheckedIOException) {
+      // This node's disk has failed, and another replica can serve a retry.
+      return new ApiException(Code.UNAVAILABLE, failure.toString());
     }
     return failure instanceof ApiException apiException
         ? apiException
