@@ -43,8 +43,10 @@ function renderHeader(view, pageName, namespaces) {
   });
   /** @param {Record<string, string>} change */
   const changeView = (change) => {
-    const parameters = { ...Object.fromEntries(view.parameters), ...change };
-    location.hash = formatUrl(view, pageName, parameters);
+    // This header stays visible while the next page loads.
+    const [currentName, query] = location.hash.slice(1).split("?");
+    const parameters = { ...Object.fromEntries(new URLSearchParams(query)), ...change };
+    location.hash = formatUrl(view, currentName || "sites", parameters);
   };
   const nameInput = createElement("input", { value: view.namespace });
   nameInput.onchange = () => changeView({ namespace: nameInput.value });
