@@ -21,7 +21,7 @@
     <module>cluster</module>
     <module>server</module>
     <module>examples</module>
-    <module>testkit</module>
+    <module>tools</module>
     <module>cli</module>
   </modules>
 
@@ -107,7 +107,7 @@
       </dependency>
       <dependency>
         <groupId>dev.anabranch</groupId>
-        <artifactId>anabranch-testkit</artifactId>
+        <artifactId>anabranch-tools</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

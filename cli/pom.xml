@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.anabranch</groupId>
-      <artifactId>anabranch-testkit</artifactId>
+      <artifactId>anabranch-tools</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -6,6 +6,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noFields;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -67,8 +68,8 @@ class ArchitectureTest {
         .definedBy("dev.anabranch.server..")
         .layer("examples")
         .definedBy("dev.anabranch.examples..")
-        .layer("testkit")
-        .definedBy("dev.anabranch.testkit..")
+        .layer("tools")
+        .definedBy("dev.anabranch.tools..")
         .whereLayer("engine")
         .mayNotAccessAnyLayer()
         .whereLayer("cluster")
@@ -78,6 +79,11 @@ class ArchitectureTest {
         .whereLayer("server")
         .mayOnlyAccessLayers("engine", "cluster")
         .check(CLASSES);
+  }
+
+  @Test
+  void serverPackagesHaveNoCycle() {
+    slices().matching("dev.anabranch.server.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test
@@ -124,7 +130,7 @@ class ArchitectureTest {
   void checkerUsesNoServerCode() {
     noClasses()
         .that()
-        .resideInAnyPackage("dev.anabranch.testkit.check..", "dev.anabranch.testkit.client..")
+        .resideInAnyPackage("dev.anabranch.tools.check..", "dev.anabranch.tools.client..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(

@@ -8,7 +8,7 @@ import dev.anabranch.server.config.ConfigFile;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.config.SecurityConfig;
 import dev.anabranch.server.security.Authenticator;
-import dev.anabranch.testkit.certificate.TestAuthority;
+import dev.anabranch.tools.certificate.TestAuthority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-/** The commands that run the testkit: local clusters, the demo, load and checks. */
+/** The commands that run the tools: local clusters, the demo, load and checks. */
 @NullMarked
 package dev.anabranch.cli.tool;
 

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.anabranch.cli.CommandResult;
-import dev.anabranch.testkit.client.SiteClient;
-import dev.anabranch.testkit.cluster.ClusterOptions;
-import dev.anabranch.testkit.cluster.LocalCluster;
-import dev.anabranch.testkit.cluster.Polling;
+import dev.anabranch.tools.client.SiteClient;
+import dev.anabranch.tools.cluster.ClusterOptions;
+import dev.anabranch.tools.cluster.LocalCluster;
+import dev.anabranch.tools.cluster.Polling;
 import io.temporal.client.WorkflowOptions;
 import io.temporal.client.WorkflowStub;
 import java.io.IOException;

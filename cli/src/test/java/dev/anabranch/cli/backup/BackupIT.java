@@ -4,9 +4,9 @@ import static dev.anabranch.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.anabranch.testkit.client.SiteClient;
-import dev.anabranch.testkit.cluster.ClusterOptions;
-import dev.anabranch.testkit.cluster.LocalCluster;
+import dev.anabranch.tools.client.SiteClient;
+import dev.anabranch.tools.cluster.ClusterOptions;
+import dev.anabranch.tools.cluster.LocalCluster;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.client.WorkflowOptions;
 import io.temporal.client.WorkflowStub;

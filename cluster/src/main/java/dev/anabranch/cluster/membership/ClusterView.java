@@ -135,7 +135,7 @@ final class ClusterView implements Topology {
   }
 
   /** Returns the nodes that a new local leader of {@code group} announces itself to. */
-  Set<NodeId> getAudience(GroupId group) {
+  Set<NodeId> listRecipients(GroupId group) {
     Set<NodeId> audience = new TreeSet<>(getNodes(localSite));
     audience.addAll(reportedLiveNodes);
     audience.add(getLocalNode());

@@ -100,7 +100,7 @@ final class LeaderRouter implements GroupRouter, ReplicaListener {
             .setGroup(WireNames.encodeGroup(session.getGroupId()))
             .setEpoch(session.getEpoch())
             .build();
-    for (NodeId node : view.getAudience(session.getGroupId())) {
+    for (NodeId node : view.listRecipients(session.getGroupId())) {
       transport.send(node, MembershipMethods.ANNOUNCE_LEADER, announcement);
     }
   }

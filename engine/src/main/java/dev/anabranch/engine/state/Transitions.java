@@ -128,6 +128,9 @@ public final class Transitions {
 
   /** Returns {@code transition}, whose parent has been reclaimed, as the root that follows it. */
   public static Transition convertToRoot(Transition transition) {
-    return transition.toBuilder().setFloorId(transition.getParentId()).clearParentId().build();
+    return transition.toBuilder()
+        .setGcWatermarkId(transition.getParentId())
+        .clearParentId()
+        .build();
   }
 }

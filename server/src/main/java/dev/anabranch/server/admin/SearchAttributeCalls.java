@@ -2,9 +2,9 @@ package dev.anabranch.server.admin;
 
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.server.attribute.SearchAttributeTypes;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
-import dev.anabranch.server.visibility.SearchAttributeTypes;
 import io.temporal.api.operatorservice.v1.AddSearchAttributesRequest;
 import io.temporal.api.operatorservice.v1.AddSearchAttributesResponse;
 import io.temporal.api.operatorservice.v1.ListSearchAttributesRequest;

@@ -12,7 +12,7 @@ import dev.anabranch.server.job.Job;
 import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.partition.Partition;
-import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import java.util.Collections;

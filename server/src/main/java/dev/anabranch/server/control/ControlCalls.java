@@ -6,7 +6,7 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.WorkflowApi;
-import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.LeaderCall;
 import dev.anabranch.server.workflow.WorkflowMethod;

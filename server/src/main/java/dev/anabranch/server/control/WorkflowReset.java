@@ -13,7 +13,7 @@ import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.RunHistory;
-import dev.anabranch.server.partition.WorkflowUpdate;
+import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.workflow.LeaderCall;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
@@ -64,7 +64,7 @@ final class WorkflowReset {
             });
   }
 
-  private String decideReset(WorkflowUpdate update, RunHistory base, RunHistory last) {
+  private String decideReset(WorkflowTransaction update, RunHistory base, RunHistory last) {
     Decision decision = update.getDecision();
     RunState current = decision.getRun();
     boolean isCurrent = current.getRunId().equals(last.run().getRunId());

@@ -8,6 +8,7 @@ import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.server.config.NodeConfig.InitialNamespace;
 import dev.anabranch.server.namespace.DirectoryCache;
 import dev.anabranch.server.namespace.DirectoryClient;
+import dev.anabranch.server.namespace.NamespaceAuthority;
 import io.micrometer.core.instrument.TimeGauge;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -7,7 +7,7 @@ import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.matching.QueueKey;
-import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import dev.anabranch.server.workflow.WorkflowMethods;
 import io.temporal.api.workflowservice.v1.RecordActivityTaskHeartbeatByIdRequest;

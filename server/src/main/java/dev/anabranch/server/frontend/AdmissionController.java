@@ -4,7 +4,7 @@ import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.matching.QueueKey;
-import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.anabranch.server.matching.CacheEvictions;
 import dev.anabranch.server.matching.QueueKey;
-import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import dev.anabranch.server.workflow.WorkflowMethods;
 import io.temporal.api.common.v1.WorkflowExecution;

@@ -7,7 +7,7 @@ import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import dev.anabranch.server.workflow.WorkflowMethods;

@@ -6,10 +6,10 @@ import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.Transport;
-import dev.anabranch.server.failover.NamespaceAuthority;
+import dev.anabranch.server.leader.PartitionHost;
 import dev.anabranch.server.matching.Matcher;
+import dev.anabranch.server.namespace.NamespaceAuthority;
 import dev.anabranch.server.namespace.NamespaceDirectory;
-import dev.anabranch.server.partition.PartitionHost;
 import dev.anabranch.server.workflow.WorkflowEndpoint;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 

@@ -10,7 +10,7 @@ import dev.anabranch.server.matching.CacheEvictions;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.matching.StartedTasks;
-import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.QueryTokens;
 import dev.anabranch.server.workflow.WorkflowMethods;
 import io.temporal.api.command.v1.Command;

@@ -11,7 +11,7 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.server.visibility.SearchAttributeTypes;
+import dev.anabranch.server.attribute.SearchAttributeTypes;
 import io.temporal.api.common.v1.Memo;
 import io.temporal.api.common.v1.SearchAttributes;
 import io.temporal.api.common.v1.WorkflowType;

@@ -1,7 +1,7 @@
 package dev.anabranch.server.job;
 
 import dev.anabranch.server.partition.Partition;
-import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.store.WorkflowKey;
 import java.util.concurrent.CompletableFuture;
 
 /** The behaviour of one type of job. */

@@ -1,6 +1,6 @@
 package dev.anabranch.server.job;
 
-import dev.anabranch.server.visibility.SearchAttributeTypes;
+import dev.anabranch.server.attribute.SearchAttributeTypes;
 import org.jspecify.annotations.Nullable;
 
 /** The kinds of job, with the names that Temporal's tools know them by. */

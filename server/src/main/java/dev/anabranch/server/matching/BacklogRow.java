@@ -6,8 +6,8 @@ import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.engine.state.DispatchableTask;
 import dev.anabranch.protocol.matching.TaskHint;
-import dev.anabranch.server.partition.PartitionTable;
-import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.server.store.WorkflowKey;
 
 /**
  * One task in a partition's backlog index. A queue's keys sort in dispatch order. The value names

@@ -64,14 +64,14 @@ public final class CacheEvictions {
   String getStamp(Poller poller, TaskHint hint) {
     return poller.getCacheKey().isEmpty()
         ? ""
-        : ledger.getConfirmedStamp(CachedWorkflow.fromPoller(poller, hint));
+        : ledger.getConfirmedEpoch(CachedWorkflow.fromPoller(poller, hint));
   }
 
   void beginEviction(PollClaim claim, TaskHint hint, StartedTask template) {
     Poller poller = claim.getPoller();
     String token = getTokenPrefix(context.topology().getLocalNode()) + poller.getClaimId();
     EvictionTaskKind kind = ledger.selectKind(CachedWorkflow.fromPoller(poller, hint));
-    Eviction eviction = new Eviction(token, kind, claim, hint, template.getEvictionStamp());
+    Eviction eviction = new Eviction(token, kind, claim, hint, template.getEvictionEpoch());
     ledger.addEviction(eviction);
     StartedTask task =
         template.toBuilder().setResponse(kind.buildResponse(template.getResponse(), token)).build();

@@ -15,12 +15,12 @@ final class EvictionLedger {
   private final SequencedMap<String, Eviction> unconfirmedByToken = new LinkedHashMap<>();
 
   private final SequencedMap<CachedWorkflow, Eviction> lastUnconfirmed = new LinkedHashMap<>();
-  private final SequencedMap<CachedWorkflow, String> confirmedStamps = new LinkedHashMap<>();
+  private final SequencedMap<CachedWorkflow, String> confirmedEpochs = new LinkedHashMap<>();
   private final SequencedMap<String, EvictionTaskKind> confirmedKinds = new LinkedHashMap<>();
 
   /** Returns the stamp of the last confirmed eviction, or the empty string. */
-  synchronized String getConfirmedStamp(CachedWorkflow workflow) {
-    return confirmedStamps.getOrDefault(workflow, "");
+  synchronized String getConfirmedEpoch(CachedWorkflow workflow) {
+    return confirmedEpochs.getOrDefault(workflow, "");
   }
 
   /** Starts with the kind that the worker last confirmed, and alternates while it is silent. */
@@ -49,7 +49,7 @@ final class EvictionLedger {
     }
     unconfirmedByToken.remove(token);
     lastUnconfirmed.remove(eviction.getWorkflow());
-    putBounded(confirmedStamps, eviction.getWorkflow(), eviction.stamp());
+    putBounded(confirmedEpochs, eviction.getWorkflow(), eviction.stamp());
     putBounded(confirmedKinds, eviction.getWorkflow().cacheKey(), eviction.kind());
     return eviction;
   }

@@ -16,7 +16,7 @@ import dev.anabranch.protocol.matching.StartTaskRequest;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.matching.TaskKind;
-import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.store.WorkflowKey;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -61,7 +61,7 @@ final class LeaderClient {
 
   void startTask(PollClaim claim, TaskHint hint) {
     String stamp = evictions.getStamp(claim.getPoller(), hint);
-    Poller poller = claim.getPoller().toBuilder().setEvictionStamp(stamp).build();
+    Poller poller = claim.getPoller().toBuilder().setEvictionEpoch(stamp).build();
     var request =
         StartTaskRequest.newBuilder()
             .setPoller(poller)

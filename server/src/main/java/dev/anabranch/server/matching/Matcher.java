@@ -13,7 +13,7 @@ import dev.anabranch.protocol.matching.QueueId;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskBatch;
 import dev.anabranch.protocol.matching.TaskHint;
-import dev.anabranch.server.failover.NamespaceAuthority;
+import dev.anabranch.server.namespace.NamespaceAuthority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -7,8 +7,8 @@ import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskKind;
-import dev.anabranch.server.failover.Authority;
-import dev.anabranch.server.failover.NamespaceAuthority;
+import dev.anabranch.server.namespace.Authority;
+import dev.anabranch.server.namespace.NamespaceAuthority;
 
 /** The node's services that the per-queue objects share. */
 record MatchingContext(

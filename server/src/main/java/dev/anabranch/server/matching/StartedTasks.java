@@ -28,7 +28,7 @@ public final class StartedTasks {
   public static StartedTask forEviction(
       String claimId, String stamp, PollWorkflowTaskQueueResponse response) {
     return createTask(claimId, TaskKind.TASK_KIND_EVICTION, ByteString.EMPTY, response).toBuilder()
-        .setEvictionStamp(stamp)
+        .setEvictionEpoch(stamp)
         .build();
   }
 

@@ -18,7 +18,7 @@ import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.MessageReply.Outcome;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import dev.anabranch.server.partition.Partition;
-import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.store.WorkflowKey;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -12,7 +12,7 @@ import dev.anabranch.protocol.outbox.AwaitReplicationResponse;
 import dev.anabranch.protocol.outbox.DeliverMessageRequest;
 import dev.anabranch.protocol.outbox.DeliverMessageResponse;
 import dev.anabranch.protocol.transition.WorkflowMessage;
-import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

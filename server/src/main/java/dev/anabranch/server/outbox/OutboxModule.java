@@ -5,7 +5,7 @@ import dev.anabranch.cluster.membership.LeaderEndpoint;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.protocol.outbox.AwaitReplicationResponse;
-import dev.anabranch.server.partition.PartitionHost;
+import dev.anabranch.server.leader.PartitionHost;
 
 /** Attaches the outbox to every partition that a node leads. */
 public final class OutboxModule {

@@ -1,6 +1,7 @@
 package dev.anabranch.server.partition;
 
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.server.store.Failures;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -4,5 +4,5 @@ package dev.anabranch.server.partition;
 @FunctionalInterface
 public interface DecisionHook {
   /** Can add records to the decision. It must not throw. */
-  void extendDecision(WorkflowUpdate update);
+  void extendDecision(WorkflowTransaction update);
 }

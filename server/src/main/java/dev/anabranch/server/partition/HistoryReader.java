@@ -10,6 +10,8 @@ import dev.anabranch.protocol.partition.RunFate;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.store.Failures;
+import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.enums.v1.HistoryEventFilterType;
 import io.temporal.api.history.v1.History;
 import io.temporal.api.history.v1.HistoryEvent;

@@ -6,6 +6,8 @@ import dev.anabranch.engine.history.Branch;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.EncodedTransition.EncodedEvent;
+import dev.anabranch.server.store.Failures;
+import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.history.v1.History;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.ArrayList;

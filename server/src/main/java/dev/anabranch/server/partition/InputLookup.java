@@ -6,6 +6,7 @@ import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.store.WorkflowRows;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;

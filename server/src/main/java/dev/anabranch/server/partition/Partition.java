@@ -3,6 +3,7 @@ package dev.anabranch.server.partition;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.replication.WriteGate;
+import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,13 +32,13 @@ public interface Partition {
    * and a second check of the lease (R1). If {@code handler} throws, nothing is stored. It runs at
    * most once, and can run before this method returns.
    *
-   * @param inputIds the IDs that {@code handler} passes to {@link WorkflowUpdate#hasInput}
+   * @param inputIds the IDs that {@code handler} passes to {@link WorkflowTransaction#hasInput}
    */
   <R> CompletableFuture<R> updateWorkflow(
-      WorkflowKey key, List<String> inputIds, Function<WorkflowUpdate, R> handler);
+      WorkflowKey key, List<String> inputIds, Function<WorkflowTransaction, R> handler);
 
   default <R> CompletableFuture<R> updateWorkflow(
-      WorkflowKey key, Function<WorkflowUpdate, R> handler) {
+      WorkflowKey key, Function<WorkflowTransaction, R> handler) {
     return updateWorkflow(key, List.of(), handler);
   }
 

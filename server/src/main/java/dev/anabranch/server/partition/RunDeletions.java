@@ -7,6 +7,7 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.RunFate;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.store.WorkflowKey;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -56,7 +57,7 @@ final class RunDeletions {
 
   /** Returns false if the workflow has changed so that {@code record} must be read again. */
   private static boolean decideDeletion(
-      WorkflowUpdate update,
+      WorkflowTransaction update,
       WorkflowSnapshot snapshot,
       RunRecord record,
       Predicate<RunState> condition) {

@@ -9,7 +9,7 @@ import java.util.List;
 public record RunHistory(RunState run, List<HistoryEvent> events, TransitionId tipId) {
 
   /** Returns whether these are still all events of the current run in {@code update}. */
-  public boolean isCurrent(WorkflowUpdate update) {
+  public boolean isCurrent(WorkflowTransaction update) {
     RunState currentRun = update.getDecision().getRun();
     return update.isOnWinningBranch(tipId)
         && run.getRunId().equals(currentRun.getRunId())

@@ -6,6 +6,8 @@ import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.engine.state.Deadlines;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.server.store.WorkflowKey;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -16,7 +18,7 @@ import java.util.function.Consumer;
  * <p>The row is a hint. A transition moves it only if the deadline becomes earlier, so that most
  * steps write no timer row; {@link TimerService} moves it forward when it falls due.
  */
-final class TimerIndex {
+public final class TimerIndex {
   private static final long NO_ROW = 0;
 
   private final LeaderSession session;
@@ -34,7 +36,7 @@ final class TimerIndex {
   }
 
   /** Returns the watermark of each namespace that has ever had a timer row. */
-  static Map<String, Long> readWatermarks(KeyValueReader reader) {
+  public static Map<String, Long> readWatermarks(KeyValueReader reader) {
     Map<String, Long> watermarks = new LinkedHashMap<>();
     KeyBuilder prefix = PartitionTable.TIMER_WATERMARK.startKey();
     reader.scan(

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.server.store.PartitionTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;

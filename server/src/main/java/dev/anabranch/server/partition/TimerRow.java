@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.server.store.PartitionTable;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 

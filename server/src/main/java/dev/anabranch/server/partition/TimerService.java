@@ -6,6 +6,8 @@ import dev.anabranch.engine.state.DeadlineHandler;
 import dev.anabranch.engine.state.Deadlines;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.server.replication.WriteGate;
+import dev.anabranch.server.store.Failures;
+import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

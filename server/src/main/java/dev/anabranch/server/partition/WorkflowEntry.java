@@ -5,6 +5,8 @@ import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.CompletedStep;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;

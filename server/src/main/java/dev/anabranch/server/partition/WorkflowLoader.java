@@ -8,6 +8,7 @@ import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.replication.SerializedTransition;
+import dev.anabranch.server.store.WorkflowRows;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -5,6 +5,7 @@ import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.server.store.WorkflowKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

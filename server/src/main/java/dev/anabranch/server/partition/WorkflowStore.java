@@ -4,6 +4,9 @@ import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.replication.WriteGate;
+import dev.anabranch.server.store.Failures;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +27,12 @@ public final class WorkflowStore implements Partition {
   private final WorkflowWaiters waiters;
   private final WorkflowWriter writer;
   private final OperationQueues queues;
-  private final UpdatePipeline pipeline;
+  private final TransitionPipeline pipeline;
   private final TimerService timerService;
   private final HistoryReader historyReader;
   private final RunDeletions deletions = new RunDeletions(this);
 
-  WorkflowStore(
+  public WorkflowStore(
       LeaderSession session,
       PartitionContext context,
       WriteGate gate,
@@ -43,17 +46,17 @@ public final class WorkflowStore implements Partition {
     TimerIndex timerIndex = new TimerIndex(session, context, timerWatermarks);
     writer = new WorkflowWriter(session, context, cache, waiters, timerIndex);
     queues = new OperationQueues(session, context, cache, writer);
-    pipeline = new UpdatePipeline(session, context, gate, queues, writer);
+    pipeline = new TransitionPipeline(session, context, gate, queues, writer);
     timerService = new TimerService(this, timerIndex);
     historyReader = new HistoryReader(this);
   }
 
-  void start() {
+  public void start() {
     context.addSessions(1);
     timerService.start();
   }
 
-  void close() {
+  public void close() {
     context.addSessions(-1);
     queues.close();
     waiters.close();
@@ -96,7 +99,7 @@ public final class WorkflowStore implements Partition {
     return queues;
   }
 
-  public UpdatePipeline getPipeline() {
+  public TransitionPipeline getPipeline() {
     return pipeline;
   }
 
@@ -107,7 +110,7 @@ public final class WorkflowStore implements Partition {
 
   @Override
   public <R> CompletableFuture<R> updateWorkflow(
-      WorkflowKey key, List<String> inputIds, Function<WorkflowUpdate, R> handler) {
+      WorkflowKey key, List<String> inputIds, Function<WorkflowTransaction, R> handler) {
     return pipeline.updateWorkflow(key, inputIds, handler);
   }
 

@@ -4,6 +4,8 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.ScheduledTask;
+import dev.anabranch.server.store.Failures;
+import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.enums.v1.ResourceExhaustedCause;
 import java.time.Duration;
 import java.util.List;

@@ -17,6 +17,8 @@ import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.StateChange.Cause;
 import dev.anabranch.server.partition.StateChange.RunChange;
 import dev.anabranch.server.replication.SerializedTransition;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -188,8 +190,8 @@ public final class WorkflowWriter {
     Transition transition = serialized.message();
     session.put(
         WorkflowRows.getTransitionKey(entry.getKey(), transition.getId()), serialized.bytes());
-    if (TransitionIds.isAfter(transition.getFloorId(), entry.getHead().getFloorId())) {
-      entry.getHead().setFloorId(transition.getFloorId());
+    if (TransitionIds.isAfter(transition.getGcWatermarkId(), entry.getHead().getGcWatermarkId())) {
+      entry.getHead().setGcWatermarkId(transition.getGcWatermarkId());
     }
     if (!entry.isPinned()) {
       entry.getStagedInputs().removeCommittedRows();

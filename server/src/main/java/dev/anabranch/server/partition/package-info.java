@@ -1,6 +1,6 @@
 /**
  * The leader of one partition: workflow storage, the workflow cache, the update pipeline, timers
- * and history reads. {@link dev.anabranch.server.partition.PartitionLeader} is the entry point.
+ * and history reads. {@link dev.anabranch.server.leader.PartitionLeader} is the entry point.
  */
 @NullMarked
 package dev.anabranch.server.partition;

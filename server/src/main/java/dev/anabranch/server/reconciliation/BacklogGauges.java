@@ -3,11 +3,11 @@ package dev.anabranch.server.reconciliation;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
-import dev.anabranch.protocol.reconciliation.ReconciliationMark;
-import dev.anabranch.server.partition.Failures;
+import dev.anabranch.protocol.reconciliation.DirtyFlag;
 import dev.anabranch.server.partition.PartitionMetrics;
-import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.store.Failures;
+import dev.anabranch.server.store.PartitionTable;
 import java.time.Duration;
 import java.util.function.Predicate;
 
@@ -66,7 +66,7 @@ final class BacklogGauges {
         countRows(
             reader,
             PartitionTable.RECONCILIATION,
-            value -> StoredRows.parseRow(ReconciliationMark.parser(), value).getRebuilding()),
+            value -> StoredRows.parseRow(DirtyFlag.parser(), value).getRebuilding()),
         countRows(reader, PartitionTable.PENDING_INPUT, _ -> true));
   }
 

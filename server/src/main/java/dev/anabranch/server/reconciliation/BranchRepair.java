@@ -13,11 +13,11 @@ import dev.anabranch.protocol.replication.BranchPage;
 import dev.anabranch.protocol.replication.BranchRequest;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
-import dev.anabranch.server.partition.Failures;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.replication.PeerBranches;
 import dev.anabranch.server.replication.SerializedTransition;
+import dev.anabranch.server.store.Failures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -102,7 +102,7 @@ final class BranchRepair {
     CompletableFuture<Boolean> result =
         entry
             .awaitCommit()
-            .thenCompose(_ -> copyBranch(request -> BranchExport.readPage(store, request)));
+            .thenCompose(_ -> copyBranch(request -> BranchPageReader.readPage(store, request)));
     for (String site : sites) {
       result =
           result.thenCompose(
@@ -179,7 +179,7 @@ final class BranchRepair {
     Transition first = firstPage.getTransitions(0);
     boolean isBoundary = !firstPage.getBoundaryState().isEmpty();
     // The source can have reclaimed a tombstone that this tree still starts with.
-    if (isBoundary || entry.getTree().startsBy(first.getFloorId())) {
+    if (isBoundary || entry.getTree().startsBy(first.getGcWatermarkId())) {
       head.setPurgeBoundaryId(first.getId());
       WorkflowState state =
           isBoundary

@@ -16,11 +16,12 @@ import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatusRequest;
 import dev.anabranch.protocol.reconciliation.RetryStepsRequest;
 import dev.anabranch.protocol.reconciliation.RetryStepsResponse;
-import dev.anabranch.server.partition.WorkflowKey;
-import dev.anabranch.server.partition.WorkflowRows;
+import dev.anabranch.server.partition.LateSignals;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.replication.PeerBranches;
 import dev.anabranch.server.replication.TransitionSink;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 

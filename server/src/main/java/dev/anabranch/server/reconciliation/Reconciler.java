@@ -4,16 +4,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.protocol.reconciliation.ReconciliationMark;
+import dev.anabranch.protocol.reconciliation.DirtyFlag;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.Continuations;
-import dev.anabranch.server.partition.Failures;
 import dev.anabranch.server.partition.InputLookup;
-import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.server.partition.WorkflowEntry;
-import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.replication.PeerBranches;
+import dev.anabranch.server.store.Failures;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -38,7 +38,7 @@ final class Reconciler {
   private final WorkflowStore store;
   private final PeerBranches peers;
   private final LeaderSession session;
-  private final MarkedWorkflows markedWorkflows;
+  private final DirtyWorkflows dirtyWorkflows;
   private final PendingInputs pendingInputs;
   private final BacklogGauges gauges;
   private final Map<WorkflowKey, RunningRebuild> rebuilds = new HashMap<>();
@@ -51,14 +51,14 @@ final class Reconciler {
     this.session = store.getSession();
     this.pendingInputs = new PendingInputs(session);
     this.gauges = new BacklogGauges(store);
-    this.markedWorkflows =
-        new MarkedWorkflows(store, PartitionTable.RECONCILIATION, this::reconcileWorkflow);
+    this.dirtyWorkflows =
+        new DirtyWorkflows(store, PartitionTable.RECONCILIATION, this::reconcileWorkflow);
   }
 
   void start() {
     store.getQueues().setRebuildRequestHandler(this::expediteRebuild);
-    store.getWriteGate().addWritableListener(_ -> markedWorkflows.scanMarks());
-    markedWorkflows.scanMarks();
+    store.getWriteGate().addWritableListener(_ -> dirtyWorkflows.scanMarks());
+    dirtyWorkflows.scanMarks();
   }
 
   void close() {
@@ -72,12 +72,12 @@ final class Reconciler {
   /** Blocks the workflow until its state is the fold of the winning branch again. */
   void requireRebuild(WorkflowEntry entry) {
     entry.getHead().setRebuilding(true);
-    markWorkflow(entry);
+    setDirtyFlag(entry);
   }
 
-  void markWorkflow(WorkflowEntry entry) {
+  void setDirtyFlag(WorkflowEntry entry) {
     writeMark(entry);
-    markedWorkflows.enqueueWorkflow(entry.getKey());
+    dirtyWorkflows.enqueueWorkflow(entry.getKey());
   }
 
   void quarantineWorkflow(WorkflowEntry entry, String reason) {
@@ -99,17 +99,17 @@ final class Reconciler {
 
   /** Lets passes keep up with a backlog's stream, so that they find its rows in the caches. */
   CompletableFuture<Void> awaitShortQueue() {
-    return markedWorkflows.awaitShortQueue();
+    return dirtyWorkflows.awaitShortQueue();
   }
 
   /** Runs another pass over a marked workflow. */
   void recheckWorkflow(WorkflowKey key) {
-    markedWorkflows.enqueueWorkflow(key);
+    dirtyWorkflows.enqueueWorkflow(key);
   }
 
   private void expediteRebuild(WorkflowEntry entry) {
     if (!entry.getHead().getReconciling()) {
-      markWorkflow(entry);
+      setDirtyFlag(entry);
     }
     startRebuild(entry).rebuild().expediteRebuild();
   }
@@ -195,15 +195,15 @@ final class Reconciler {
       // Every decision salvages what it can.
       salvage = store.getPipeline().decide(entry, inputs, _ -> true).thenAccept(_ -> {});
     }
-    if (isDrained && !markedWorkflows.isMarkedAgain(entry.getKey())) {
+    if (isDrained && !dirtyWorkflows.isMarkedAgain(entry.getKey())) {
       deleteMark(entry);
     }
     return salvage;
   }
 
   private void writeMark(WorkflowEntry entry) {
-    ReconciliationMark mark =
-        ReconciliationMark.newBuilder()
+    DirtyFlag mark =
+        DirtyFlag.newBuilder()
             .setRebuilding(entry.isRebuilding())
             .setQuarantineReason(entry.getHead().getQuarantineReason())
             .build();

@@ -23,7 +23,7 @@ import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatusRequest;
 import dev.anabranch.protocol.reconciliation.RetryStepsRequest;
 import dev.anabranch.protocol.reconciliation.RetryStepsResponse;
-import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

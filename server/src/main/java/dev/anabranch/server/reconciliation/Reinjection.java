@@ -12,9 +12,9 @@ import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.partition.PartitionMetrics;
 import dev.anabranch.server.partition.RunHistory;
 import dev.anabranch.server.partition.WorkflowEntry;
-import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowStore;
-import dev.anabranch.server.partition.WorkflowUpdate;
+import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -138,7 +138,7 @@ final class Reinjection {
       // A tree is reclaimed only when its winner has all its inputs.
       if (lookup.findOccurrence(getInputId(input)) == null
           && TransitionIds.isAfter(
-              input.getReceipt().getOriginId(), entry.getHead().getFloorId())) {
+              input.getReceipt().getOriginId(), entry.getHead().getGcWatermarkId())) {
         absentInputs.add(input);
       } else {
         pendingInputs.deleteRow(key, input);
@@ -156,7 +156,7 @@ final class Reinjection {
   }
 
   /** Returns whether it stopped at an input that needs the current run's events. */
-  private boolean reinjectInputs(WorkflowUpdate update, List<WorkflowInput> inputs) {
+  private boolean reinjectInputs(WorkflowTransaction update, List<WorkflowInput> inputs) {
     Decision decision = update.getDecision();
     Set<String> reinjectedIds = new HashSet<>();
     for (WorkflowInput input : inputs) {

@@ -25,13 +25,13 @@ import dev.anabranch.server.partition.PartitionMetrics;
 import dev.anabranch.server.partition.RunRecords;
 import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.partition.WorkflowEntry;
-import dev.anabranch.server.partition.WorkflowKey;
-import dev.anabranch.server.partition.WorkflowRows;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.WorkflowWriter;
 import dev.anabranch.server.replication.SerializedTransition;
 import dev.anabranch.server.replication.TransitionSink;
 import dev.anabranch.server.retention.UnlistedWorkflows;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,7 +59,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
   private final PendingInputs pendingInputs;
   private final RollbackLog rollbackLog;
   private final PreparedReads preparedReads;
-  private final FloorFilter floorFilter;
+  private final GarbageCollectionFilter garbageCollectionFilter;
   private final Lookahead lookahead = new Lookahead(this::startReads);
   private int unpacedCost;
 
@@ -71,7 +71,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
     this.pendingInputs = reconciler.getPendingInputs();
     this.rollbackLog = rollbackLog;
     this.preparedReads = new PreparedReads(store);
-    this.floorFilter = new FloorFilter(store);
+    this.garbageCollectionFilter = new GarbageCollectionFilter(store);
   }
 
   @Override
@@ -96,7 +96,8 @@ final class ReplicatedTransitionStore implements TransitionSink {
       return new StoreResult.Deferred(
           store.getCache().useEntry(key, _ -> CompletableFuture.completedFuture(null)));
     }
-    StoreResult result = floorFilter.filterTransition(entry, serialized, this::storeInTree);
+    StoreResult result =
+        garbageCollectionFilter.filterTransition(entry, serialized, this::storeInTree);
     if (result instanceof StoreResult.Stored) {
       metrics.replicatedTransitions().increment();
       long ageMillis = store.getContext().getWallClockMillis() - transition.getTimestampMillis();
@@ -108,8 +109,9 @@ final class ReplicatedTransitionStore implements TransitionSink {
   }
 
   @Override
-  public CompletableFuture<ExportPage> exportPage(String namespaceId, ByteString cursor) {
-    return NamespaceExport.readPage(store, namespaceId, cursor);
+  public CompletableFuture<NamespaceSnapshotPage> readSnapshotPage(
+      String namespaceId, ByteString cursor) {
+    return NamespaceSnapshotReader.readPage(store, namespaceId, cursor);
   }
 
   @Override
@@ -120,12 +122,12 @@ final class ReplicatedTransitionStore implements TransitionSink {
   @Override
   public CompletableFuture<Void> removeUnlistedWorkflows(
       String namespaceId, WorkflowListing listing) {
-    return UnlistedWorkflows.cutTrees(store, namespaceId, listing);
+    return UnlistedWorkflows.truncateTrees(store, namespaceId, listing);
   }
 
   @Override
-  public CompletableFuture<BranchPage> exportBranch(BranchRequest request) {
-    return BranchExport.readPage(store, request);
+  public CompletableFuture<BranchPage> readBranchPage(BranchRequest request) {
+    return BranchPageReader.readPage(store, request);
   }
 
   private StoreResult storeInTree(WorkflowEntry entry, SerializedTransition serialized) {
@@ -198,8 +200,9 @@ final class ReplicatedTransitionStore implements TransitionSink {
 
   private StoreResult replaceWinner(WorkflowEntry entry, SerializedTransition serialized) {
     Transition transition = serialized.message();
-    CompletableFuture<LostWork> read =
-        readLostWork(entry, transition, entry.getTree().getBranch(transition.getParentId()));
+    CompletableFuture<RolledBackRecords> read =
+        readRolledBackRecords(
+            entry, transition, entry.getTree().getBranch(transition.getParentId()));
     if (read.state() != CompletableFuture.State.SUCCESS) {
       return new StoreResult.Deferred(read);
     }
@@ -210,9 +213,9 @@ final class ReplicatedTransitionStore implements TransitionSink {
     return STORED;
   }
 
-  private void switchBranch(WorkflowEntry entry, TransitionId oldTipId, LostWork work) {
+  private void switchBranch(WorkflowEntry entry, TransitionId oldTipId, RolledBackRecords work) {
     if (work.getSummary().getTransitionCount() > 0) {
-      storeLostWork(entry, work);
+      storeRolledBackRecords(entry, work);
       rollbackLog.recordSwitch(entry, oldTipId, work);
       metrics.branchSwitches().increment();
     }
@@ -234,10 +237,11 @@ final class ReplicatedTransitionStore implements TransitionSink {
 
     if (entry.getTree().contains(id) && !canAdvanceBoundary(entry, id)) {
       mergeTree(entry, tree, purged);
-      reconciler.markWorkflow(entry);
+      reconciler.setDirtyFlag(entry);
       return STORED;
     }
-    CompletableFuture<LostWork> read = readLostWork(entry, transition, tree.getWinningBranch());
+    CompletableFuture<RolledBackRecords> read =
+        readRolledBackRecords(entry, transition, tree.getWinningBranch());
     if (read.state() != CompletableFuture.State.SUCCESS) {
       return new StoreResult.Deferred(read);
     }
@@ -278,13 +282,13 @@ final class ReplicatedTransitionStore implements TransitionSink {
 
   private StoreResult extendLoser(WorkflowEntry entry, SerializedTransition serialized) {
     Transition transition = serialized.message();
-    LostWork work = new LostWork();
+    RolledBackRecords work = new RolledBackRecords();
     work.addTransition(transition);
     writer.storeTransition(entry, serialized);
-    storeLostWork(entry, work);
+    storeRolledBackRecords(entry, work);
     rollbackLog.recordStrandedTransition(entry, transition);
     if (!work.getInputs().isEmpty() || !work.getSteps().isEmpty()) {
-      reconciler.markWorkflow(entry);
+      reconciler.setDirtyFlag(entry);
     }
     if (TransitionIds.ORDER.compare(transition.getId(), entry.getHead().getPurgeBoundaryId()) < 0) {
       writer.requestPurge(entry.getKey(), entry.getTree().getWinningTipId());
@@ -308,7 +312,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
     return STORED;
   }
 
-  private void storeLostWork(WorkflowEntry entry, LostWork work) {
+  private void storeRolledBackRecords(WorkflowEntry entry, RolledBackRecords work) {
     writer.writeRunRecords(entry, work.getRuns());
     work.getSteps().forEach(step -> writer.addSalvageableStep(entry, step));
     work.getInputs().forEach(input -> pendingInputs.writeRow(entry, input));
@@ -327,20 +331,24 @@ final class ReplicatedTransitionStore implements TransitionSink {
           && transition.getId().getFailoverVersion()
               != transition.getParentId().getFailoverVersion()) {
         // A failure repeats when the transition is stored, and is reported then.
-        store.getCache().useEntry(keys.get(index), entry -> prefetchLostWork(entry, transition));
+        store
+            .getCache()
+            .useEntry(keys.get(index), entry -> prefetchRolledBackRecords(entry, transition));
       }
     }
   }
 
-  private CompletableFuture<LostWork> prefetchLostWork(WorkflowEntry entry, Transition transition) {
+  private CompletableFuture<RolledBackRecords> prefetchRolledBackRecords(
+      WorkflowEntry entry, Transition transition) {
     Placement placement =
         entry.getTree().getPlacement(transition.getId(), transition.getParentId());
     return placement == Placement.REPLACES_WINNER
-        ? readLostWork(entry, transition, entry.getTree().getBranch(transition.getParentId()))
-        : CompletableFuture.completedFuture(new LostWork());
+        ? readRolledBackRecords(
+            entry, transition, entry.getTree().getBranch(transition.getParentId()))
+        : CompletableFuture.completedFuture(new RolledBackRecords());
   }
 
-  private CompletableFuture<LostWork> readLostWork(
+  private CompletableFuture<RolledBackRecords> readRolledBackRecords(
       WorkflowEntry entry, Transition transition, Branch newBranch) {
     Branch oldBranch = entry.getTree().getWinningBranch();
     TransitionId forkId = oldBranch.findForkPoint(newBranch);
@@ -348,7 +356,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
         entry,
         transition,
         rows -> {
-          LostWork work = new LostWork();
+          RolledBackRecords work = new RolledBackRecords();
           rows.scanTransitions(oldBranch.getRangesAfter(forkId), work::addTransition);
           return work;
         });

@@ -15,10 +15,10 @@ import dev.anabranch.protocol.reconciliation.RolledBackStep;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
-import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.server.partition.WorkflowEntry;
-import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.server.store.WorkflowKey;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -33,7 +33,7 @@ final class RollbackLog {
   private long lastSequence;
 
   private static final class OpenTail {
-    final LostWork work = new LostWork();
+    final RolledBackRecords work = new RolledBackRecords();
     HistoryTree tree = HistoryTree.EMPTY;
     TransitionId tipId = TransitionIds.NONE;
   }
@@ -54,7 +54,7 @@ final class RollbackLog {
   }
 
   /** Records that the entry's tree has just abandoned the branch that ends at {@code oldTipId}. */
-  void recordSwitch(WorkflowEntry entry, TransitionId oldTipId, LostWork work) {
+  void recordSwitch(WorkflowEntry entry, TransitionId oldTipId, RolledBackRecords work) {
     closeTail(entry.getKey());
     writeRecord(
         entry.getKey(), RollbackKind.ROLLBACK_KIND_BRANCH_SWITCH, entry.getTree(), oldTipId, work);
@@ -82,7 +82,11 @@ final class RollbackLog {
   }
 
   private void writeRecord(
-      WorkflowKey key, RollbackKind kind, HistoryTree tree, TransitionId tipId, LostWork work) {
+      WorkflowKey key,
+      RollbackKind kind,
+      HistoryTree tree,
+      TransitionId tipId,
+      RolledBackRecords work) {
     Branch winner = tree.getWinningBranch();
     ChainSummary summary = work.getSummary();
     RollbackRecord.Builder record =

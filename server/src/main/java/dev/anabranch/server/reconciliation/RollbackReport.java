@@ -16,9 +16,9 @@ import dev.anabranch.protocol.reconciliation.RolledBackStep;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.server.partition.InputLookup;
-import dev.anabranch.server.partition.PartitionTable;
-import dev.anabranch.server.partition.WorkflowKey;
-import dev.anabranch.server.partition.WorkflowRows;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
 import java.util.HashMap;
 import java.util.Map;
 

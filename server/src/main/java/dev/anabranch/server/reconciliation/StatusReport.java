@@ -2,13 +2,15 @@ package dev.anabranch.server.reconciliation;
 
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.protocol.reconciliation.DirtyFlag;
 import dev.anabranch.protocol.reconciliation.QuarantinedWorkflow;
-import dev.anabranch.protocol.reconciliation.ReconciliationMark;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
 import dev.anabranch.protocol.transition.WorkflowInput;
-import dev.anabranch.server.partition.PartitionTable;
-import dev.anabranch.server.partition.WorkflowKey;
-import dev.anabranch.server.partition.WorkflowRows;
+import dev.anabranch.server.partition.LateSignals;
+import dev.anabranch.server.partition.NamespaceScan;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
 
 /** Counts the unfinished reconciliation of one namespace. Blocking. */
 final class StatusReport {
@@ -20,8 +22,7 @@ final class StatusReport {
     ReconciliationStatus.Builder status = ReconciliationStatus.newBuilder();
     new NamespaceScan(reader, PartitionTable.RECONCILIATION, namespaceId)
         .scanAll(
-            (key, value) ->
-                addMark(status, key, StoredRows.parseRow(ReconciliationMark.parser(), value)));
+            (key, value) -> addMark(status, key, StoredRows.parseRow(DirtyFlag.parser(), value)));
     new NamespaceScan(reader, PartitionTable.PENDING_INPUT, namespaceId)
         .scanAll((_, _) -> status.setPendingInputCount(status.getPendingInputCount() + 1));
     new NamespaceScan(reader, PartitionTable.LATE_SIGNAL, namespaceId)
@@ -36,7 +37,7 @@ final class StatusReport {
   }
 
   private static void addMark(
-      ReconciliationStatus.Builder status, WorkflowKey key, ReconciliationMark mark) {
+      ReconciliationStatus.Builder status, WorkflowKey key, DirtyFlag mark) {
     status.setReconcilingCount(status.getReconcilingCount() + 1);
     if (mark.getQuarantineReason().isEmpty()) {
       status.setRebuildingCount(status.getRebuildingCount() + (mark.getRebuilding() ? 1 : 0));

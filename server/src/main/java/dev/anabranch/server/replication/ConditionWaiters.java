@@ -2,7 +2,7 @@ package dev.anabranch.server.replication;
 
 import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.server.partition.Failures;
+import dev.anabranch.server.store.Failures;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;

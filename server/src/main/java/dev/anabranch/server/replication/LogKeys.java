@@ -2,7 +2,7 @@ package dev.anabranch.server.replication;
 
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyParser;
-import dev.anabranch.server.partition.PartitionTable;
+import dev.anabranch.server.store.PartitionTable;
 
 /** The keys of the rows that replication stores in a partition. */
 final class LogKeys {

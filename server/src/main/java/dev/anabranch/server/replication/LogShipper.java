@@ -165,7 +165,7 @@ final class LogShipper {
         return;
       }
       if (firstSequence <= log.getDescriptor().getTrimmedThrough().getSequence()) {
-        peer.startSeeding(log.getNamespaceId());
+        peer.startSnapshotTransfer(log.getNamespaceId());
         return;
       }
       isPaused = true;

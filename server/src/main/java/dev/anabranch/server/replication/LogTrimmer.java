@@ -50,7 +50,7 @@ final class LogTrimmer {
             > session.context().logLimitBytes()
         && positionAtLastTrim != null
         && positionAtLastTrim.getSequence() > trimmed.getSequence()
-        && !isSeeding(log)) {
+        && !isTransferringSnapshot(log)) {
       // The last interval's entries stay, for the sites that are keeping up.
       log.trimEntries(positionAtLastTrim);
       log.setOverflowedSites(listSitesBehind(log));
@@ -69,8 +69,8 @@ final class LogTrimmer {
   }
 
   /** A site that is receiving a copy needs the entries since the start of that copy. */
-  private boolean isSeeding(OriginLog log) {
+  private boolean isTransferringSnapshot(OriginLog log) {
     return peers.listPeers(log.getNamespaceId()).stream()
-        .anyMatch(peer -> peer.isSeeding(log.getNamespaceId()));
+        .anyMatch(peer -> peer.isTransferringSnapshot(log.getNamespaceId()));
   }
 }

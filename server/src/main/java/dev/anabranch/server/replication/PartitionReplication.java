@@ -40,7 +40,7 @@ public final class PartitionReplication implements PeerBranches {
   private final Map<OriginLog, LogReceiver> logReceivers = new LinkedHashMap<>();
   private final List<Subscription> subscriptions = new ArrayList<>();
   private @Nullable TransitionSink sink;
-  private @Nullable SeedReceiver seedReceiver;
+  private @Nullable SnapshotTransferReceiver snapshotTransferReceiver;
 
   private PartitionReplication(ReplicationSession session, StoredState stored) {
     this.session = session;
@@ -82,10 +82,10 @@ public final class PartitionReplication implements PeerBranches {
     endpoint.register(
         ReplicationMethods.SEED,
         (leader, request) ->
-            requireNonNull(accessor.apply(leader).seedReceiver).receivePage(request));
+            requireNonNull(accessor.apply(leader).snapshotTransferReceiver).receivePage(request));
     endpoint.register(
         ReplicationMethods.FETCH_BRANCH,
-        (leader, request) -> requireNonNull(accessor.apply(leader).sink).exportBranch(request));
+        (leader, request) -> requireNonNull(accessor.apply(leader).sink).readBranchPage(request));
     endpoint.register(
         ReplicationControl.FENCE,
         (leader, request) -> accessor.apply(leader).fenceAndDrain(request));
@@ -101,7 +101,8 @@ public final class PartitionReplication implements PeerBranches {
   /** Starts shipping, receiving into {@code transitionSink}, and activating namespaces. */
   public void start(TransitionSink transitionSink) {
     sink = transitionSink;
-    seedReceiver = new SeedReceiver(session, logs, transitionSink, this::resumeReceiver);
+    snapshotTransferReceiver =
+        new SnapshotTransferReceiver(session, logs, transitionSink, this::resumeReceiver);
     peers.start(transitionSink);
     new LogTrimmer(session, logs, peers).start();
 
@@ -123,8 +124,8 @@ public final class PartitionReplication implements PeerBranches {
   }
 
   /** Returns whether a fork before the committed transition {@code id} can still arrive. */
-  public Settlement getSettlement(String namespaceId, TransitionId id) {
-    return peers.getSettlement(namespaceId, id);
+  public AcknowledgementState getAcknowledgementState(String namespaceId, TransitionId id) {
+    return peers.getAcknowledgementState(namespaceId, id);
   }
 
   @Override
@@ -143,8 +144,8 @@ public final class PartitionReplication implements PeerBranches {
     gate.close();
     peers.close();
     logReceivers.values().forEach(LogReceiver::close);
-    if (seedReceiver != null) {
-      seedReceiver.close();
+    if (snapshotTransferReceiver != null) {
+      snapshotTransferReceiver.close();
     }
   }
 

@@ -10,7 +10,7 @@ import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.LogEntry;
-import dev.anabranch.server.failover.Authority;
+import dev.anabranch.server.namespace.Authority;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ final class PartitionWriteGate implements WriteGate {
   private final OriginLogs logs;
   private final PeerSites peers;
   private final FenceTable fences;
-  private final ReclamationFloors floors;
+  private final GarbageCollectionWatermarks floors;
   private final Activator activator;
   private final ConditionWaiters waiters;
   private final List<Consumer<String>> writableListeners = new ArrayList<>();
@@ -45,7 +45,7 @@ final class PartitionWriteGate implements WriteGate {
     this.logs = logs;
     this.peers = peers;
     this.fences = fences;
-    this.floors = new ReclamationFloors(logs);
+    this.floors = new GarbageCollectionWatermarks(logs);
     this.activator = new Activator(session, logs, peers);
     this.waiters = new ConditionWaiters(session);
   }
@@ -96,7 +96,7 @@ final class PartitionWriteGate implements WriteGate {
   }
 
   @Override
-  public ReclamationFloors getFloors() {
+  public GarbageCollectionWatermarks getGcWatermarks() {
     return floors;
   }
 

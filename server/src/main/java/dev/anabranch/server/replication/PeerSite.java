@@ -7,7 +7,7 @@ import dev.anabranch.protocol.replication.LogSegment;
 import dev.anabranch.protocol.replication.NamespaceWatermarks;
 import dev.anabranch.protocol.replication.SiteWatermarks;
 import dev.anabranch.protocol.replication.Watermark;
-import dev.anabranch.server.failover.Authority;
+import dev.anabranch.server.namespace.Authority;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,7 +42,7 @@ final class PeerSite {
   private final ReplicationMetrics.Peer metrics;
   private final CoveredWatermarks coveredWatermarks;
   private final Map<OriginLog, LogShipper> shippers = new LinkedHashMap<>();
-  private final Set<String> seedingNamespaceIds = new HashSet<>();
+  private final Set<String> transferringNamespaceIds = new HashSet<>();
   private @Nullable ScheduledTask nextExchange;
   private Reachability reachability = Reachability.UNKNOWN;
 
@@ -69,13 +69,13 @@ final class PeerSite {
     return reachability;
   }
 
-  boolean isSeeding(String namespaceId) {
-    return seedingNamespaceIds.contains(namespaceId);
+  boolean isTransferringSnapshot(String namespaceId) {
+    return transferringNamespaceIds.contains(namespaceId);
   }
 
   boolean acceptsEntries(String namespaceId) {
     return reachability == Reachability.REACHABLE
-        && !isSeeding(namespaceId)
+        && !isTransferringSnapshot(namespaceId)
         && session.isStoredAt(namespaceId, site);
   }
 
@@ -91,7 +91,7 @@ final class PeerSite {
                 getShipper(log).getAcknowledged().getSequence() >= log.getStaged().getSequence());
   }
 
-  Settlement getSettlement(String namespaceId, TransitionId id) {
+  AcknowledgementState getAcknowledgementState(String namespaceId, TransitionId id) {
     List<OriginLog> namespaceLogs = logs.listLogs(namespaceId);
     // A purge also frees stranded transitions, which the log must first have shipped.
     boolean hasEarlierLogs =
@@ -99,13 +99,13 @@ final class PeerSite {
             .limit(Math.max(0, namespaceLogs.size() - 1))
             .allMatch(log -> getShipper(log).isCaughtUp());
     if (hasEarlierLogs && Watermarks.contains(coveredWatermarks.getWatermarks(namespaceId), id)) {
-      return Settlement.ALL_SITES;
+      return AcknowledgementState.ALL_SITES;
     }
     return reachability == Reachability.UNREACHABLE
-            && !isSeeding(namespaceId)
+            && !isTransferringSnapshot(namespaceId)
             && logs.hasOverflowed(namespaceId, site)
-        ? Settlement.EXCEPT_TRIMMED_SITES
-        : Settlement.PENDING;
+        ? AcknowledgementState.EXCEPT_TRIMMED_SITES
+        : AcknowledgementState.PENDING;
   }
 
   /** A site that has stored a later version appends nothing more to {@code version}. */
@@ -189,12 +189,12 @@ final class PeerSite {
   }
 
   /** Sends a full copy of the namespace, in place of log entries that have been trimmed. */
-  void startSeeding(String namespaceId) {
-    seedingNamespaceIds.add(namespaceId);
+  void startSnapshotTransfer(String namespaceId) {
+    transferringNamespaceIds.add(namespaceId);
     session.continueWith(
-        new SeedSender(session, logs, sink, site, namespaceId).sendCopy(),
+        new SnapshotTransferSender(session, logs, sink, site, namespaceId).sendCopy(),
         watermarks -> {
-          seedingNamespaceIds.remove(namespaceId);
+          transferringNamespaceIds.remove(namespaceId);
           for (OriginLog log : logs.listLogs(namespaceId)) {
             getShipper(log)
                 .acknowledgePosition(Watermarks.getOrStart(watermarks, log.getVersion()));
@@ -203,7 +203,7 @@ final class PeerSite {
           relayNamespace(namespaceId);
         },
         error -> {
-          seedingNamespaceIds.remove(namespaceId);
+          transferringNamespaceIds.remove(namespaceId);
           handleCallFailure(error);
         });
   }

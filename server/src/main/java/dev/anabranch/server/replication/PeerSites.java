@@ -90,20 +90,21 @@ final class PeerSites {
         () -> createTimeoutError("No second site has received the transition"));
   }
 
-  /** Returns the least settlement over the peers that store the namespace. */
-  Settlement getSettlement(String namespaceId, TransitionId id) {
+  /** Returns the least acknowledgementState over the peers that store the namespace. */
+  AcknowledgementState getAcknowledgementState(String namespaceId, TransitionId id) {
     if (!session.isStoredAt(namespaceId, session.getLocalSite())) {
-      return Settlement.PENDING;
+      return AcknowledgementState.PENDING;
     }
-    Settlement settlement =
+    AcknowledgementState acknowledgementState =
         listPeers(namespaceId).stream()
-            .map(peer -> peer.getSettlement(namespaceId, id))
+            .map(peer -> peer.getAcknowledgementState(namespaceId, id))
             .min(Comparator.naturalOrder())
-            .orElse(Settlement.ALL_SITES);
+            .orElse(AcknowledgementState.ALL_SITES);
     // To an isolated site all others seem to have fallen behind, while they fail over without id.
-    return settlement == Settlement.EXCEPT_TRIMMED_SITES && !isStoredAtSecondSite(namespaceId, id)
-        ? Settlement.PENDING
-        : settlement;
+    return acknowledgementState == AcknowledgementState.EXCEPT_TRIMMED_SITES
+            && !isStoredAtSecondSite(namespaceId, id)
+        ? AcknowledgementState.PENDING
+        : acknowledgementState;
   }
 
   /** Returns whether {@code site} can have entries of {@code version} that this site lacks. */

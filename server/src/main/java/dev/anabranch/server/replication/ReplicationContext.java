@@ -3,7 +3,7 @@ package dev.anabranch.server.replication;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.NodeRuntime;
-import dev.anabranch.server.failover.NamespaceAuthority;
+import dev.anabranch.server.namespace.NamespaceAuthority;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 
 /**

@@ -5,11 +5,11 @@ import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.replication.AwaitSegmentRequest;
 import dev.anabranch.protocol.replication.BranchPage;
 import dev.anabranch.protocol.replication.BranchRequest;
-import dev.anabranch.protocol.replication.SeedRequest;
-import dev.anabranch.protocol.replication.SeedResponse;
 import dev.anabranch.protocol.replication.ShipRequest;
 import dev.anabranch.protocol.replication.ShipResponse;
 import dev.anabranch.protocol.replication.SiteWatermarks;
+import dev.anabranch.protocol.replication.SnapshotTransferRequest;
+import dev.anabranch.protocol.replication.SnapshotTransferResponse;
 
 /** The calls between the leaders of one partition at different sites. */
 final class ReplicationMethods {
@@ -31,9 +31,12 @@ final class ReplicationMethods {
           TrafficClass.REPLICATION,
           SiteWatermarks.parser(),
           SiteWatermarks.parser());
-  static final PeerMethod<SeedRequest, SeedResponse> SEED =
+  static final PeerMethod<SnapshotTransferRequest, SnapshotTransferResponse> SEED =
       new PeerMethod<>(
-          "replication.seed", TrafficClass.BULK, SeedRequest.parser(), SeedResponse.parser());
+          "replication.seed",
+          TrafficClass.BULK,
+          SnapshotTransferRequest.parser(),
+          SnapshotTransferResponse.parser());
 
   static final PeerMethod<BranchRequest, BranchPage> FETCH_BRANCH =
       new PeerMethod<>(

@@ -6,8 +6,8 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.replication.LogEntry;
 import dev.anabranch.protocol.replication.LogSegment;
 import dev.anabranch.protocol.replication.Watermark;
-import dev.anabranch.server.partition.WorkflowKey;
-import dev.anabranch.server.partition.WorkflowRows;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
 import org.jspecify.annotations.Nullable;
 
 /** Concatenates consecutive segments of one origin log, up to a size. Used once, by one thread. */

@@ -29,7 +29,7 @@ record StatusReporter(
         PeerLag.newBuilder()
             .setSite(peer.getSite())
             .setReachable(peer.getReachability() == PeerSite.Reachability.REACHABLE)
-            .setSeeding(peer.isSeeding(namespaceId));
+            .setSeeding(peer.isTransferringSnapshot(namespaceId));
     for (OriginLog log : logs.listLogs(namespaceId)) {
       LogShipper shipper = peer.getShipper(log);
       if (!shipper.isCaughtUp()) {

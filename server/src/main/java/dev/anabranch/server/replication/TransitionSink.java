@@ -28,7 +28,7 @@ public interface TransitionSink {
    * Reads the next page, of about a megabyte, of all committed transitions of a namespace, losing
    * branches included. Parents precede children. {@code cursor} is empty for the first page.
    */
-  CompletableFuture<ExportPage> exportPage(String namespaceId, ByteString cursor);
+  CompletableFuture<NamespaceSnapshotPage> readSnapshotPage(String namespaceId, ByteString cursor);
 
   /** Counts a read of stored transitions as background work. Returns the pause before the next. */
   Duration chargeRead(int transitionCount);
@@ -39,7 +39,7 @@ public interface TransitionSink {
   CompletableFuture<Void> removeUnlistedWorkflows(String namespaceId, WorkflowListing listing);
 
   /** Reads the next page of one branch. Fails with {@code NOT_FOUND} if a part of it is missing. */
-  CompletableFuture<BranchPage> exportBranch(BranchRequest request);
+  CompletableFuture<BranchPage> readBranchPage(BranchRequest request);
 
   /** The outcome of {@link #storeReplicatedTransition}. */
   sealed interface StoreResult {
@@ -53,6 +53,6 @@ public interface TransitionSink {
   }
 
   /** {@code nextCursor} is empty on the last page. */
-  record ExportPage(
+  record NamespaceSnapshotPage(
       List<Transition> transitions, List<String> workflowIds, ByteString nextCursor) {}
 }

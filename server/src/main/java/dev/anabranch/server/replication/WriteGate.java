@@ -32,7 +32,7 @@ public interface WriteGate {
   void appendTransition(String namespaceId, SerializedTransition transition);
 
   /** Returns the floors that each new root must carry. */
-  ReclamationFloors getFloors();
+  GarbageCollectionWatermarks getGcWatermarks();
 
   /** Throws {@code UNAVAILABLE} unless the site still has the lease for {@code failoverVersion}. */
   void requireLease(String namespaceId, long failoverVersion);

@@ -9,13 +9,13 @@ import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.server.partition.BranchFold;
 import dev.anabranch.server.partition.WorkflowEntry;
-import dev.anabranch.server.partition.WorkflowKey;
-import dev.anabranch.server.partition.WorkflowRows;
 import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowStore;
-import dev.anabranch.server.reconciliation.BranchFold;
-import dev.anabranch.server.replication.Settlement;
+import dev.anabranch.server.replication.AcknowledgementState;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,9 +41,9 @@ final class HistoryPurge {
   private final WorkflowStore store;
   private final LeaderSession session;
   private final WorkflowKey key;
-  private final Function<TransitionId, Settlement> settlements;
+  private final Function<TransitionId, AcknowledgementState> settlements;
   private final TombstoneQueue tombstones;
-  private TransitionId floorId = TransitionIds.NONE;
+  private TransitionId gcWatermarkId = TransitionIds.NONE;
   private TransitionId settledId = TransitionIds.NONE;
 
   enum Outcome {
@@ -57,7 +57,7 @@ final class HistoryPurge {
   HistoryPurge(
       WorkflowStore store,
       WorkflowKey key,
-      Function<TransitionId, Settlement> settlements,
+      Function<TransitionId, AcknowledgementState> settlements,
       TombstoneQueue tombstones) {
     this.tombstones = tombstones;
     this.store = store;
@@ -78,13 +78,13 @@ final class HistoryPurge {
     if (entry.getTree().isEmpty()) {
       return completedFuture(Outcome.FINISHED);
     }
-    floorId = entry.getHead().getFloorId();
+    gcWatermarkId = entry.getHead().getGcWatermarkId();
     TransitionId segmentStartId =
         entry.getTree().getWinningBranch().ranges().getLast().getFirstId();
     settledId = Collections.max(List.of(requestId, segmentStartId), TransitionIds.ORDER);
-    Outcome obstacle = findObstacle(entry);
-    if (obstacle != null) {
-      return completedFuture(obstacle);
+    Outcome failedPrecondition = checkPreconditions(entry);
+    if (failedPrecondition != null) {
+      return completedFuture(failedPrecondition);
     }
     WorkflowSnapshot snapshot = entry.createSnapshot();
     return entry
@@ -101,12 +101,12 @@ final class HistoryPurge {
                         fold -> store.getCache().useEntry(key, e -> applyPlan(e, plan, fold))));
   }
 
-  /** A {@link TreeCut} has removed rows that this purge may have read. */
+  /** A {@link TreeTruncation} has removed rows that this purge may have read. */
   private boolean hasBeenCut(WorkflowEntry entry) {
-    return entry.getTree().isEmpty() || !entry.getHead().getFloorId().equals(floorId);
+    return entry.getTree().isEmpty() || !entry.getHead().getGcWatermarkId().equals(gcWatermarkId);
   }
 
-  private @Nullable Outcome findObstacle(WorkflowEntry entry) {
+  private @Nullable Outcome checkPreconditions(WorkflowEntry entry) {
     Branch winner = entry.getTree().getWinningBranch();
     if (hasBeenCut(entry)) {
       return Outcome.RETRY;
@@ -114,8 +114,8 @@ final class HistoryPurge {
     if (entry.isQuarantined()) {
       return Outcome.SKIPPED;
     }
-    Settlement settlement = settlements.apply(settledId);
-    if (settlement == Settlement.PENDING
+    AcknowledgementState acknowledgementState = settlements.apply(settledId);
+    if (acknowledgementState == AcknowledgementState.PENDING
         || entry.isRebuilding()
         || entry.getHead().getReconciling()
         || winner.getTipId().getFailoverVersion() != settledId.getFailoverVersion()) {
@@ -125,7 +125,9 @@ final class HistoryPurge {
     NamespaceRecord namespace = store.getContext().getDirectory().findById(key.namespaceId());
     boolean isCurrentVersion =
         namespace != null && namespace.getFailoverVersion() == settledId.getFailoverVersion();
-    return settlement == Settlement.ALL_SITES || isCurrentVersion ? null : Outcome.SKIPPED;
+    return acknowledgementState == AcknowledgementState.ALL_SITES || isCurrentVersion
+        ? null
+        : Outcome.SKIPPED;
   }
 
   private CompletableFuture<BranchFold> foldBranch(Branch branch, @Nullable WorkflowState base) {
@@ -150,10 +152,10 @@ final class HistoryPurge {
 
   private CompletableFuture<Outcome> applyPlan(
       WorkflowEntry entry, PurgePlan plan, BranchFold fold) {
-    Outcome obstacle = findObstacle(entry);
+    Outcome failedPrecondition = checkPreconditions(entry);
     TransitionId boundaryId = plan.boundaryId();
-    if (obstacle != null) {
-      return completedFuture(obstacle);
+    if (failedPrecondition != null) {
+      return completedFuture(failedPrecondition);
     }
     verify(fold.getFailure().isEmpty(), "cannot purge %s: %s", key, fold.getFailure());
     WorkflowState boundaryState = fold.getState();
@@ -179,7 +181,7 @@ final class HistoryPurge {
     store.getContext().getMetrics().purges().increment();
     Branch winner = entry.getTree().getWinningBranch();
     // A site that lacks the deletion can still win, and then these inputs must be re-injected.
-    boolean keepsInputs = settlements.apply(settledId) != Settlement.ALL_SITES;
+    boolean keepsInputs = settlements.apply(settledId) != AcknowledgementState.ALL_SITES;
     return new TransitionPurge(store, key, winner, boundaryId, keepsInputs)
         .deleteRows(keepsInputs ? oldBoundaryId : TransitionIds.NONE)
         .thenApply(_ -> Outcome.FINISHED);

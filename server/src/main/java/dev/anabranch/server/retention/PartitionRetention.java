@@ -5,10 +5,10 @@ import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.partition.Continuations;
-import dev.anabranch.server.partition.Failures;
-import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.server.partition.WorkflowStore;
-import dev.anabranch.server.replication.Settlement;
+import dev.anabranch.server.replication.AcknowledgementState;
+import dev.anabranch.server.store.Failures;
+import dev.anabranch.server.store.PartitionTable;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -31,7 +31,7 @@ public final class PartitionRetention {
 
   /** {@code settlements} takes a namespace ID and a committed transition. */
   public PartitionRetention(
-      WorkflowStore store, BiFunction<String, TransitionId, Settlement> settlements) {
+      WorkflowStore store, BiFunction<String, TransitionId, AcknowledgementState> settlements) {
     this.store = store;
     this.session = store.getSession();
     this.expiry = new RunExpiry(store);

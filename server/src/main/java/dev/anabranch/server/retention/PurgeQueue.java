@@ -3,24 +3,24 @@ package dev.anabranch.server.retention;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.server.partition.PartitionTable;
-import dev.anabranch.server.partition.WorkflowKey;
-import dev.anabranch.server.partition.WorkflowRows;
 import dev.anabranch.server.partition.WorkflowStore;
-import dev.anabranch.server.replication.Settlement;
+import dev.anabranch.server.replication.AcknowledgementState;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
 /** The deletions whose rows this site still stores, in the order in which they settle. */
 final class PurgeQueue implements RowSweep.RowHandler {
   private final WorkflowStore store;
-  private final BiFunction<String, TransitionId, Settlement> settlements;
+  private final BiFunction<String, TransitionId, AcknowledgementState> settlements;
   private final TombstoneQueue tombstones;
   private final RowSweep sweep;
 
   PurgeQueue(
       WorkflowStore store,
-      BiFunction<String, TransitionId, Settlement> settlements,
+      BiFunction<String, TransitionId, AcknowledgementState> settlements,
       TombstoneQueue tombstones) {
     this.tombstones = tombstones;
     this.store = store;
@@ -38,7 +38,7 @@ final class PurgeQueue implements RowSweep.RowHandler {
 
   @Override
   public boolean isDue(String namespaceId, KeyParser fields) {
-    return settlements.apply(namespaceId, readId(fields)) != Settlement.PENDING;
+    return settlements.apply(namespaceId, readId(fields)) != AcknowledgementState.PENDING;
   }
 
   @Override

@@ -11,13 +11,13 @@ import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.WorkflowState;
-import dev.anabranch.server.partition.PartitionTable;
 import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.partition.WorkflowEntry;
-import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowStore;
-import dev.anabranch.server.replication.ReclamationFloors;
-import dev.anabranch.server.replication.Settlement;
+import dev.anabranch.server.replication.AcknowledgementState;
+import dev.anabranch.server.replication.GarbageCollectionWatermarks;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.server.store.WorkflowKey;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,8 +29,8 @@ import java.util.function.BiFunction;
  *
  * <p>Each site decides for itself, and only for a transition that has settled at all sites. Then no
  * tail can arrive that needs those IDs (R7), and whatever else arrives follows the tombstone. Roots
- * carry the {@link ReclamationFloors floor}, so a site that still has the tombstone takes no new
- * start for a rival.
+ * carry the {@link GarbageCollectionWatermarks floor}, so a site that still has the tombstone takes
+ * no new start for a rival.
  */
 final class TombstoneQueue implements RowSweep.RowHandler {
   /**
@@ -41,7 +41,7 @@ final class TombstoneQueue implements RowSweep.RowHandler {
   private static final int VISIT_COST = 8;
 
   private final WorkflowStore store;
-  private final BiFunction<String, TransitionId, Settlement> settlements;
+  private final BiFunction<String, TransitionId, AcknowledgementState> settlements;
   private final RowSweep sweep;
   private final long retentionMillis;
 
@@ -53,7 +53,8 @@ final class TombstoneQueue implements RowSweep.RowHandler {
     POSTPONED
   }
 
-  TombstoneQueue(WorkflowStore store, BiFunction<String, TransitionId, Settlement> settlements) {
+  TombstoneQueue(
+      WorkflowStore store, BiFunction<String, TransitionId, AcknowledgementState> settlements) {
     this.store = store;
     this.settlements = settlements;
     this.sweep = new RowSweep(store, PartitionTable.TOMBSTONE, this);
@@ -129,7 +130,7 @@ final class TombstoneQueue implements RowSweep.RowHandler {
 
   private CompletableFuture<Outcome> reclaimTree(WorkflowEntry entry, TransitionId tipId) {
     String namespaceId = entry.getKey().namespaceId();
-    return TreeCut.tryCut(
+    return TreeTruncation.tryCut(
             store,
             entry,
             tipId,
@@ -139,7 +140,7 @@ final class TombstoneQueue implements RowSweep.RowHandler {
                       && isIdle(current)
                       && !cut.removesVisibleData(current);
               if (isUnused) {
-                store.getWriteGate().getFloors().raiseFloor(namespaceId, tipId);
+                store.getWriteGate().getGcWatermarks().raiseFloor(namespaceId, tipId);
                 store.getContext().getMetrics().reclaimedTrees().increment();
               }
               return isUnused;
@@ -206,7 +207,7 @@ final class TombstoneQueue implements RowSweep.RowHandler {
   }
 
   private boolean isSettled(WorkflowKey key, TransitionId id) {
-    return settlements.apply(key.namespaceId(), id) == Settlement.ALL_SITES;
+    return settlements.apply(key.namespaceId(), id) == AcknowledgementState.ALL_SITES;
   }
 
   private boolean hasExpired(long timeMillis) {

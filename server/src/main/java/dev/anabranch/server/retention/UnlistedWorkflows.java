@@ -5,10 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.replication.WorkflowListing;
-import dev.anabranch.server.partition.PartitionTable;
-import dev.anabranch.server.partition.WorkflowKey;
-import dev.anabranch.server.partition.WorkflowRows;
 import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,18 +19,18 @@ public final class UnlistedWorkflows {
   private static final int SLICE_SIZE = 1024;
 
   private final WorkflowStore store;
-  private final TransitionId floorId;
+  private final TransitionId gcWatermarkId;
   private final Set<String> listedIds;
   private final byte[] endKey;
 
   private UnlistedWorkflows(WorkflowStore store, WorkflowListing listing, byte[] endKey) {
     this.store = store;
-    this.floorId = listing.getFloorId();
+    this.gcWatermarkId = listing.getGcWatermarkId();
     this.listedIds = new HashSet<>(listing.getWorkflowIdsList());
     this.endKey = endKey;
   }
 
-  public static CompletableFuture<Void> cutTrees(
+  public static CompletableFuture<Void> truncateTrees(
       WorkflowStore store, String namespaceId, WorkflowListing listing) {
     KeyBuilder prefix = PartitionTable.WORKFLOW_HEAD.startKey().addString(namespaceId);
     byte[] startKey =
@@ -64,7 +64,7 @@ public final class UnlistedWorkflows {
         headKeys.stream()
             .map(WorkflowKey::parseKey)
             .filter(key -> !listedIds.contains(key.workflowId()))
-            .map(key -> TreeCut.cutTree(store, key, floorId))
+            .map(key -> TreeTruncation.truncateTree(store, key, gcWatermarkId))
             .toArray(CompletableFuture[]::new));
   }
 

@@ -1,6 +1,6 @@
 package dev.anabranch.server.schedule;
 
-import static dev.anabranch.server.visibility.SearchAttributeTypes.validateAttributes;
+import static dev.anabranch.server.attribute.SearchAttributeTypes.validateAttributes;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.util.Timestamps;

@@ -10,7 +10,7 @@ import dev.anabranch.protocol.job.ScheduledAction;
 import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.partition.Partition;
-import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.common.v1.WorkflowExecution;
 import java.util.List;
 import java.util.Optional;

@@ -5,7 +5,7 @@ import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
-import dev.anabranch.server.visibility.SearchAttributeTypes;
+import dev.anabranch.server.attribute.SearchAttributeTypes;
 import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
 import io.temporal.api.schedule.v1.Schedule;
 import io.temporal.api.schedule.v1.SchedulePolicies;

@@ -5,8 +5,8 @@ import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_KEYWO
 import dev.anabranch.engine.activity.StandaloneActivityDescriptions;
 import dev.anabranch.engine.activity.StandaloneActivityHandler;
 import dev.anabranch.engine.state.Fields;
+import dev.anabranch.server.attribute.SearchAttributeTypes;
 import dev.anabranch.server.job.ServerCalls;
-import dev.anabranch.server.visibility.SearchAttributeTypes;
 import io.temporal.api.activity.v1.ActivityExecutionListInfo;
 import io.temporal.api.common.v1.ActivityType;
 import io.temporal.api.common.v1.Payload;

@@ -8,7 +8,7 @@ import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
 import dev.anabranch.server.job.ServerCalls;
-import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.WorkflowEndpoint;
 import dev.anabranch.server.workflow.WorkflowMethod;

@@ -2,7 +2,11 @@ package dev.anabranch.server.visibility;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
-import dev.anabranch.server.partition.PartitionTable;
+import dev.anabranch.server.attribute.AttributeValues;
+import dev.anabranch.server.attribute.RunField;
+import dev.anabranch.server.attribute.SearchAttributeTypes;
+import dev.anabranch.server.attribute.Terms;
+import dev.anabranch.server.store.PartitionTable;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.util.ArrayList;
 import java.util.List;

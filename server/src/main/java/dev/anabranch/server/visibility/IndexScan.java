@@ -9,6 +9,8 @@ import dev.anabranch.protocol.visibility.ListedRun;
 import dev.anabranch.protocol.visibility.ScanRequest;
 import dev.anabranch.protocol.visibility.SortOrder;
 import dev.anabranch.protocol.visibility.TermRange;
+import dev.anabranch.server.attribute.RunField;
+import dev.anabranch.server.attribute.Terms;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.util.Comparator;
 import java.util.List;

@@ -6,6 +6,8 @@ import com.google.protobuf.util.Timestamps;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.visibility.Filter;
 import dev.anabranch.protocol.visibility.SortOrder;
+import dev.anabranch.server.attribute.RunField;
+import dev.anabranch.server.attribute.Terms;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.filter.v1.StartTimeFilter;
 import io.temporal.api.filter.v1.WorkflowExecutionFilter;

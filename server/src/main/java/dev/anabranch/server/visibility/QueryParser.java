@@ -5,6 +5,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.visibility.Filter;
 import dev.anabranch.protocol.visibility.SortOrder;
+import dev.anabranch.server.attribute.RunField;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.MatchResult;

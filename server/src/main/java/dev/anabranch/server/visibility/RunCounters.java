@@ -7,6 +7,7 @@ import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.server.attribute.Terms;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;

@@ -18,7 +18,7 @@ import dev.anabranch.protocol.visibility.RunList;
 import dev.anabranch.protocol.visibility.ScanRequest;
 import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.PageTokens;
-import dev.anabranch.server.partition.PartitionHost;
+import dev.anabranch.server.leader.PartitionHost;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.time.Duration;
 import java.util.ArrayList;

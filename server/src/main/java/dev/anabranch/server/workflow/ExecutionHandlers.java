@@ -15,7 +15,7 @@ import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.Partition;
-import dev.anabranch.server.partition.WorkflowUpdate;
+import dev.anabranch.server.partition.WorkflowTransaction;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionResponse;
@@ -62,7 +62,7 @@ final class ExecutionHandlers {
   }
 
   private static CompletableFuture<StartWorkflowExecutionResponse> decideStart(
-      LeaderCall call, WorkflowUpdate update, StartWorkflowExecutionRequest request) {
+      LeaderCall call, WorkflowTransaction update, StartWorkflowExecutionRequest request) {
     Decision decision = update.getDecision();
     StartResult result = StartHandler.startWorkflow(decision, request);
     var response =

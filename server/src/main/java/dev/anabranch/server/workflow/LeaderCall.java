@@ -9,8 +9,8 @@ import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.server.partition.Partition;
-import dev.anabranch.server.partition.WorkflowKey;
-import dev.anabranch.server.partition.WorkflowUpdate;
+import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,7 +54,7 @@ public final class LeaderCall {
    * polls that came with the call.
    */
   public <R> CompletableFuture<R> updateWorkflow(
-      List<String> inputIds, Function<WorkflowUpdate, R> handler) {
+      List<String> inputIds, Function<WorkflowTransaction, R> handler) {
     return getPartition()
         .updateWorkflow(
             key,

@@ -20,7 +20,7 @@ import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.partition.Partition;
-import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;

@@ -15,9 +15,9 @@ import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.partition.Partition;
-import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowSnapshot;
-import dev.anabranch.server.partition.WorkflowUpdate;
+import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.enums.v1.QueryResultType;
 import io.temporal.api.errordetails.v1.QueryFailedFailure;
 import io.temporal.api.query.v1.QueryRejected;
@@ -152,7 +152,7 @@ final class PendingQuery {
   }
 
   private CompletableFuture<StartedTask> decideTask(
-      WorkflowUpdate update, Poller poller, WorkerCachePolicy cachePolicy) {
+      WorkflowTransaction update, Poller poller, WorkerCachePolicy cachePolicy) {
     if (phase != Phase.OFFERED) {
       return completedFuture(StartedTasks.NONE);
     }

@@ -10,9 +10,9 @@ import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.StartedTasks;
-import dev.anabranch.server.partition.Failures;
-import dev.anabranch.server.partition.WorkflowKey;
-import dev.anabranch.server.partition.WorkflowUpdate;
+import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.store.Failures;
+import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.query.v1.WorkflowQuery;
 import io.temporal.api.query.v1.WorkflowQueryResult;
 import io.temporal.api.workflowservice.v1.QueryWorkflowRequest;
@@ -75,7 +75,7 @@ final class QueryRegistry {
   }
 
   /** Takes the results that came with the workflow task that {@code update} completes. */
-  void answerQueries(WorkflowUpdate update, Map<String, WorkflowQueryResult> results) {
+  void answerQueries(WorkflowTransaction update, Map<String, WorkflowQueryResult> results) {
     results.forEach(
         (id, result) -> {
           PendingQuery query = getQueries(update.getKey()).get(id);

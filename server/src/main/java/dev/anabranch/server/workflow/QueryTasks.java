@@ -11,9 +11,9 @@ import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.HistoryPage;
 import dev.anabranch.server.partition.HistoryReader;
-import dev.anabranch.server.partition.WorkflowKey;
 import dev.anabranch.server.partition.WorkflowSnapshot;
-import dev.anabranch.server.partition.WorkflowUpdate;
+import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.history.v1.History;
 import io.temporal.api.query.v1.WorkflowQuery;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
@@ -43,7 +43,7 @@ final class QueryTasks {
   private QueryTasks() {}
 
   /** Returns whether {@code run}, as read earlier, is what the update's branch has for it. */
-  static boolean isRunUnchanged(WorkflowUpdate update, RunState run) {
+  static boolean isRunUnchanged(WorkflowTransaction update, RunState run) {
     RunState currentRun = update.getDecision().getRun();
     if (!update.isOnWinningBranch(run.getLastEventTransitionId())) {
       return false;

@@ -6,7 +6,7 @@ import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.frontend.QueryToken;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.store.WorkflowKey;
 
 /** The tokens of query tasks, which any node can route to the partition that holds the query. */
 public final class QueryTokens {

@@ -1,7 +1,7 @@
 package dev.anabranch.server.workflow;
 
 import dev.anabranch.server.matching.QueueKey;
-import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.store.WorkflowKey;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 

@@ -23,8 +23,8 @@ import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.matching.TaskBacklog;
 import dev.anabranch.server.partition.Partition;
-import dev.anabranch.server.partition.WorkflowKey;
-import dev.anabranch.server.partition.WorkflowUpdate;
+import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.enums.v1.TaskQueueType;
 import io.temporal.api.query.v1.WorkflowQuery;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
@@ -41,8 +41,8 @@ import org.jspecify.annotations.Nullable;
  * Starts tasks inside decisions and builds what their workers receive. Confined to the partition's
  * loop.
  *
- * <p>Every future here follows {@link WorkflowUpdate#getCommit}, so no task leaves before its start
- * has committed under the lease (R1, R4).
+ * <p>Every future here follows {@link WorkflowTransaction#getCommit}, so no task leaves before its
+ * start has committed under the lease (R1, R4).
  */
 final class TaskStarter {
   private final Partition partition;
@@ -68,7 +68,7 @@ final class TaskStarter {
   }
 
   /** Starts the decision's dispatchable tasks for polls that are idle on this node. */
-  void startTasksForLocalPolls(WorkflowUpdate update) {
+  void startTasksForLocalPolls(WorkflowTransaction update) {
     WorkflowKey key = update.getKey();
     QueueKey exhaustedQueue = null;
     for (DispatchableTask task : listTasks(update)) {
@@ -92,7 +92,7 @@ final class TaskStarter {
 
   /** Prefers the normal queue for a run that its sticky worker has probably evicted. */
   private @Nullable PollClaim reservePoll(
-      WorkflowUpdate update, DispatchableTask task, QueueKey queue) {
+      WorkflowTransaction update, DispatchableTask task, QueueKey queue) {
     PollClaim claim = null;
     if (!task.stickyQueue().isEmpty()) {
       QueueKey normalQueue = QueueKey.forWorkflowTasks(queue.namespaceId(), task.taskQueue());
@@ -104,7 +104,8 @@ final class TaskStarter {
   }
 
   /** Starts one dispatchable task for each of {@code pollers} whose queue has one. */
-  List<CompletableFuture<StartedTask>> startTasks(WorkflowUpdate update, List<Poller> pollers) {
+  List<CompletableFuture<StartedTask>> startTasks(
+      WorkflowTransaction update, List<Poller> pollers) {
     update.salvageSteps();
     List<CompletableFuture<StartedTask>> startedTasks = new ArrayList<>();
     List<DispatchableTask> tasks = listTasks(update);
@@ -121,7 +122,7 @@ final class TaskStarter {
 
   /** Starts the task that {@code hint} names, if it still waits for a poll of this queue. */
   CompletableFuture<StartedTask> startHintedTask(
-      WorkflowUpdate update, TaskHint hint, Poller poller) {
+      WorkflowTransaction update, TaskHint hint, Poller poller) {
     QueueId queue = poller.getQueue();
     DispatchableTask task =
         Runs.findFirst(
@@ -137,7 +138,7 @@ final class TaskStarter {
    * Starts the scheduled workflow task. Only a worker that has the run cached is {@code isSticky}.
    */
   CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> startWorkflowTask(
-      WorkflowUpdate update, String identity, String requestId, boolean isSticky) {
+      WorkflowTransaction update, String identity, String requestId, boolean isSticky) {
     return WorkflowTaskHandler.startTask(update.getDecision(), identity, requestId, isSticky)
         .map(
             task ->
@@ -151,7 +152,7 @@ final class TaskStarter {
    * no queries, because it lacks the signals that were acknowledged since its start.
    */
   CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> findWorkflowTask(
-      WorkflowUpdate update, String requestId) {
+      WorkflowTransaction update, String requestId) {
     Decision decision = update.getDecision();
     if (!hasWorkflowTask(decision, requestId)) {
       return completedFuture(Optional.empty());
@@ -188,7 +189,7 @@ final class TaskStarter {
     return startId.getFailoverVersion() == decision.getFailoverVersion();
   }
 
-  private static List<DispatchableTask> listTasks(WorkflowUpdate update) {
+  private static List<DispatchableTask> listTasks(WorkflowTransaction update) {
     Decision decision = update.getDecision();
     List<DispatchableTask> tasks =
         new ArrayList<>(
@@ -198,7 +199,7 @@ final class TaskStarter {
   }
 
   private CompletableFuture<StartedTask> startTask(
-      WorkflowUpdate update, DispatchableTask task, Poller poller) {
+      WorkflowTransaction update, DispatchableTask task, Poller poller) {
     Decision decision = update.getDecision();
     String claimId = poller.getClaimId();
     if (task.type() == TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY) {
@@ -228,7 +229,9 @@ final class TaskStarter {
   }
 
   private CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> buildWorkflowTask(
-      WorkflowUpdate update, StartedWorkflowTask task, Map<String, WorkflowQuery> waitingQueries) {
+      WorkflowTransaction update,
+      StartedWorkflowTask task,
+      Map<String, WorkflowQuery> waitingQueries) {
     PollWorkflowTaskQueueResponse.Builder response =
         task.response().toBuilder().putAllQueries(waitingQueries);
     return update

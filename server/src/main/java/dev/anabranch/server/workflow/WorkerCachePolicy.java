@@ -12,7 +12,7 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.namespace.NamespaceDirectory;
-import dev.anabranch.server.partition.WorkflowUpdate;
+import dev.anabranch.server.partition.WorkflowTransaction;
 import io.temporal.api.history.v1.History;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import java.util.List;
@@ -41,7 +41,7 @@ final class WorkerCachePolicy {
 
   /** Returns the eviction task that must precede a full history of {@code run}, if one must. */
   @Nullable CompletableFuture<StartedTask> findEvictionTask(
-      Poller poller, WorkflowUpdate update, RunState run) {
+      Poller poller, WorkflowTransaction update, RunState run) {
     if (poller.getCacheKey().isEmpty()) {
       return null;
     }
@@ -49,7 +49,7 @@ final class WorkerCachePolicy {
     long tipVersion = decision.getState().getTipId().getFailoverVersion();
     String stamp = run.getRunId() + "@" + decision.getFailoverVersion() + "/" + tipVersion;
     List<FailoverRecord> failovers = listFailovers(decision);
-    if (stamp.equals(poller.getEvictionStamp())
+    if (stamp.equals(poller.getEvictionEpoch())
         || isLossless(
             failovers, getEarliestVersion(run, failovers), decision.getFailoverVersion())) {
       return null;

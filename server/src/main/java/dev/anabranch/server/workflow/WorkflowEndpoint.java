@@ -3,10 +3,10 @@ package dev.anabranch.server.workflow;
 import com.google.protobuf.Message;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
 import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.server.leader.PartitionHost;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.MatchingMethods;
 import dev.anabranch.server.namespace.NamespaceDirectory;
-import dev.anabranch.server.partition.PartitionHost;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 

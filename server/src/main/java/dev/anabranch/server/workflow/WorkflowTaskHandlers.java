@@ -11,7 +11,7 @@ import dev.anabranch.engine.task.WorkflowTaskCompletionHandler;
 import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.TaskToken;
-import dev.anabranch.server.partition.WorkflowUpdate;
+import dev.anabranch.server.partition.WorkflowTransaction;
 import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.ResetStickyTaskQueueRequest;
@@ -52,7 +52,7 @@ final class WorkflowTaskHandlers {
 
   private static CompletableFuture<RespondWorkflowTaskCompletedResponse> decideCompletion(
       LeaderCall call,
-      WorkflowUpdate update,
+      WorkflowTransaction update,
       TaskToken token,
       RespondWorkflowTaskCompletedRequest request) {
     if (call.getTaskStarter()
@@ -96,7 +96,7 @@ final class WorkflowTaskHandlers {
 
   /** Fails the task, so that it runs again with the full history. */
   private static CompletableFuture<RespondWorkflowTaskCompletedResponse> repeatTask(
-      LeaderCall call, WorkflowUpdate update, TaskToken token) {
+      LeaderCall call, WorkflowTransaction update, TaskToken token) {
     String message =
         "The sticky task started before a forced failover, or its worker moved to a standby site.";
     var failure =
@@ -115,7 +115,7 @@ final class WorkflowTaskHandlers {
 
   /** Rebuilds the lost response of an earlier attempt, whose tasks would otherwise time out. */
   private static CompletableFuture<RespondWorkflowTaskCompletedResponse> repeatResponse(
-      LeaderCall call, WorkflowUpdate update) {
+      LeaderCall call, WorkflowTransaction update) {
     var response =
         RespondWorkflowTaskCompletedResponse.newBuilder()
             .addAllActivityTasks(

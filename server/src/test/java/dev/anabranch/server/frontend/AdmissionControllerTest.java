@@ -11,7 +11,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.matching.IntervalMean;
 import dev.anabranch.server.matching.QueueKey;
-import dev.anabranch.server.partition.WorkflowKey;
+import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import java.time.Duration;
 import java.util.ArrayList;

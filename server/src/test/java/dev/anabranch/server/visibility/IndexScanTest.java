@@ -19,6 +19,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.visibility.ListedRun;
 import dev.anabranch.protocol.visibility.ScanRequest;
+import dev.anabranch.server.attribute.SearchAttributeTypes;
 import io.temporal.api.enums.v1.IndexedValueType;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.time.Instant;

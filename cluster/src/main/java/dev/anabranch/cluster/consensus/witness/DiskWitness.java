@@ -8,10 +8,10 @@ import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.cluster.wal.WriteAheadLog;
 import dev.anabranch.protocol.consensus.DiskClassification;
-import dev.anabranch.protocol.consensus.DiskMark;
+import dev.anabranch.protocol.consensus.DiskHeartbeat;
+import dev.anabranch.protocol.consensus.DiskHeartbeatReport;
 import dev.anabranch.protocol.consensus.DiskQuery;
 import dev.anabranch.protocol.consensus.LogRecord;
-import dev.anabranch.protocol.consensus.MarkReport;
 import dev.anabranch.protocol.consensus.WitnessState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * once that is durable, sends it to its witnesses, which store it in their own logs. After a
  * restart the node asks them about the last mark on its disk. If one finds it current and none
  * finds it old, the replicas that counted in that mark's run count again. The same holds for the
- * few runs before it; see {@link RecoveredRuns}.
+ * few runs before it; see {@link RecoveredIncarnations}.
  *
  * <p>Assumption: no disk is replaced by a copy that was taken within two seconds of the moment at
  * which all its reachable witnesses stopped, or stopped hearing from it. Nothing distinguishes that
@@ -44,8 +44,8 @@ public final class DiskWitness {
   /** Gives the safer ways of recovery, and witnesses that would object, five seconds. */
   private static final int ATTESTATION_DELAY_TICKS = 10;
 
-  private static final PeerMessageType<MarkReport> MARK =
-      new PeerMessageType<>("witness.mark", TrafficClass.CONTROL, MarkReport.parser());
+  private static final PeerMessageType<DiskHeartbeatReport> MARK =
+      new PeerMessageType<>("witness.mark", TrafficClass.CONTROL, DiskHeartbeatReport.parser());
   private static final PeerMessageType<DiskQuery> QUERY =
       new PeerMessageType<>("witness.query", TrafficClass.CONTROL, DiskQuery.parser());
   // The type name is part of the wire format.
@@ -69,12 +69,12 @@ public final class DiskWitness {
   private final PeerObservations peerObservations;
   private final long runId;
   private final boolean isLogDamaged;
-  private final DiskMark recoveredMark;
+  private final DiskHeartbeat recoveredMark;
   private final AtomicBoolean isRunRequested = new AtomicBoolean();
-  private final RecoveredRuns recoveredRuns;
+  private final RecoveredIncarnations recoveredRuns;
   private List<NodeId> witnesses = List.of();
-  private DiskMark mark;
-  private DiskMark durableMark = DiskMark.getDefaultInstance();
+  private DiskHeartbeat mark;
+  private DiskHeartbeat durableMark = DiskHeartbeat.getDefaultInstance();
   private boolean isSyncRunning;
   private long tickCount;
 
@@ -93,10 +93,10 @@ public final class DiskWitness {
     isLogDamaged = recovered.getLogDamaged();
     recoveredMark = recovered.getMark();
     mark = isDiskSuspect ? createFirstMark() : recoveredMark;
-    List<DiskMark> lastMarks = new ArrayList<>(recovered.getEarlierMarksList());
+    List<DiskHeartbeat> lastMarks = new ArrayList<>(recovered.getEarlierMarksList());
     lastMarks.add(recoveredMark);
     boolean isAttestable = !isDiskSuspect && recoveredMark.getRunId() != 0;
-    recoveredRuns = new RecoveredRuns(isAttestable ? lastMarks : List.of());
+    recoveredRuns = new RecoveredIncarnations(isAttestable ? lastMarks : List.of());
     if (isDiskSuspect) {
       appendState();
     }
@@ -148,8 +148,8 @@ public final class DiskWitness {
     writeAheadLog.append(LogRecord.newBuilder().setWitnessState(state).build());
   }
 
-  private DiskMark createFirstMark() {
-    return DiskMark.newBuilder()
+  private DiskHeartbeat createFirstMark() {
+    return DiskHeartbeat.newBuilder()
         .setRunNumber(recoveredMark.getRunNumber() + 1)
         .setRunId(runId)
         .build();
@@ -174,7 +174,7 @@ public final class DiskWitness {
     if (mark.getRunId() == runId) {
       mark = mark.toBuilder().setSequence(mark.getSequence() + 1).build();
     }
-    DiskMark writtenMark = mark;
+    DiskHeartbeat writtenMark = mark;
     appendState();
     isSyncRunning = true;
     writeAheadLog.sync(
@@ -189,8 +189,8 @@ public final class DiskWitness {
 
   private void sendDurableMark() {
     if (durableMark.getRunId() == runId) {
-      MarkReport report =
-          MarkReport.newBuilder()
+      DiskHeartbeatReport report =
+          DiskHeartbeatReport.newBuilder()
               .setMark(durableMark)
               .addAllSilentNodes(peerObservations.encodeSilentNodes())
               .build();
@@ -198,8 +198,8 @@ public final class DiskWitness {
     }
   }
 
-  private void handleMark(NodeId peer, MarkReport report) {
-    report.getSilentNodesList().forEach(peerObservations::corroborateSilence);
+  private void handleMark(NodeId peer, DiskHeartbeatReport report) {
+    report.getSilentNodesList().forEach(peerObservations::confirmHeartbeatTimeout);
     if (peerObservations.recordMark(peer, report.getMark())) {
       appendState();
       writeAheadLog.sync(() -> {});

@@ -5,9 +5,9 @@ import dev.anabranch.cluster.consensus.raft.GroupMembers;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.consensus.DiskClassification;
 import dev.anabranch.protocol.consensus.DiskClassification.Result;
-import dev.anabranch.protocol.consensus.DiskMark;
+import dev.anabranch.protocol.consensus.DiskHeartbeat;
+import dev.anabranch.protocol.consensus.DiskHeartbeatObservation;
 import dev.anabranch.protocol.consensus.DiskQuery;
-import dev.anabranch.protocol.consensus.MarkObservation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,13 +33,13 @@ final class PeerObservations {
   private static final int MAX_UNSEEN_MARKS = 3;
 
   private static final class Observation {
-    private final DiskMark mark;
+    private final DiskHeartbeat mark;
     private final long tickNumber;
     private boolean isSettled;
     private boolean isLapsed;
     private boolean isRecovered;
 
-    Observation(DiskMark mark, long tickNumber) {
+    Observation(DiskHeartbeat mark, long tickNumber) {
       this.mark = mark;
       this.tickNumber = tickNumber;
     }
@@ -51,8 +51,8 @@ final class PeerObservations {
   private final Map<NodeId, Long> disconnectTicks = new TreeMap<>();
   private long tickNumber;
 
-  PeerObservations(List<MarkObservation> recoveredObservations) {
-    for (MarkObservation recovered : recoveredObservations) {
+  PeerObservations(List<DiskHeartbeatObservation> recoveredObservations) {
+    for (DiskHeartbeatObservation recovered : recoveredObservations) {
       var observation = new Observation(recovered.getMark(), tickNumber);
       observation.isSettled = true;
       observation.isRecovered = true;
@@ -65,16 +65,16 @@ final class PeerObservations {
     return observations.isEmpty();
   }
 
-  List<MarkObservation> encodeObservations() {
-    List<MarkObservation> encoded = new ArrayList<>();
+  List<DiskHeartbeatObservation> encodeObservations() {
+    List<DiskHeartbeatObservation> encoded = new ArrayList<>();
     observations.forEach(
         (peer, runs) -> runs.forEach(run -> encoded.add(encodeObservation(peer, run))));
     return encoded;
   }
 
   /** Returns the observations of the peers whose marks ended while this process was listening. */
-  List<MarkObservation> encodeSilentNodes() {
-    List<MarkObservation> encoded = new ArrayList<>();
+  List<DiskHeartbeatObservation> encodeSilentNodes() {
+    List<DiskHeartbeatObservation> encoded = new ArrayList<>();
     observations.forEach(
         (peer, runs) -> {
           Observation last = runs.getLast();
@@ -86,7 +86,7 @@ final class PeerObservations {
   }
 
   /** Takes another witness's observation of a peer that it no longer hears from either. */
-  void corroborateSilence(MarkObservation other) {
+  void confirmHeartbeatTimeout(DiskHeartbeatObservation other) {
     Observation observation = findLastObservation(GroupMembers.decodeMember(other.getNode()));
     if (observation != null
         && observation.mark.getRunId() == other.getMark().getRunId()
@@ -96,7 +96,7 @@ final class PeerObservations {
   }
 
   /** Returns whether {@code mark} is the first of its run. */
-  boolean recordMark(NodeId peer, DiskMark mark) {
+  boolean recordMark(NodeId peer, DiskHeartbeat mark) {
     Observation last = findLastObservation(peer);
     var observation = new Observation(mark, tickNumber);
     if (last != null && last.mark.getRunId() == mark.getRunId()) {
@@ -136,7 +136,7 @@ final class PeerObservations {
     Result result = classifyMark(peer, query.getRecoveredMark(), laterRunIds);
     laterRunIds.add(query.getRecoveredMark().getRunId());
     List<Result> earlierResults = new ArrayList<>();
-    for (DiskMark mark : query.getEarlierMarksList().reversed()) {
+    for (DiskHeartbeat mark : query.getEarlierMarksList().reversed()) {
       earlierResults.addFirst(classifyMark(peer, mark, laterRunIds));
       laterRunIds.add(mark.getRunId());
     }
@@ -148,7 +148,7 @@ final class PeerObservations {
   }
 
   /** Compares {@code disk} with the newest observation that is not of {@code laterRunIds}. */
-  private Result classifyMark(NodeId peer, DiskMark disk, Set<Long> laterRunIds) {
+  private Result classifyMark(NodeId peer, DiskHeartbeat disk, Set<Long> laterRunIds) {
     return getRuns(peer).reversed().stream()
         .filter(observation -> !laterRunIds.contains(observation.mark.getRunId()))
         .findFirst()
@@ -156,7 +156,7 @@ final class PeerObservations {
         .orElse(Result.UNKNOWN);
   }
 
-  private static Result compareMark(DiskMark disk, Observation observation) {
+  private static Result compareMark(DiskHeartbeat disk, Observation observation) {
     if (observation.mark.getRunId() != disk.getRunId()) {
       return observation.mark.getRunNumber() < disk.getRunNumber() ? Result.UNKNOWN : Result.OLD;
     }
@@ -181,13 +181,13 @@ final class PeerObservations {
   private void addRun(NodeId peer, Observation observation) {
     List<Observation> runs = observations.computeIfAbsent(peer, _ -> new ArrayList<>());
     runs.add(observation);
-    if (runs.size() > RecoveredRuns.MAX_RUN_COUNT + 1) {
+    if (runs.size() > RecoveredIncarnations.MAX_RUN_COUNT + 1) {
       runs.removeFirst();
     }
   }
 
-  private static MarkObservation encodeObservation(NodeId peer, Observation observation) {
-    return MarkObservation.newBuilder()
+  private static DiskHeartbeatObservation encodeObservation(NodeId peer, Observation observation) {
+    return DiskHeartbeatObservation.newBuilder()
         .setNode(GroupMembers.encodeMember(peer))
         .setMark(observation.mark)
         .setLapsed(observation.isLapsed)

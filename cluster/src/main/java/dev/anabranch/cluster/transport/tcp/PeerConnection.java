@@ -43,10 +43,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private boolean established;
   private boolean closed;
   private boolean awaitingRead;
-  private boolean keepaliveOwed;
+  private boolean isKeepalivePending;
   private boolean tickScheduled;
   private int silentTickCount;
-  private int owedTickCount;
+  private int pendingTickCount;
 
   /** An accepted connection has no {@code link} until the hello names its peer. */
   PeerConnection(
@@ -86,7 +86,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         ByteString frame =
             decoder.readFrame(
                 input, established ? PeerNetwork.MAX_FRAME_BYTES : Handshake.MAX_HELLO_BYTES);
-        keepaliveOwed |= established && (frame == null || !frame.isEmpty());
+        isKeepalivePending |= established && (frame == null || !frame.isEmpty());
         if (frame != null && !established) {
           receiveHello(PeerHello.parseFrom(frame), context.channel());
         } else if (frame != null && !frame.isEmpty()) {
@@ -195,8 +195,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void clearKeepalive() {
-    keepaliveOwed = false;
-    owedTickCount = 0;
+    isKeepalivePending = false;
+    pendingTickCount = 0;
   }
 
   private void expectRead() {
@@ -208,7 +208,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void scheduleTick() {
-    if (!tickScheduled && !closed && (awaitingRead || keepaliveOwed)) {
+    if (!tickScheduled && !closed && (awaitingRead || isKeepalivePending)) {
       tickScheduled = true;
       // All connections tick at the same instants, so that they share one wake-up.
       long tickNanos = TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS);
@@ -222,7 +222,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   /** Counting ticks instead of time keeps a pause of this process from closing its connections. */
   private void runTick() {
     tickScheduled = false;
-    if (keepaliveOwed && !closed && ++owedTickCount >= KEEPALIVE_TICKS) {
+    if (isKeepalivePending && !closed && ++pendingTickCount >= KEEPALIVE_TICKS) {
       clearKeepalive();
       writeFrame(ByteString.EMPTY);
     }

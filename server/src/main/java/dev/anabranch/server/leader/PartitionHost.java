@@ -1,0 +1,58 @@
+package dev.anabranch.server.leader;
+
+import com.google.protobuf.MessageLite;
+import dev.anabranch.cluster.consensus.GroupKind;
+import dev.anabranch.cluster.membership.GroupLeader;
+import dev.anabranch.cluster.membership.LeaderEndpoint;
+import dev.anabranch.cluster.transport.PeerMethod;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.PartitionContext;
+import dev.anabranch.server.partition.PartitionOptions;
+import dev.anabranch.server.reconciliation.ReconciliationControl;
+import dev.anabranch.server.replication.PartitionReplication;
+import dev.anabranch.server.replication.ReplicationContext;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** Opens a {@link PartitionLeader} for each partition session of a node. */
+public final class PartitionHost {
+  private final List<Function<Partition, ? extends GroupLeader>> serviceFactories =
+      new CopyOnWriteArrayList<>();
+  private final LeaderEndpoint<PartitionLeader> endpoint;
+
+  /** Registers the partition service with the router. Call it before the node starts. */
+  public PartitionHost(ReplicationContext node, PartitionOptions options) {
+    PartitionContext context = new PartitionContext(node.runtime(), node.directory(), options);
+    List<Function<Partition, ? extends GroupLeader>> factories = serviceFactories;
+    endpoint =
+        node.router()
+            .hostService(
+                GroupKind.PARTITION,
+                session -> PartitionLeader.open(session, context, node, factories));
+    PartitionReplication.registerMethods(endpoint, PartitionLeader::getReplication);
+    ReconciliationControl.registerMethods(endpoint, PartitionLeader::getReconciliation);
+  }
+
+  /**
+   * Calls {@code factory} at the start of each session, on its loop, before the partition serves a
+   * request or stores a transition. The factory can add hooks and listeners. Call this before the
+   * node starts.
+   */
+  public <S extends GroupLeader> LeaderEndpoint<S> attachService(Function<Partition, S> factory) {
+    int serviceIndex = serviceFactories.size();
+    serviceFactories.add(factory);
+    return new LeaderEndpoint<>() {
+      @Override
+      @SuppressWarnings("unchecked") // The factory at serviceIndex returns an S.
+      public <Q extends MessageLite, R extends MessageLite> void register(
+          PeerMethod<Q, R> method, BiFunction<S, Q, CompletableFuture<R>> handler) {
+        endpoint.register(
+            method,
+            (leader, request) -> handler.apply((S) leader.getService(serviceIndex), request));
+      }
+    };
+  }
+}

@@ -1,0 +1,94 @@
+package dev.anabranch.server.leader;
+
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.membership.GroupLeader;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.PartitionContext;
+import dev.anabranch.server.partition.TimerIndex;
+import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.reconciliation.PartitionReconciliation;
+import dev.anabranch.server.replication.PartitionReplication;
+import dev.anabranch.server.replication.ReplicationContext;
+import dev.anabranch.server.retention.PartitionRetention;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Everything that serves one partition during one leader session. Services attach before any
+ * transition is stored, so their listeners miss no change.
+ */
+public final class PartitionLeader implements GroupLeader {
+  private final PartitionReplication replication;
+  private final WorkflowStore store;
+  private final PartitionReconciliation reconciliation;
+  private final PartitionRetention retention;
+  private final List<GroupLeader> services = new ArrayList<>();
+
+  private record StoredState(Map<String, Long> timerWatermarks, long lastRollbackSequence) {}
+
+  private PartitionLeader(
+      LeaderSession session,
+      PartitionContext context,
+      PartitionReplication replication,
+      StoredState stored) {
+    this.replication = replication;
+    store =
+        new WorkflowStore(session, context, replication.getWriteGate(), stored.timerWatermarks());
+    reconciliation = new PartitionReconciliation(store, replication, stored.lastRollbackSequence());
+    retention = new PartitionRetention(store, replication::getAcknowledgementState);
+  }
+
+  static CompletableFuture<PartitionLeader> open(
+      LeaderSession session,
+      PartitionContext context,
+      ReplicationContext replicationContext,
+      List<Function<Partition, ? extends GroupLeader>> serviceFactories) {
+    CompletableFuture<StoredState> storedState =
+        session.read(
+            reader ->
+                new StoredState(
+                    TimerIndex.readWatermarks(reader),
+                    PartitionReconciliation.readLastRollbackSequence(reader)));
+    return PartitionReplication.open(session, replicationContext)
+        .thenCombine(
+            storedState,
+            (replication, stored) ->
+                new PartitionLeader(session, context, replication, stored).start(serviceFactories));
+  }
+
+  public Partition getPartition() {
+    return store;
+  }
+
+  public PartitionReplication getReplication() {
+    return replication;
+  }
+
+  public PartitionReconciliation getReconciliation() {
+    return reconciliation;
+  }
+
+  GroupLeader getService(int index) {
+    return services.get(index);
+  }
+
+  @Override
+  public void close() {
+    services.reversed().forEach(GroupLeader::close);
+    reconciliation.close();
+    store.close();
+    replication.close();
+  }
+
+  private PartitionLeader start(List<Function<Partition, ? extends GroupLeader>> serviceFactories) {
+    serviceFactories.forEach(factory -> services.add(factory.apply(store)));
+    store.start();
+    retention.start();
+    reconciliation.start();
+    replication.start(reconciliation.getTransitionSink());
+    return this;
+  }
+}

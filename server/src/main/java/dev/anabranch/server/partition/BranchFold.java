@@ -1,0 +1,104 @@
+package dev.anabranch.server.partition;
+
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.TransitionApplier;
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.partition.RunRecord;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.store.WorkflowRows;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies a bounded number of consecutive transitions to a state. It stops at the first failure.
+ */
+public final class BranchFold {
+  private static final Logger LOG = LoggerFactory.getLogger(BranchFold.class);
+  private static final int MAX_SLICE_TRANSITIONS = 256;
+  private static final int MAX_SLICE_BYTES = 256 << 10;
+
+  private final List<RunRecord> runRecords = new ArrayList<>();
+  private WorkflowState state;
+  private int transitionCount;
+  private long byteCount;
+  private String failure = "";
+
+  public BranchFold(WorkflowState baseState) {
+    this.state = baseState;
+  }
+
+  /** Reads and applies the next transitions of {@code branch}. Blocking. */
+  public BranchFold foldSlice(WorkflowRows rows, Branch branch) {
+    rows.scanTransitions(
+        branch.getRangesAfter(state.getTipId()),
+        transition -> addTransition(transition) && !isFull());
+    if (failure.isEmpty() && !isFull() && !hasReached(branch)) {
+      failure = describeGap();
+    }
+    return this;
+  }
+
+  /** Applies {@code transition}. Returns false if this or an earlier one has failed. */
+  public boolean addTransition(Transition transition) {
+    if (failure.isEmpty() && !TransitionIds.isSame(transition.getParentId(), state.getTipId())) {
+      failure = describeGap();
+    }
+    if (!failure.isEmpty()) {
+      return false;
+    }
+    List<RunState> supersededRuns = new ArrayList<>(0);
+    try {
+      state = TransitionApplier.apply(state, transition, supersededRuns::add);
+    } catch (RuntimeException e) {
+      String id = TransitionIds.formatId(transition.getId());
+      LOG.error("Cannot apply transition {} of workflow {}", id, transition.getWorkflowId(), e);
+      failure = "transition " + id + " cannot be applied: " + e;
+      return false;
+    }
+    runRecords.addAll(
+        RunRecords.createRecords(
+            transition.getId(), supersededRuns, Transitions.getDeletedRunIds(transition)));
+    transitionCount++;
+    byteCount += transition.getSerializedSize();
+    return true;
+  }
+
+  public boolean hasReached(Branch branch) {
+    return TransitionIds.isSame(state.getTipId(), branch.getTipId());
+  }
+
+  public WorkflowState getState() {
+    return state;
+  }
+
+  /** Returns the rows of the runs that the applied transitions superseded or deleted. */
+  public List<RunRecord> getRunRecords() {
+    return runRecords;
+  }
+
+  public int getTransitionCount() {
+    return transitionCount;
+  }
+
+  public long getByteCount() {
+    return byteCount;
+  }
+
+  /** Returns why the fold cannot continue, or an empty string. */
+  public String getFailure() {
+    return failure;
+  }
+
+  private boolean isFull() {
+    return transitionCount >= MAX_SLICE_TRANSITIONS || byteCount >= MAX_SLICE_BYTES;
+  }
+
+  private String describeGap() {
+    return "the transition after " + TransitionIds.formatId(state.getTipId()) + " is not stored";
+  }
+}

@@ -1,0 +1,113 @@
+package dev.anabranch.server.partition;
+
+import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.reconciliation.ReinjectionHandler;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.reconciliation.DeliverLateSignalRequest;
+import dev.anabranch.protocol.reconciliation.DeliverLateSignalResponse;
+import dev.anabranch.protocol.reconciliation.LateSignal;
+import dev.anabranch.protocol.reconciliation.ListLateSignalsRequest;
+import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists and delivers the signals that no run received. A row counts while the last record of its
+ * input on the winning branch says that it is late.
+ */
+public final class LateSignals {
+  private static final int PAGE_SIZE = 256;
+
+  private LateSignals() {}
+
+  public static ListLateSignalsResponse readPage(
+      KeyValueReader reader, ListLateSignalsRequest request) {
+    ListLateSignalsResponse.Builder response = ListLateSignalsResponse.newBuilder();
+    ByteString nextPageToken =
+        new NamespaceScan(reader, PartitionTable.LATE_SIGNAL, request.getNamespaceId())
+            .scanPage(
+                request.getPageToken(),
+                PAGE_SIZE,
+                (key, value) -> {
+                  WorkflowInput input = StoredRows.parseRow(WorkflowInput.parser(), value);
+                  if (isLate(new WorkflowRows(reader, key), input)) {
+                    response.addSignals(
+                        LateSignal.newBuilder().setWorkflowId(key.workflowId()).setInput(input));
+                  }
+                });
+    return response.setNextPageToken(nextPageToken).build();
+  }
+
+  public static CompletableFuture<DeliverLateSignalResponse> deliverSignal(
+      WorkflowStore store, DeliverLateSignalRequest request) {
+    WorkflowKey key = new WorkflowKey(request.getNamespaceId(), request.getWorkflowId());
+    String inputId = request.getInputId();
+    return store
+        .getWriteGate()
+        .awaitWritable(key.namespaceId())
+        .thenCompose(_ -> store.getHistoryReader().readRunEvents(key, ""))
+        .thenCompose(
+            history ->
+                store
+                    .readRows(key, rows -> requireLateSignal(rows, inputId))
+                    .thenCompose(
+                        input ->
+                            store.updateWorkflow(
+                                key,
+                                List.of(inputId),
+                                update -> deliverSignal(update, input, history))))
+        .thenApply(runId -> DeliverLateSignalResponse.newBuilder().setRunId(runId).build());
+  }
+
+  private static WorkflowInput requireLateSignal(WorkflowRows rows, String inputId) {
+    WorkflowInput input = rows.findLateSignal(inputId);
+    if (input == null) {
+      throw createNotLateError(rows.getKey(), inputId);
+    }
+    return input;
+  }
+
+  private static String deliverSignal(
+      WorkflowTransaction update, WorkflowInput input, RunHistory history) {
+    String inputId = input.getReceipt().getInputId();
+    if (!isLate(update.findInput(inputId))) {
+      throw createNotLateError(update.getKey(), inputId);
+    }
+    Decision decision = update.getDecision();
+    if (!decision.hasOpenRun() && !history.isCurrent(update)) {
+      throw new ApiException(Code.ABORTED, "The workflow changed during the request. Repeat it.");
+    }
+    ReinjectionHandler.deliverLateSignal(decision, input, history.events());
+    return decision.getRun().getRunId();
+  }
+
+  private static ApiException createNotLateError(WorkflowKey key, String inputId) {
+    return new ApiException(
+        Code.NOT_FOUND,
+        "Workflow ID \"%s\" has no undelivered late signal with the input ID \"%s\"."
+            .formatted(key.workflowId(), inputId));
+  }
+
+  public static boolean isLate(WorkflowRows rows, WorkflowInput input) {
+    return isLate(
+        InputLookup.selectOccurrence(
+            rows.readInputOccurrences(input.getReceipt().getInputId()),
+            rows.readTree().getWinningBranch()));
+  }
+
+  private static boolean isLate(@Nullable InputOccurrence occurrence) {
+    return occurrence != null
+        && occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE;
+  }
+}

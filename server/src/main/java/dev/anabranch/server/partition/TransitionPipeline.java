@@ -1,0 +1,199 @@
+package dev.anabranch.server.partition;
+
+import com.google.rpc.Code;
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.DecisionContext;
+import dev.anabranch.engine.state.StateSizeLimit;
+import dev.anabranch.engine.state.WorkflowLimits;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.attribute.SearchAttributeTypes;
+import dev.anabranch.server.replication.SerializedTransition;
+import dev.anabranch.server.replication.WriteGate;
+import dev.anabranch.server.store.Failures;
+import dev.anabranch.server.store.WorkflowKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Turns a handler's decision into a committed transition.
+ *
+ * <p>In one loop task: the gate issues an ID, which it does only under the lease (R1); the handler
+ * and the hooks decide on the cached state; the transition is staged in the origin log and the
+ * tree, and the cached state becomes its fold (R3). Later decisions build on that state without
+ * waiting, which is safe because staged writes commit as a prefix and a closed session drops the
+ * cache. The result is released after the commit and a second lease check (R1, R4). A result that
+ * wrote nothing, an error included, also depends on staged state, so it waits for the same and for
+ * a confirmation of leadership.
+ */
+public final class TransitionPipeline {
+  private final LeaderSession session;
+  private final PartitionContext context;
+  private final WriteGate gate;
+  private final OperationQueues queues;
+  private final WorkflowWriter writer;
+  private final List<DecisionHook> hooks = new ArrayList<>();
+
+  TransitionPipeline(
+      LeaderSession session,
+      PartitionContext context,
+      WriteGate gate,
+      OperationQueues queues,
+      WorkflowWriter writer) {
+    this.session = session;
+    this.context = context;
+    this.gate = gate;
+    this.queues = queues;
+    this.writer = writer;
+  }
+
+  void addHook(DecisionHook hook) {
+    hooks.add(hook);
+  }
+
+  /** See {@link Partition#updateWorkflow}. */
+  <R> CompletableFuture<R> updateWorkflow(
+      WorkflowKey key, List<String> inputIds, Function<WorkflowTransaction, R> handler) {
+    if (!gate.isWritable(key.namespaceId())) {
+      return gate.awaitWritable(key.namespaceId())
+          .thenCompose(_ -> submitUpdate(key, inputIds, handler));
+    }
+    return submitUpdate(key, inputIds, handler);
+  }
+
+  private <R> CompletableFuture<R> submitUpdate(
+      WorkflowKey key, List<String> inputIds, Function<WorkflowTransaction, R> handler) {
+    return queues.submitOperation(
+        key,
+        inputIds,
+        (entry, inputs) -> {
+          if (!gate.isWritable(key.namespaceId())) {
+            return updateWorkflow(key, inputIds, handler);
+          }
+          long startNanos = context.getRuntime().getClock().getMonotonicNanos();
+          return decide(entry, inputs, handler)
+              .thenApply(
+                  result -> {
+                    context.getPacingBudget().recordLiveCommit(startNanos);
+                    return result;
+                  });
+        });
+  }
+
+  /** Runs one decision now. Call it only from an action of {@link OperationQueues}. */
+  public <R> CompletableFuture<R> decide(
+      WorkflowEntry entry, InputLookup inputs, Function<WorkflowTransaction, R> handler) {
+    WorkflowTransaction update;
+    try {
+      update = new WorkflowTransaction(entry, createDecision(entry), inputs);
+    } catch (ApiException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    R result;
+    try {
+      update.salvageSteps();
+      result = handler.apply(update);
+      update.salvageSteps();
+      for (DecisionHook hook : hooks) {
+        hook.extendDecision(update);
+      }
+      if (update.getDecision().hasRecords()) {
+        StateSizeLimit.checkStoredSize(update.getDecision());
+        // The lease can end while the handler runs. After this check nothing may fail.
+        gate.requireLease(entry.getKey().namespaceId(), getFailoverVersion(update));
+      }
+    } catch (RuntimeException e) {
+      ApiException failure = Failures.reportFailure(entry.getKey(), e);
+      update.getCommit().completeExceptionally(failure);
+      return session
+          .confirmLeadership()
+          .thenApply(
+              _ -> {
+                gate.requireLease(entry.getKey().namespaceId(), getFailoverVersion(update));
+                throw failure;
+              });
+    }
+    return commitDecision(entry, update, result);
+  }
+
+  private Decision createDecision(WorkflowEntry entry) {
+    WorkflowKey key = entry.getKey();
+    if (entry.isRebuilding()) {
+      throw Failures.createQuarantineError(key, entry.getHead().getQuarantineReason());
+    }
+    TransitionId id = gate.getNextTransitionId(key.namespaceId());
+    TransitionId tipId = entry.getTree().getWinningTipId();
+    NamespaceRecord namespace = context.getDirectory().findById(key.namespaceId());
+    if (namespace == null || TransitionIds.ORDER.compare(tipId, id) >= 0) {
+      throw new ApiException(
+          Code.UNAVAILABLE,
+          "This site cannot confirm that failover version %d is current."
+              .formatted(id.getFailoverVersion()));
+    }
+    return new Decision(
+        entry.getState(),
+        new DecisionContext(
+            key.namespaceId(),
+            namespace.getName(),
+            key.workflowId(),
+            id,
+            context.getWallClockMillis(),
+            context.getRuntime().getRandom(),
+            WorkflowLimits.DEFAULTS,
+            attributes -> SearchAttributeTypes.validateAttributes(namespace, attributes)));
+  }
+
+  private <R> CompletableFuture<R> commitDecision(
+      WorkflowEntry entry, WorkflowTransaction update, R result) {
+    String namespaceId = entry.getKey().namespaceId();
+    Decision decision = update.getDecision();
+    CompletableFuture<Void> commit;
+    if (decision.hasRecords()) {
+      var transition =
+          SerializedTransition.serializeMessage(createTransition(namespaceId, decision));
+      List<RunState> supersededRuns = decision.getSupersededRuns();
+      gate.appendTransition(namespaceId, transition);
+      writer.appendTransition(
+          entry,
+          new FoldedTransition(
+              transition, decision.getState(), supersededRuns, update.getDeletedRuns()),
+          StateChange.Cause.DECISION);
+      context.getMetrics().decidedTransitions().increment();
+      commit = entry.awaitCommit();
+    } else {
+      commit = session.confirmLeadership();
+    }
+    WorkflowSnapshot snapshot = entry.createSnapshot();
+    CompletableFuture<WorkflowSnapshot> confirmed =
+        commit.thenApply(
+            _ -> {
+              gate.requireLease(namespaceId, getFailoverVersion(update));
+              return snapshot;
+            });
+    Futures.forwardResult(confirmed, update.getCommit());
+    return update.getCommit().thenApply(_ -> result);
+  }
+
+  private Transition createTransition(String namespaceId, Decision decision) {
+    Transition transition = decision.toTransition();
+    if (transition.hasParentId()) {
+      return transition;
+    }
+    TransitionId gcWatermarkId = gate.getGcWatermarks().getGcWatermarkId(namespaceId);
+    return TransitionIds.isNone(gcWatermarkId)
+        ? transition
+        : transition.toBuilder().setGcWatermarkId(gcWatermarkId).build();
+  }
+
+  private static long getFailoverVersion(WorkflowTransaction update) {
+    return update.getDecision().getContext().transitionId().getFailoverVersion();
+  }
+}

@@ -1,0 +1,97 @@
+package dev.anabranch.server.partition;
+
+import dev.anabranch.engine.reconciliation.SalvageHandler;
+import dev.anabranch.engine.run.DeletionHandler;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.state.PendingActivity;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.CompletedStep;
+import dev.anabranch.server.store.WorkflowKey;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One decision in progress. Valid only while its handler and the hooks run. */
+public final class WorkflowTransaction {
+  private final WorkflowEntry entry;
+  private final Decision decision;
+  private final InputLookup inputs;
+  private final CompletableFuture<WorkflowSnapshot> commit = new CompletableFuture<>();
+  private List<RunState> deletedRuns = List.of();
+
+  WorkflowTransaction(WorkflowEntry entry, Decision decision, InputLookup inputs) {
+    this.entry = entry;
+    this.decision = decision;
+    this.inputs = inputs;
+  }
+
+  public WorkflowKey getKey() {
+    return entry.getKey();
+  }
+
+  public Decision getDecision() {
+    return decision;
+  }
+
+  /** Returns the time from the previous transition to this decision. */
+  public long getIdleMillis() {
+    return decision.getState().getTimestampMillis() - entry.getState().getTimestampMillis();
+  }
+
+  /**
+   * Returns whether the winning branch had a record of {@code inputId} before this decision. The ID
+   * must have been passed to {@link Partition#updateWorkflow}.
+   */
+  public boolean hasInput(String inputId) {
+    return findInput(inputId) != null;
+  }
+
+  /** Returns the last such record, if any. */
+  public @Nullable InputOccurrence findInput(String inputId) {
+    return inputs.findOccurrence(inputId);
+  }
+
+  /** Returns whether the winning branch contains {@code id}, such as the tip of an earlier read. */
+  public boolean isOnWinningBranch(TransitionId id) {
+    return entry.getTree().getWinningBranch().contains(id);
+  }
+
+  /**
+   * Completes each pending activity whose result a losing branch holds. The partition does this
+   * before and after the handler. A handler that both schedules and starts activities must call it
+   * in between.
+   */
+  public void salvageSteps() {
+    if (!entry.hasSalvageableSteps()) {
+      return;
+    }
+    for (PendingActivity activity : decision.getState().getRun().getActivitiesList()) {
+      CompletedStep step = entry.findSalvageableStep(activity.getStepKey());
+      if (step != null) {
+        SalvageHandler.salvageStep(decision, step);
+      }
+    }
+  }
+
+  /**
+   * Completes with the resulting snapshot once the decision has committed and the lease has been
+   * checked again, so that its tasks can be dispatched (R1, R4). Fails if the update fails.
+   */
+  public CompletableFuture<WorkflowSnapshot> getCommit() {
+    return commit;
+  }
+
+  /** Deletes {@code run}, which is current, superseded or lost. A lost run is in no index. */
+  void deleteRun(RunState run, boolean isSuperseded) {
+    if (isSuperseded) {
+      deletedRuns = List.of(run);
+    }
+    DeletionHandler.deleteRun(decision, run.getRunId());
+  }
+
+  List<RunState> getDeletedRuns() {
+    return deletedRuns;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.anabranch.server.reconciliation;
+
+import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.PurgedHistory;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.partition.WorkflowEntry;
+import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.replication.GarbageCollectionWatermarks;
+import dev.anabranch.server.replication.SerializedTransition;
+import dev.anabranch.server.replication.TransitionSink.StoreResult;
+import dev.anabranch.server.retention.TreeTruncation;
+import java.util.function.BiFunction;
+
+/**
+ * Reconciles a transition from another site with trees that either site has reclaimed.
+ *
+ * <p>Sites reclaim a tombstone at different times. The next start can therefore arrive with a
+ * parent that is gone here, and becomes a root. Or it arrives as a root where the tombstone still
+ * exists, and its floor removes the tombstone first. In both cases it is not a rival of the
+ * tombstone.
+ */
+final class GarbageCollectionFilter {
+  private final WorkflowStore store;
+  private final GarbageCollectionWatermarks floors;
+
+  GarbageCollectionFilter(WorkflowStore store) {
+    this.store = store;
+    this.floors = store.getWriteGate().getGcWatermarks();
+  }
+
+  /**
+   * Passes the transition to {@code sink} in the form that fits the tree, unless it is obsolete.
+   */
+  StoreResult filterTransition(
+      WorkflowEntry entry,
+      SerializedTransition received,
+      BiFunction<WorkflowEntry, SerializedTransition, StoreResult> sink) {
+    SerializedTransition serialized = received;
+    Transition transition = received.message();
+    if (isReclaimed(entry, transition.getId())) {
+      return new StoreResult.Stored();
+    }
+    if (!transition.getPurgedHistory().isEmpty()) {
+      serialized = cutPurgedHistory(received, entry.getHead().getGcWatermarkId());
+    } else if (transition.hasParentId() && isReclaimed(entry, transition.getParentId())) {
+      if (isLostTail(entry, transition)) {
+        return new StoreResult.Stored();
+      }
+      serialized = SerializedTransition.serializeMessage(Transitions.convertToRoot(transition));
+    }
+    TransitionId gcWatermarkId = serialized.message().getGcWatermarkId();
+    return entry.getTree().startsBy(gcWatermarkId)
+        ? new StoreResult.Deferred(
+            TreeTruncation.truncateTree(store, entry.getKey(), gcWatermarkId))
+        : sink.apply(entry, serialized);
+  }
+
+  private boolean isReclaimed(WorkflowEntry entry, TransitionId id) {
+    return !TransitionIds.isAfter(id, entry.getHead().getGcWatermarkId())
+        || (floors.isReclaimable(entry.getKey().namespaceId(), id)
+            && !entry.getTree().contains(id)
+            && !entry.getHead().getTreeInvalid());
+  }
+
+  /** Only the backup of a retired site can bring a tail of a run whose tree is reclaimed. */
+  private boolean isLostTail(WorkflowEntry entry, Transition transition) {
+    return !TransitionIds.isAfter(
+        transition.getId(), floors.getGcWatermarkId(entry.getKey().namespaceId()));
+  }
+
+  private static SerializedTransition cutPurgedHistory(
+      SerializedTransition boundary, TransitionId gcWatermarkId) {
+    Transition transition = boundary.message();
+    if (!TransitionIds.isAfter(gcWatermarkId, transition.getGcWatermarkId())) {
+      return boundary;
+    }
+    PurgedHistory purged =
+        StoredRows.parseRow(PurgedHistory.parser(), transition.getPurgedHistory().toByteArray());
+    HistoryTree tree = new HistoryTree(purged.getSegmentsList()).removeThrough(gcWatermarkId);
+    PurgedHistory remainder =
+        purged.toBuilder().clearSegments().addAllSegments(tree.getSegments()).build();
+    return SerializedTransition.serializeMessage(
+        transition.toBuilder().setPurgedHistory(remainder.toByteString()).build());
+  }
+}

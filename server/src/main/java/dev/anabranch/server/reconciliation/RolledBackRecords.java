@@ -1,0 +1,45 @@
+package dev.anabranch.server.reconciliation;
+
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.partition.RunRecord;
+import dev.anabranch.protocol.transition.CompletedStep;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.partition.LostRuns;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What consecutive transitions of a losing branch contain that must be carried over or reported.
+ */
+final class RolledBackRecords {
+  private final ChainSummary summary = new ChainSummary();
+  private final List<WorkflowInput> inputs = new ArrayList<>();
+  private final List<CompletedStep> steps = new ArrayList<>();
+  private final List<RunRecord> runs = new ArrayList<>();
+
+  /** Adds the next transition. Returns true, so that a scan continues. */
+  boolean addTransition(Transition transition) {
+    summary.addTransition(transition);
+    inputs.addAll(Transitions.getInputs(transition));
+    steps.addAll(Transitions.getCompletedSteps(transition));
+    runs.addAll(LostRuns.createRecords(transition));
+    return true;
+  }
+
+  ChainSummary getSummary() {
+    return summary;
+  }
+
+  List<WorkflowInput> getInputs() {
+    return inputs;
+  }
+
+  List<CompletedStep> getSteps() {
+    return steps;
+  }
+
+  List<RunRecord> getRuns() {
+    return runs;
+  }
+}

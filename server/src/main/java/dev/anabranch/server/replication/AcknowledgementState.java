@@ -1,0 +1,12 @@
+package dev.anabranch.server.replication;
+
+/**
+ * Whether a fork before a transition can still arrive. It cannot from a site that has stored the
+ * transition, once everything that the site had at that time is here.
+ */
+public enum AcknowledgementState {
+  PENDING,
+  /** It cannot, except from a site that is behind the trimmed log and is not receiving a copy. */
+  EXCEPT_TRIMMED_SITES,
+  ALL_SITES
+}

@@ -1,0 +1,234 @@
+package dev.anabranch.server.retention;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.history.TransitionRange;
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.history.HistorySegment;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.RunRecord;
+import dev.anabranch.protocol.partition.WorkflowHead;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.partition.LateSignals;
+import dev.anabranch.server.partition.RunRecords;
+import dev.anabranch.server.partition.StateChange.RunChange;
+import dev.anabranch.server.partition.WorkflowEntry;
+import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+
+/**
+ * The removal of a workflow's transitions up to a floor, with the rows that derive from them.
+ *
+ * <p>It is read off the loop and staged in one task, so no reader sees a part of it. Usually it
+ * removes the whole tree. If a later start has continued the tombstone, that start becomes a root.
+ */
+public final class TreeTruncation {
+  /** More rows of one table are deleted as a range. Frequent ranges would slow every read. */
+  private static final int MAX_KEY_COUNT = 256;
+
+  private final WorkflowKey key;
+  private final HistoryTree tree;
+  private final HistoryTree remainder;
+  private final TransitionId gcWatermarkId;
+  private final List<Consumer<KeyValueWriter>> writes = new ArrayList<>();
+  private final List<RunRecord> runRecords;
+  private final boolean hasLateSignal;
+
+  private TreeTruncation(
+      KeyValueReader reader, WorkflowKey key, HistoryTree tree, TransitionId gcWatermarkId) {
+    this.key = key;
+    this.tree = tree;
+    this.remainder = tree.removeThrough(gcWatermarkId);
+    this.gcWatermarkId = gcWatermarkId;
+    WorkflowRows rows = new WorkflowRows(reader, key);
+    runRecords = rows.readAllRunRecords();
+    hasLateSignal =
+        WorkflowRows.readRows(
+                reader, PartitionTable.LATE_SIGNAL.startKey(key), WorkflowInput.parser())
+            .stream()
+            .anyMatch(input -> LateSignals.isLate(rows, input));
+    planDeletions(reader);
+    planNewRoots(rows);
+  }
+
+  /**
+   * Removes the transitions of {@code key} up to {@code gcWatermarkId}, which another site has
+   * reclaimed.
+   */
+  public static CompletableFuture<Void> truncateTree(
+      WorkflowStore store, WorkflowKey key, TransitionId gcWatermarkId) {
+    return store
+        .getQueues()
+        .submitOperation(
+            key,
+            List.of(),
+            (entry, _) ->
+                !entry.getTree().startsBy(gcWatermarkId)
+                    ? completedFuture(null)
+                    : tryCut(store, entry, gcWatermarkId, (_, _) -> true)
+                        .thenCompose(_ -> truncateTree(store, key, gcWatermarkId)));
+  }
+
+  /**
+   * Stages the cut unless the tree changes during the read or {@code condition} fails, and
+   * completes with whether it did. {@code condition} runs in the task that stages it.
+   */
+  static CompletableFuture<Boolean> tryCut(
+      WorkflowStore store,
+      WorkflowEntry entry,
+      TransitionId gcWatermarkId,
+      BiPredicate<WorkflowEntry, TreeTruncation> condition) {
+    WorkflowKey key = entry.getKey();
+    HistoryTree tree = entry.getTree();
+    TransitionId boundaryId = entry.getHead().getPurgeBoundaryId();
+    return entry
+        .awaitCommit()
+        .thenCompose(
+            _ ->
+                store
+                    .getSession()
+                    .read(reader -> new TreeTruncation(reader, key, tree, gcWatermarkId)))
+        .thenCompose(
+            cut ->
+                store
+                    .getQueues()
+                    .submitOperation(
+                        key,
+                        List.of(),
+                        (current, _) -> {
+                          boolean isAllowed =
+                              cut.isCurrent(current.getTree())
+                                  && current.getHead().getPurgeBoundaryId().equals(boundaryId)
+                                  && condition.test(current, cut);
+                          if (isAllowed) {
+                            cut.stageWrites(store, current);
+                          }
+                          return completedFuture(isAllowed);
+                        }));
+  }
+
+  /** Returns whether the cut removes a run or a late signal that clients can read. */
+  boolean removesVisibleData(WorkflowEntry entry) {
+    return hasLateSignal || !getVisibleRuns(entry).isEmpty();
+  }
+
+  /** Only the growth of a segment that remains does not affect the cut. */
+  private boolean isCurrent(HistoryTree currentTree) {
+    return currentTree
+            .truncateAfter(gcWatermarkId)
+            .getSegments()
+            .equals(tree.truncateAfter(gcWatermarkId).getSegments())
+        && currentTree.removeThrough(gcWatermarkId).getSegments().size()
+            == remainder.getSegments().size();
+  }
+
+  private void planDeletions(KeyValueReader reader) {
+    planRange(
+        reader,
+        PartitionTable.TRANSITION,
+        KeyBuilder.getSuccessor(WorkflowRows.getTransitionKey(key, gcWatermarkId)));
+    planRange(
+        reader,
+        PartitionTable.CHECKPOINT,
+        KeyBuilder.getSuccessor(WorkflowRows.getCheckpointKey(key, gcWatermarkId)));
+    for (RunRecord record : runRecords) {
+      if (!TransitionIds.isAfter(record.getTransitionId(), gcWatermarkId)) {
+        writes.add(writer -> writer.delete(WorkflowRows.getRunKey(key, record)));
+      }
+    }
+    // These keys name no transition. Their rows count for nothing once it has left the tree.
+    if (remainder.isEmpty()) {
+      for (PartitionTable table :
+          List.of(
+              PartitionTable.INPUT, PartitionTable.LATE_SIGNAL, PartitionTable.SALVAGEABLE_STEP)) {
+        planRange(reader, table, table.startKey(key).buildPrefixEnd());
+      }
+    }
+  }
+
+  private void planRange(KeyValueReader reader, PartitionTable table, byte[] endKey) {
+    byte[] startKey = table.startKey(key).build();
+    List<byte[]> rowKeys = RowSweep.readKeys(reader, startKey, endKey, MAX_KEY_COUNT);
+    writes.add(
+        rowKeys.size() < MAX_KEY_COUNT
+            ? writer -> rowKeys.forEach(writer::delete)
+            : writer -> writer.deleteRange(startKey, endKey));
+  }
+
+  private void planNewRoots(WorkflowRows rows) {
+    for (HistorySegment segment : remainder.getSegments()) {
+      var range =
+          new TransitionRange(
+              segment.getFailoverVersion(), segment.getFirstSequence(), segment.getLastSequence());
+      rows.scanTransitions(
+          List.of(range),
+          first -> {
+            if (first.hasParentId() && !TransitionIds.isAfter(first.getParentId(), gcWatermarkId)) {
+              byte[] root = Transitions.convertToRoot(first).toByteArray();
+              writes.add(
+                  writer -> writer.put(WorkflowRows.getTransitionKey(key, first.getId()), root));
+            }
+            return false;
+          });
+    }
+  }
+
+  private void stageWrites(WorkflowStore store, WorkflowEntry entry) {
+    boolean removesState = !TransitionIds.isAfter(entry.getState().getTipId(), gcWatermarkId);
+    List<RunChange> runChanges =
+        removesState
+            ? getVisibleRuns(entry).stream().map(run -> new RunChange(run, null)).toList()
+            : List.of();
+    writes.forEach(write -> write.accept(store.getSession()));
+    entry.setTree(entry.getTree().removeThrough(gcWatermarkId));
+    WorkflowHead.Builder head = entry.getHead().setGcWatermarkId(gcWatermarkId);
+    if (!TransitionIds.isAfter(head.getPurgeBoundaryId(), gcWatermarkId)) {
+      head.clearPurgeBoundaryId();
+    }
+    if (removesState) {
+      String quarantineReason = head.getQuarantineReason();
+      store.getWriter().replaceState(entry, WorkflowState.getDefaultInstance(), runChanges);
+      store.getWriter().removeStepsOfOtherRuns(entry);
+      if (remainder.isEmpty()) {
+        head.clearOtherBoundaryIds()
+            .clearTreeInvalid()
+            .clearSealed()
+            .clearHasRepeatableInputs()
+            .clearBytesSinceCheckpoint();
+      } else {
+        // Only a quarantined workflow has transitions that its state lacks.
+        head.setRebuilding(true).setQuarantineReason(quarantineReason);
+      }
+    }
+    store.getWriter().writeHead(entry);
+  }
+
+  private List<RunState> getVisibleRuns(WorkflowEntry entry) {
+    WorkflowState state = entry.getState();
+    Branch branch = entry.getTree().getBranch(state.getTipId());
+    List<RunState> runs =
+        new ArrayList<>(
+            RunRecords.selectSupersededRuns(
+                    runRecords, branch, entry.getHead().getPurgeBoundaryId())
+                .values());
+    if (state.hasRun()) {
+      runs.add(state.getRun());
+    }
+    return runs;
+  }
+}

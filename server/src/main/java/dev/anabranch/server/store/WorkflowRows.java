@@ -1,0 +1,285 @@
+package dev.anabranch.server.store;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.protobuf.Parser;
+import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.cluster.storage.KeyParser;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.history.TransitionRange;
+import dev.anabranch.protocol.history.HistorySegment;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.partition.PurgedInput;
+import dev.anabranch.protocol.partition.RunRecord;
+import dev.anabranch.protocol.partition.WorkflowHead;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.CompletedStep;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of one workflow's rows, and blocking reads of them. No key depends on which branch wins,
+ * so a branch switch rewrites no row.
+ */
+public final class WorkflowRows {
+  public static final int FORMAT_VERSION = 1;
+
+  private final KeyValueReader reader;
+  private final WorkflowKey key;
+
+  public WorkflowRows(KeyValueReader reader, WorkflowKey key) {
+    this.reader = reader;
+    this.key = key;
+  }
+
+  public static KeyBuilder addId(KeyBuilder builder, TransitionId id) {
+    return builder.addLong(id.getFailoverVersion()).addLong(id.getOriginSequence());
+  }
+
+  public static byte[] getHeadKey(WorkflowKey key) {
+    return PartitionTable.WORKFLOW_HEAD.startKey(key).build();
+  }
+
+  public static byte[] getTransitionKey(WorkflowKey key, TransitionId id) {
+    return addId(PartitionTable.TRANSITION.startKey(key), id).build();
+  }
+
+  public static byte[] getCheckpointKey(WorkflowKey key, TransitionId id) {
+    return addId(PartitionTable.CHECKPOINT.startKey(key), id).build();
+  }
+
+  /** The key of a first acceptance omits the sequence, so that a lookup needs no scan. */
+  public static byte[] getInputKey(WorkflowKey key, String inputId, InputOccurrence occurrence) {
+    TransitionId id = occurrence.getTransitionId();
+    KeyBuilder builder = startInputKey(key, inputId, id.getFailoverVersion());
+    return (occurrence.getUniqueInVersion() ? builder : builder.addLong(id.getOriginSequence()))
+        .build();
+  }
+
+  private static KeyBuilder startInputKey(WorkflowKey key, String inputId, long failoverVersion) {
+    return PartitionTable.INPUT.startKey(key).addString(inputId).addLong(failoverVersion);
+  }
+
+  public static byte[] getRunKey(WorkflowKey key, RunRecord record) {
+    KeyBuilder builder = PartitionTable.RUN.startKey(key).addString(record.getRun().getRunId());
+    return addId(builder.addByte(record.getFateValue()), record.getTransitionId()).build();
+  }
+
+  public static byte[] getSalvageableStepKey(WorkflowKey key, long stepKey) {
+    return PartitionTable.SALVAGEABLE_STEP
+        .startKey(key)
+        .addString(Long.toHexString(stepKey))
+        .build();
+  }
+
+  public static byte[] getLateSignalKey(WorkflowKey key, String inputId) {
+    return PartitionTable.LATE_SIGNAL.startKey(key).addString(inputId).build();
+  }
+
+  /** Reads every row whose key starts with {@code prefix}. */
+  public static <M> List<M> readRows(KeyValueReader reader, KeyBuilder prefix, Parser<M> parser) {
+    List<M> rows = new ArrayList<>();
+    reader.scan(
+        prefix.build(),
+        prefix.buildPrefixEnd(),
+        (_, value) -> rows.add(StoredRows.parseRow(parser, value)));
+    return rows;
+  }
+
+  public WorkflowKey getKey() {
+    return key;
+  }
+
+  public @Nullable WorkflowHead findHead() {
+    byte[] value = reader.get(getHeadKey(key));
+    if (value == null) {
+      return null;
+    }
+    WorkflowHead head = StoredRows.parseRow(WorkflowHead.parser(), value);
+    verify(
+        head.getFormatVersion() == FORMAT_VERSION,
+        "workflow %s has the unsupported format version %s",
+        key,
+        head.getFormatVersion());
+    return head;
+  }
+
+  /** Reads the tree without folding any transition. */
+  public HistoryTree readTree() {
+    WorkflowHead head = findHead();
+    if (head == null || head.getSegmentsCount() == 0) {
+      return HistoryTree.EMPTY;
+    }
+    List<HistorySegment> segments = new ArrayList<>(head.getSegmentsList());
+    HistorySegment last = segments.getLast();
+    if (!head.getRebuilding() && !head.getSealed()) {
+      scanTransitionRows(
+          List.of(
+              new TransitionRange(
+                  last.getFailoverVersion(), last.getLastSequence(), Long.MAX_VALUE)),
+          true,
+          row -> {
+            long lastSequence =
+                StoredRows.parseRow(Transition.parser(), row).getId().getOriginSequence();
+            segments.set(
+                segments.size() - 1, last.toBuilder().setLastSequence(lastSequence).build());
+            return false;
+          });
+    }
+    return new HistoryTree(segments);
+  }
+
+  public @Nullable Transition findTransition(TransitionId id) {
+    byte[] value = reader.get(getTransitionKey(key, id));
+    return value == null ? null : StoredRows.parseRow(Transition.parser(), value);
+  }
+
+  /** Visits the stored transitions of {@code ranges}, until {@code visitor} returns false. */
+  public void scanTransitions(List<TransitionRange> ranges, Predicate<Transition> visitor) {
+    scanTransitionRows(
+        ranges, false, row -> visitor.test(StoredRows.parseRow(Transition.parser(), row)));
+  }
+
+  /**
+   * Like {@link #scanTransitions}, without parsing. A reverse scan starts at the last transition.
+   */
+  public void scanTransitionRows(
+      List<TransitionRange> ranges, boolean reverse, Predicate<byte[]> visitor) {
+    TransitionScan scan = new TransitionScan(visitor);
+    for (TransitionRange range : reverse ? ranges.reversed() : ranges) {
+      byte[] startKey = getTransitionKey(key, range.getFirstId());
+      byte[] endKey = KeyBuilder.getSuccessor(getTransitionKey(key, range.getLastId()));
+      if (reverse) {
+        reader.scanReverse(startKey, endKey, scan);
+      } else {
+        reader.scan(startKey, endKey, scan);
+      }
+      if (scan.stopped) {
+        return;
+      }
+    }
+  }
+
+  /** Returns the newest checkpoint on {@code branch}, or the state before its first transition. */
+  public WorkflowState readLatestCheckpoint(Branch branch) {
+    // Most workflows have no checkpoint. Only a forward scan can learn that from the filters.
+    if (!hasRows(PartitionTable.CHECKPOINT)) {
+      return WorkflowState.getDefaultInstance();
+    }
+    List<WorkflowState> found = new ArrayList<>(1);
+    for (TransitionRange range : branch.ranges().reverse()) {
+      reader.scanReverse(
+          getCheckpointKey(key, range.getFirstId()),
+          KeyBuilder.getSuccessor(getCheckpointKey(key, range.getLastId())),
+          (_, value) -> !found.add(StoredRows.parseRow(WorkflowState.parser(), value)));
+      if (!found.isEmpty()) {
+        return found.getFirst();
+      }
+    }
+    return WorkflowState.getDefaultInstance();
+  }
+
+  /** Returns the occurrences of {@code inputId} on all branches, in ascending order. */
+  public List<InputOccurrence> readInputOccurrences(String inputId) {
+    return readRows(
+        reader, PartitionTable.INPUT.startKey(key).addString(inputId), InputOccurrence.parser());
+  }
+
+  /**
+   * Reads by key the occurrences of {@code inputId} that are unique in a version of {@code tree}.
+   */
+  public List<InputOccurrence> readUniqueOccurrences(String inputId, HistoryTree tree) {
+    List<InputOccurrence> occurrences = new ArrayList<>(0);
+    for (HistorySegment segment : tree.getSegments()) {
+      byte[] value = reader.get(startInputKey(key, inputId, segment.getFailoverVersion()).build());
+      if (value != null) {
+        occurrences.add(StoredRows.parseRow(InputOccurrence.parser(), value));
+      }
+    }
+    return occurrences;
+  }
+
+  /** Returns the newest input occurrences before {@code id} that fit in {@code maxBytes}. */
+  public List<PurgedInput> readInputsBefore(TransitionId id, int maxBytes) {
+    Queue<PurgedInput> oldestFirst =
+        new PriorityQueue<>(
+            Comparator.comparing(
+                input -> input.getOccurrence().getTransitionId(), TransitionIds.ORDER));
+    long[] byteCount = {0};
+    KeyBuilder prefix = PartitionTable.INPUT.startKey(key);
+    byte[] startKey = prefix.build();
+    reader.scan(
+        startKey,
+        prefix.buildPrefixEnd(),
+        (rowKey, value) -> {
+          InputOccurrence occurrence = StoredRows.parseRow(InputOccurrence.parser(), value);
+          if (TransitionIds.isAfter(id, occurrence.getTransitionId())) {
+            byte[] suffix = Arrays.copyOfRange(rowKey, startKey.length, rowKey.length);
+            PurgedInput input =
+                PurgedInput.newBuilder()
+                    .setInputId(new KeyParser(suffix).readString())
+                    .setOccurrence(occurrence)
+                    .build();
+            oldestFirst.add(input);
+            byteCount[0] += input.getSerializedSize();
+          }
+          while (byteCount[0] > maxBytes) {
+            byteCount[0] -= oldestFirst.remove().getSerializedSize();
+          }
+          return true;
+        });
+    return List.copyOf(oldestFirst);
+  }
+
+  public @Nullable WorkflowInput findLateSignal(String inputId) {
+    byte[] value = reader.get(getLateSignalKey(key, inputId));
+    return value == null ? null : StoredRows.parseRow(WorkflowInput.parser(), value);
+  }
+
+  public List<RunRecord> readRunRecords(String runId) {
+    return readRows(reader, PartitionTable.RUN.startKey(key).addString(runId), RunRecord.parser());
+  }
+
+  public List<RunRecord> readAllRunRecords() {
+    return readRows(reader, PartitionTable.RUN.startKey(key), RunRecord.parser());
+  }
+
+  public List<CompletedStep> readSalvageableSteps() {
+    return readRows(reader, PartitionTable.SALVAGEABLE_STEP.startKey(key), CompletedStep.parser());
+  }
+
+  private boolean hasRows(PartitionTable table) {
+    List<byte[]> keys = new ArrayList<>(1);
+    KeyBuilder prefix = table.startKey(key);
+    reader.scan(prefix.build(), prefix.buildPrefixEnd(), (rowKey, _) -> !keys.add(rowKey));
+    return !keys.isEmpty();
+  }
+
+  private static final class TransitionScan implements KeyValueReader.RowVisitor {
+    private final Predicate<byte[]> visitor;
+    private boolean stopped;
+
+    TransitionScan(Predicate<byte[]> visitor) {
+      this.visitor = visitor;
+    }
+
+    @Override
+    public boolean visit(byte[] rowKey, byte[] value) {
+      stopped = !visitor.test(value);
+      return !stopped;
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package dev.anabranch.tools.bench;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parameters of a benchmark run.
+ *
+ * @param addresses one client and one worker connect to each
+ * @param rates the steps per second of each open-loop phase; if empty, a closed-loop phase finds
+ *     the saturation throughput and one open-loop phase runs below it
+ * @param concurrency the concurrent operations of closed-loop phases
+ * @param size the workload's size parameter, or 0 for its default; see {@link WorkloadKind}
+ * @param phasesPerRate the consecutive phases at each rate, between which the load continues
+ * @param serverPids the processes whose CPU time is reported, by the name of their group
+ */
+public record BenchOptions(
+    List<String> addresses,
+    String namespace,
+    WorkloadKind workload,
+    Driver driver,
+    List<Double> rates,
+    int concurrency,
+    int size,
+    Duration warmUp,
+    Duration duration,
+    int phasesPerRate,
+    int pollerCount,
+    Cold cold,
+    Background background,
+    Map<String, List<Long>> serverPids) {
+
+  /** The implementation of the workers. */
+  public enum Driver {
+    SDK,
+    /** SDK workers that start with the poller count, and then follow the server's suggestions. */
+    AUTOSCALING,
+    PROTOCOL
+  }
+
+  /**
+   * The parameters of the cold workload.
+   *
+   * @param meanEventCount the mean length of a history
+   * @param workerCacheSize if positive, the workflows that each worker caches, with no forced
+   *     misses
+   * @param populationFile if set, the workflows stay open after the run and are listed in this
+   *     file, and a run that finds the file continues with them
+   */
+  public record Cold(int meanEventCount, int workerCacheSize, @Nullable Path populationFile) {
+    public Cold {
+      checkArgument(
+          workerCacheSize >= 0, "the worker cache size must not be negative: %s", workerCacheSize);
+      checkArgument(
+          meanEventCount >= 10 && meanEventCount <= 10_000,
+          "the mean history must have 10 to 10000 events: %s",
+          meanEventCount);
+    }
+  }
+
+  /**
+   * What a large deployment has besides its load.
+   *
+   * @param openWorkflowCount workflows to create first, which then stay open and idle
+   * @param fleetSize if positive, this many protocol workers with a connection each replace the one
+   *     worker per address
+   * @param fleetAddresses the addresses that those workers connect to, which can include standby
+   *     sites
+   * @param sharedQueue if set, the task queue, which other load generators also serve
+   */
+  public record Background(
+      int openWorkflowCount,
+      int fleetSize,
+      List<String> fleetAddresses,
+      @Nullable String sharedQueue) {
+    public Background {
+      checkArgument(
+          openWorkflowCount >= 0,
+          "the open workflow count must not be negative: %s",
+          openWorkflowCount);
+      checkArgument(fleetSize >= 0, "the worker count must not be negative: %s", fleetSize);
+    }
+  }
+
+  public BenchOptions {
+    checkArgument(!addresses.isEmpty(), "no address is given");
+    checkArgument(rates.stream().allMatch(rate -> rate > 0), "rates must be positive: %s", rates);
+    checkArgument(concurrency > 0, "concurrency must be positive: %s", concurrency);
+    checkArgument(
+        cold.populationFile() == null || workload == WorkloadKind.COLD,
+        "a population file requires the workload cold, not %s",
+        workload);
+    checkArgument(
+        background.sharedQueue() == null || workload == WorkloadKind.WARM,
+        "a shared queue requires the workload warm, not %s",
+        workload);
+    checkArgument(size >= 0, "size must not be negative: %s", size);
+    checkArgument(duration.isPositive(), "duration must be positive: %s", duration);
+    checkArgument(phasesPerRate > 0, "the phase count must be positive: %s", phasesPerRate);
+    checkArgument(pollerCount >= 2, "the poller count must be at least 2: %s", pollerCount);
+  }
+
+  int getSizeOrDefault() {
+    return size == 0 ? workload.getDefaultSize() : size;
+  }
+}

@@ -1,0 +1,35 @@
+package dev.anabranch.tools.bench;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Repeats a protocol-level call after the errors that an SDK retries. */
+final class CallRetries {
+  static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  private static final int MAX_ATTEMPTS = 100;
+  private static final Set<Status.Code> RETRYABLE_CODES =
+      Set.of(
+          Status.Code.UNAVAILABLE, Status.Code.RESOURCE_EXHAUSTED, Status.Code.DEADLINE_EXCEEDED);
+
+  private CallRetries() {}
+
+  /** Stops retrying when the thread is interrupted. */
+  static <T> T callWithRetries(Supplier<T> call) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return call.get();
+      } catch (StatusRuntimeException exception) {
+        boolean retryable = RETRYABLE_CODES.contains(exception.getStatus().getCode());
+        if (!retryable || attempt == MAX_ATTEMPTS || Thread.currentThread().isInterrupted()) {
+          throw exception;
+        }
+        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+      }
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package dev.anabranch.tools.bench;
+
+import com.google.common.base.Throwables;
+import dev.anabranch.tools.client.SiteClient;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.client.WorkflowOptions;
+import io.temporal.client.WorkflowStub;
+import java.util.List;
+import java.util.Locale;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/** Starts and signals {@link Script} workflows through the SDK, and checks their results. */
+final class ScriptClient {
+  private static final int RESULT_TIMEOUT_MINUTES = 30;
+  private static final int MAX_DESCRIBED_FAILURES = 10;
+
+  /** A workflow that has been started. */
+  record Started(Plan plan, StepLedger.Entry entry) {}
+
+  private final List<SiteClient> clients;
+  private final StepLedger ledger;
+  private final String taskQueue;
+  private final Recorder callLatencyMicros = new Recorder(3);
+  private final AtomicLong checkedWorkflowCount = new AtomicLong();
+  private final AtomicLong failureCount = new AtomicLong();
+  private final Queue<String> failures = new ConcurrentLinkedQueue<>();
+
+  /** The name of {@code taskQueue} is also the prefix of the workflow IDs. */
+  ScriptClient(List<SiteClient> clients, StepLedger ledger, String taskQueue) {
+    this.clients = clients;
+    this.ledger = ledger;
+    this.taskQueue = taskQueue;
+  }
+
+  Started startWorkflow(IntFunction<Plan> planForIndex, long intendedMicros) {
+    StepLedger.Entry entry = ledger.addWorkflow(intendedMicros);
+    Plan plan = planForIndex.apply(entry.workflowIndex);
+    WorkflowOptions options =
+        WorkflowOptions.newBuilder()
+            .setWorkflowId(getWorkflowId(plan))
+            .setTaskQueue(taskQueue)
+            .build();
+    WorkflowStub stub =
+        getClient(plan).getWorkflowClient().newUntypedWorkflowStub(Script.WORKFLOW_TYPE, options);
+    stub.start((Object) plan.toBytes());
+    recordCall(intendedMicros);
+    return new Started(plan, entry);
+  }
+
+  /**
+   * Starts a workflow that records markers and then waits for signals. Its first task is completed
+   * in the name of the protocol worker of its connection, which halves the calls.
+   */
+  Started startWithMarkers(int markerCount) {
+    StepLedger.Entry entry = ledger.addWorkflow(0);
+    Plan plan = new Plan(entry.workflowIndex, markerCount, 0, 0, 0, true);
+    OpenWorkflows.startAndCompleteFirstTask(
+        getClient(plan),
+        OpenWorkflows.createStart(getWorkflowId(plan), Script.WORKFLOW_TYPE, taskQueue)
+            .setInput(ScriptReplayer.encodePayloads(plan.toBytes())),
+        RespondWorkflowTaskCompletedRequest.newBuilder()
+            .addAllCommands(ScriptReplayer.createMarkers(markerCount))
+            .setStickyAttributes(
+                ProtocolWorker.createStickiness(taskQueue, plan.workflowIndex() % clients.size())));
+    return new Started(plan, entry);
+  }
+
+  Started restoreWorkflow(Plan plan, int stepCount) {
+    return new Started(plan, ledger.restoreWorkflow(plan.workflowIndex(), stepCount));
+  }
+
+  void sendSignal(Started workflow, SignalPayload signal) {
+    createStub(workflow.plan()).signal(Script.SIGNAL_NAME, (Object) signal.toBytes());
+    recordCall(signal.intendedTimeMicros());
+  }
+
+  /** Waits for the result, and compares it with the plan and with what the workers executed. */
+  void checkResult(Started workflow, int signalCount) {
+    Plan plan = workflow.plan();
+    ScriptResult result;
+    try {
+      byte[] bytes =
+          createStub(plan).getResult(RESULT_TIMEOUT_MINUTES, TimeUnit.MINUTES, byte[].class);
+      result = ScriptResult.decodeFrom(bytes);
+    } catch (TimeoutException _) {
+      recordFailure(getWorkflowId(plan) + " did not complete");
+      return;
+    }
+    int plannedStepCount =
+        plan.sequentialStepCount()
+            + plan.parallelStepCount()
+            + (plan.dueTimeMillis() == 0 ? 0 : 1)
+            + Math.max(0, signalCount - 1);
+    int stepCount = ledger.isShared() ? plannedStepCount : workflow.entry().getExecutedStepCount();
+    boolean hasFixedStepCount = plan.waitsForSignals() || !workflow.entry().isSequenceEnded();
+    ScriptResult expected =
+        ScriptResult.computeExpected(
+            plan.workflowIndex(), hasFixedStepCount ? plannedStepCount : stepCount, signalCount);
+    if (!result.equals(expected) || result.stepCount() != stepCount) {
+      recordFailure(
+          "%s returned %s after %d executed steps, expected %s"
+              .formatted(getWorkflowId(plan), result, stepCount, expected));
+    }
+    ledger.removeWorkflow(workflow.entry());
+    checkedWorkflowCount.incrementAndGet();
+  }
+
+  /** Reads the history of a completed workflow, and checks its event IDs and its step count. */
+  void checkHistory(Started workflow) {
+    String workflowId = getWorkflowId(workflow.plan());
+    List<HistoryEvent> events = getClient(workflow.plan()).readHistory(workflowId, "");
+    long stepCount =
+        events.stream().filter(HistoryEvent::hasActivityTaskCompletedEventAttributes).count();
+    if (events.getLast().getEventId() != events.size()
+        || stepCount != workflow.entry().getExecutedStepCount()) {
+      recordFailure(
+          "the history of %s has %d steps in %d events, expected %d steps and no gaps"
+              .formatted(
+                  workflowId, stepCount, events.size(), workflow.entry().getExecutedStepCount()));
+    }
+  }
+
+  /** Runs {@code calls}, and records an exception from them as a failure. */
+  void runRecordingFailure(Runnable calls) {
+    try {
+      calls.run();
+    } catch (RuntimeException exception) {
+      recordFailure(exception.getMessage() + ": " + Throwables.getRootCause(exception));
+    }
+  }
+
+  void recordFailure(String description) {
+    if (failureCount.incrementAndGet() <= MAX_DESCRIBED_FAILURES) {
+      failures.add(description);
+    }
+  }
+
+  List<String> getFailures() {
+    return List.copyOf(failures);
+  }
+
+  boolean hasFailures() {
+    return failureCount.get() > 0;
+  }
+
+  /** Returns the call latencies since the previous call of this method. */
+  Histogram takeCallLatencyMicros() {
+    return callLatencyMicros.getIntervalHistogram();
+  }
+
+  BenchReport createReport(BenchOptions options, List<BenchReport.Phase> phases) {
+    return new BenchReport(
+        options.workload().toString(),
+        options.driver().name().toLowerCase(Locale.ROOT),
+        phases,
+        checkedWorkflowCount.get(),
+        ledger.getRepeatedStepCount(),
+        failureCount.get(),
+        getFailures());
+  }
+
+  void recordCall(long intendedMicros) {
+    callLatencyMicros.recordValue(Math.max(0, StepLedger.getWallTimeMicros() - intendedMicros));
+  }
+
+  private WorkflowStub createStub(Plan plan) {
+    return getClient(plan).getWorkflowClient().newUntypedWorkflowStub(getWorkflowId(plan));
+  }
+
+  private SiteClient getClient(Plan plan) {
+    return clients.get(plan.workflowIndex() % clients.size());
+  }
+
+  private String getWorkflowId(Plan plan) {
+    return taskQueue + "-" + plan.workflowIndex();
+  }
+}

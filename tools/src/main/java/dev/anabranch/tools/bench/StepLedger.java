@@ -1,0 +1,140 @@
+package dev.anabranch.tools.bench;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/** Executes steps for all workers, and records their count and latency. Thread-safe. */
+final class StepLedger {
+  /** What the workers have executed for one workflow. */
+  static final class Entry {
+    final int workflowIndex;
+    private final long intendedStartMicros;
+    private final BitSet executedSteps = new BitSet();
+    private boolean sequenceEnded;
+
+    private Entry(int workflowIndex, long intendedStartMicros) {
+      this.workflowIndex = workflowIndex;
+      this.intendedStartMicros = intendedStartMicros;
+    }
+
+    synchronized int getExecutedStepCount() {
+      return executedSteps.cardinality();
+    }
+
+    /** Returns whether a step has told the workflow to omit its remaining sequential steps. */
+    synchronized boolean isSequenceEnded() {
+      return sequenceEnded;
+    }
+
+    /** Returns false if the step has been executed before. */
+    private synchronized boolean markExecuted(StepPayload step, boolean endsSequence) {
+      boolean isFirst = !executedSteps.get(step.stepIndex());
+      executedSteps.set(step.stepIndex());
+      sequenceEnded |= endsSequence;
+      return isFirst;
+    }
+  }
+
+  private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
+  private final AtomicInteger nextWorkflowIndex = new AtomicInteger();
+  private final LongAdder stepCount = new LongAdder();
+  private final LongAdder repeatedStepCount = new LongAdder();
+  private final Recorder stepLatencyMicros = new Recorder(3);
+  private final boolean isShared;
+  private final int firstIndex;
+  private volatile boolean endingSequences;
+
+  /**
+   * With {@code isShared}, workers also execute the steps of other processes. Each process then
+   * numbers its workflows and workers from a random index, and none sees all steps of a workflow.
+   */
+  StepLedger(boolean isShared) {
+    this.isShared = isShared;
+    firstIndex = isShared ? ThreadLocalRandom.current().nextInt(1 << 30) : 0;
+    nextWorkflowIndex.set(firstIndex);
+  }
+
+  int getFirstIndex() {
+    return firstIndex;
+  }
+
+  boolean isShared() {
+    return isShared;
+  }
+
+  static long getWallTimeMicros() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  }
+
+  Entry addWorkflow(long intendedStartMicros) {
+    Entry entry = new Entry(nextWorkflowIndex.getAndIncrement(), intendedStartMicros);
+    entries.put(entry.workflowIndex, entry);
+    return entry;
+  }
+
+  /** Adds a workflow of an earlier run, which has executed {@code stepCount} steps. */
+  Entry restoreWorkflow(int workflowIndex, int stepCount) {
+    Entry entry = new Entry(workflowIndex, 0);
+    entry.executedSteps.set(0, stepCount);
+    entries.put(workflowIndex, entry);
+    nextWorkflowIndex.accumulateAndGet(workflowIndex + 1, Math::max);
+    return entry;
+  }
+
+  void removeWorkflow(Entry entry) {
+    entries.remove(entry.workflowIndex);
+  }
+
+  /** While set, each step ends its workflow's sequential stage, so that a phase drains quickly. */
+  void setEndingSequences(boolean ending) {
+    endingSequences = ending && !isShared;
+  }
+
+  byte[] executeStep(byte[] input) {
+    StepPayload step = StepPayload.decodeFrom(input, false);
+    long nowMicros = getWallTimeMicros();
+    boolean endsSequence = endingSequences;
+    Entry entry = entries.get(step.workflowIndex());
+    if (entry == null && isShared) {
+      // Only the process that started a workflow knows when its first step was due.
+      if (step.triggerTimeMicros() != 0) {
+        recordStep(nowMicros - step.triggerTimeMicros());
+      }
+    } else if (entry != null && entry.markExecuted(step, endsSequence)) {
+      long triggerMicros =
+          step.triggerTimeMicros() == 0 ? entry.intendedStartMicros : step.triggerTimeMicros();
+      recordStep(nowMicros - triggerMicros);
+    } else {
+      repeatedStepCount.increment();
+    }
+    return new StepPayload(step.workflowIndex(), step.stepIndex(), nowMicros, endsSequence)
+        .toBytes(true);
+  }
+
+  /** Returns the number of distinct steps executed. */
+  long getStepCount() {
+    return stepCount.sum();
+  }
+
+  long getRepeatedStepCount() {
+    return repeatedStepCount.sum();
+  }
+
+  /** Returns the step latencies since the previous call. */
+  Histogram takeStepLatencyMicros() {
+    return stepLatencyMicros.getIntervalHistogram();
+  }
+
+  private void recordStep(long latencyMicros) {
+    stepLatencyMicros.recordValue(Math.max(0, latencyMicros));
+    stepCount.increment();
+  }
+}

@@ -1,0 +1,5 @@
+package dev.anabranch.tools.bench.operations;
+
+/** The latency of one operation on one server. */
+public record OperationTiming(
+    Operation operation, String address, int sampleCount, double medianMillis, double maxMillis) {}

@@ -1,0 +1,75 @@
+package dev.anabranch.tools.check.rule;
+
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Multimaps;
+import dev.anabranch.tools.check.record.CheckRecord;
+import dev.anabranch.tools.check.record.Observation.SavedStep;
+import dev.anabranch.tools.check.record.Observation.StepDispatch;
+import dev.anabranch.tools.check.record.SdkPayloads;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The result of each acknowledged completion is in the final history, and no site dispatches the
+ * step afterwards. The only exception is a step that a rollback record lists, and even then the
+ * site that saved it must not dispatch it again under the same failover version.
+ */
+final class SavedStepsRule implements Rule {
+  @Override
+  public List<String> findViolations(CheckRecord record) {
+    List<String> violations = new ArrayList<>();
+    for (SavedStep lost : findLostSteps(record)) {
+      if (!Rollbacks.isStepRolledBack(record, lost.dispatch())) {
+        violations.add("neither in the final history nor in a rollback record: " + lost);
+      }
+    }
+    ImmutableListMultimap<String, StepDispatch> dispatchesByStep =
+        Multimaps.index(record.getObservations(StepDispatch.class), SavedStepsRule::getStepKey);
+    for (SavedStep saved : record.getObservations(SavedStep.class)) {
+      for (StepDispatch dispatch : dispatchesByStep.get(getStepKey(saved.dispatch()))) {
+        if (isRepetition(saved, dispatch) && !isExplainedByFailover(record, saved, dispatch)) {
+          violations.add(saved + " ran again as " + dispatch);
+        }
+      }
+    }
+    return violations;
+  }
+
+  /** Returns the saved steps whose result is in no final history. */
+  static List<SavedStep> findLostSteps(CheckRecord record) {
+    Set<String> finalResults =
+        record.getFinalRuns().stream()
+            .flatMap(run -> run.events().stream())
+            .filter(HistoryEvent::hasActivityTaskCompletedEventAttributes)
+            .map(event -> event.getActivityTaskCompletedEventAttributes().getResult())
+            .map(SdkPayloads::decodeText)
+            .collect(Collectors.toSet());
+    return record.getObservations(SavedStep.class).stream()
+        .filter(saved -> !finalResults.contains(saved.result()))
+        .toList();
+  }
+
+  private static String getStepKey(StepDispatch dispatch) {
+    return dispatch.runId() + "/" + dispatch.input();
+  }
+
+  /** An earlier attempt that was delayed on its way to the worker is not a repetition. */
+  private static boolean isRepetition(SavedStep saved, StepDispatch dispatch) {
+    return dispatch.call().endMillis() > saved.call().endMillis()
+        && dispatch.startedMillis() >= saved.dispatch().startedMillis();
+  }
+
+  private static boolean isExplainedByFailover(
+      CheckRecord record, SavedStep saved, StepDispatch repetition) {
+    return Rollbacks.isStepRolledBack(record, saved.dispatch())
+        && ActivePeriods.listActivePeriods(record).stream()
+            .anyMatch(
+                period ->
+                    period.endMillis() >= saved.call().startMillis()
+                        && period.endMillis() - 2 * record.clockTolerance().toMillis()
+                            <= repetition.call().endMillis());
+  }
+}

@@ -1,0 +1,141 @@
+package dev.anabranch.tools.check.scenario;
+
+import dev.anabranch.tools.check.CheckRun;
+import dev.anabranch.tools.check.record.Isolation;
+import dev.anabranch.tools.client.DeploymentReports;
+import dev.anabranch.tools.cluster.LocalCluster;
+import dev.anabranch.tools.link.LinkFault;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Carries out a {@link SiteFault}, and ends it once another site has taken over. */
+record SiteFaultInjector(LocalCluster cluster, CheckRun run) {
+  private static final int MAX_GRACEFUL_ATTEMPTS = 5;
+
+  void injectFault(SiteFault fault) throws IOException {
+    String activeSite = run.waitForActiveSite();
+    run.getLog().printLine("%s at %s", fault, activeSite);
+    switch (fault) {
+      case GRACEFUL_FAILOVER -> failOverGracefully(run.pickRandom(run.getOtherSites(activeSite)));
+      case KILL -> killSite(activeSite);
+      case ISOLATION -> isolateSite(activeSite);
+      case PAUSE -> pauseSite(activeSite);
+      case REPEATED_FORCED_FAILOVER -> forceTwoFailovers(activeSite);
+      case KILL_WITH_UNEQUAL_LAG -> killSiteWithUnequalLag(activeSite);
+      case FORCED_FAILOVER_WITH_STALE_TOKENS -> presentStaleTokens(activeSite);
+    }
+  }
+
+  private void failOverGracefully(String targetSite) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        run.measureWritePause("graceful failover", () -> run.failOver(targetSite, false));
+        return;
+      } catch (StatusRuntimeException failure) {
+        // It may abort while the target is still catching up after the previous fault.
+        if (failure.getStatus().getCode() != Status.Code.ABORTED
+            || attempt == MAX_GRACEFUL_ATTEMPTS) {
+          throw failure;
+        }
+        run.getLog().printLine("Retrying after %s", failure.getStatus());
+      }
+    }
+  }
+
+  private void killSite(String site) throws IOException {
+    String heldSite =
+        run.getRandom().nextInt(3) == 0
+            ? run.pickRandom(run.getOtherSites(site))
+            : LinkFault.OTHERS;
+    cluster.addFaults(new LinkFault(LinkFault.Kind.HELD_REPLICATION, site, heldSite));
+    run.runWorkloadFor(2_000);
+    long failureMillis = System.currentTimeMillis();
+    cluster.kill(site);
+    waitForTakeover("site killed", site, failureMillis);
+    cluster.heal();
+    cluster.start(site);
+    cluster.waitUntilReady(site);
+  }
+
+  private void killSiteWithUnequalLag(String site) throws IOException {
+    List<String> survivors = new ArrayList<>(run.getOtherSites(site));
+    Collections.shuffle(survivors, run.getRandom());
+    String informedSite = survivors.getFirst();
+    String laggingSite = survivors.getLast();
+    cluster.addFaults(
+        new LinkFault(LinkFault.Kind.HELD_REPLICATION, site, laggingSite),
+        new LinkFault(LinkFault.Kind.HELD_REPLICATION, informedSite, laggingSite));
+    run.runWorkloadFor(1_500);
+    ScriptedWorkflow workflow = ScriptedWorkflow.startWorkflow(run, site);
+    workflow.waitUntilStored(informedSite);
+    cluster.kill(site);
+    // The held data of a closed connection is discarded, so only a relay can supply it now.
+    cluster.heal();
+    run.getLog().printLine("%s has taken over", run.getReports().waitForActiveSite(survivors));
+    workflow.waitUntilStored(laggingSite);
+    new DeploymentReports(survivors, run.getClients()::pickClient, run.getReports().timeout())
+        .waitUntilReplicated();
+    run.addCount("starts relayed for a dead site", 1);
+    cluster.start(site);
+    cluster.waitUntilReady(site);
+  }
+
+  private void presentStaleTokens(String site) throws IOException {
+    String newSite = run.pickRandom(run.getOtherSites(site));
+    StaleTokenProbe probe = new StaleTokenProbe(run, site, newSite);
+    cluster.holdReplication(LinkFault.OTHERS);
+    probe.startLosingTasks();
+    run.failOver(newSite, true);
+    probe.startWinningTasks();
+    probe.presentLosingTokens();
+    cluster.heal();
+    run.getReports().waitUntilReplicated();
+    probe.presentLosingTokens();
+    probe.completeWinningTasks();
+  }
+
+  private void isolateSite(String site) throws IOException {
+    if (run.getRandom().nextBoolean()) {
+      cluster.isolate(site);
+    } else {
+      cluster.addFaults(new LinkFault(LinkFault.Kind.CUT, site, LinkFault.OTHERS));
+    }
+    long failureMillis = System.currentTimeMillis();
+    waitForTakeover("site isolated", site, failureMillis);
+    run.addIsolation(new Isolation(site, failureMillis, System.currentTimeMillis()));
+    cluster.heal();
+  }
+
+  private void pauseSite(String site) throws IOException {
+    cluster.holdReplication(site);
+    run.runWorkloadFor(500);
+    long failureMillis = System.currentTimeMillis();
+    cluster.pause(site);
+    waitForTakeover("site paused", site, failureMillis);
+    cluster.resume(site);
+    cluster.heal();
+  }
+
+  private void forceTwoFailovers(String site) throws IOException {
+    cluster.holdReplication(LinkFault.OTHERS);
+    String secondSite = run.pickRandom(run.getOtherSites(site));
+    run.runWorkloadFor(1_500);
+    run.failOver(secondSite, true);
+    run.runWorkloadFor(1_500);
+    run.failOver(run.pickRandom(run.getOtherSites(secondSite)), true);
+    run.runWorkloadFor(1_500);
+    cluster.heal();
+  }
+
+  private void waitForTakeover(String name, String failedSite, long failureMillis)
+      throws IOException {
+    String newSite = run.getReports().waitForActiveSite(run.getOtherSites(failedSite));
+    run.measureTakeover(name, newSite, failureMillis);
+    run.getLog().printLine("%s has taken over", newSite);
+    run.runWorkloadFor(1_500);
+  }
+}

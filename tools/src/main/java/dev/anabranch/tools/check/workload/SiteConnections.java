@@ -1,0 +1,116 @@
+package dev.anabranch.tools.check.workload;
+
+import com.google.common.collect.ImmutableListMultimap;
+import dev.anabranch.tools.client.SiteClient;
+import io.grpc.ClientInterceptor;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Connections to every address of a deployment. */
+public final class SiteConnections implements AutoCloseable {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(1);
+  private static final Set<Status.Code> TRANSIENT_CODES =
+      Set.of(
+          Status.Code.UNAVAILABLE, Status.Code.DEADLINE_EXCEEDED, Status.Code.RESOURCE_EXHAUSTED);
+
+  private final ImmutableListMultimap<String, SiteClient> clientsBySite;
+
+  SiteConnections(
+      Deployment deployment, Function<String, List<ClientInterceptor>> interceptorsOfSite) {
+    ImmutableListMultimap.Builder<String, SiteClient> clients = ImmutableListMultimap.builder();
+    deployment
+        .addressesBySite()
+        .forEach(
+            (site, addresses) -> {
+              ClientInterceptor[] interceptors =
+                  interceptorsOfSite.apply(site).toArray(ClientInterceptor[]::new);
+              for (String address : addresses) {
+                clients.put(site, new SiteClient(address, deployment.namespace(), interceptors));
+              }
+            });
+    clientsBySite = clients.build();
+  }
+
+  /** Returns whether a retry can succeed. The failed attempt may have taken effect. */
+  public static boolean isTransient(StatusRuntimeException failure) {
+    return TRANSIENT_CODES.contains(failure.getStatus().getCode());
+  }
+
+  public List<String> getSites() {
+    return clientsBySite.keySet().asList();
+  }
+
+  public List<SiteClient> getAllClients() {
+    return clientsBySite.values().asList();
+  }
+
+  /** Returns the connection to a random address of {@code site}. */
+  public SiteClient pickClient(String site) {
+    List<SiteClient> clients = clientsBySite.get(site);
+    return clients.get(ThreadLocalRandom.current().nextInt(clients.size()));
+  }
+
+  /** Calls {@code site}, and retries transient failures at its addresses in turn for a minute. */
+  public <T> T callSite(String site, Function<SiteClient, T> call) {
+    return callWithRetries(List.of(site), call);
+  }
+
+  /** Like {@link #callSite}, but returns empty for NOT_FOUND. */
+  public <T> Optional<T> findAtSite(String site, Function<SiteClient, T> call) {
+    return callUnlessNotFound(() -> callSite(site, call));
+  }
+
+  /** Returns empty for NOT_FOUND. */
+  static <T> Optional<T> callUnlessNotFound(Supplier<T> call) {
+    try {
+      return Optional.of(call.get());
+    } catch (StatusRuntimeException failure) {
+      if (failure.getStatus().getCode() == Status.Code.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw failure;
+    }
+  }
+
+  /** Like {@link #callSite}, but tries the sites in turn until one is active. */
+  public <T> T callActiveSite(Function<SiteClient, T> call) {
+    return callWithRetries(getSites(), call);
+  }
+
+  @Override
+  public void close() {
+    clientsBySite.values().forEach(SiteClient::close);
+  }
+
+  private <T> T callWithRetries(List<String> sites, Function<SiteClient, T> call) {
+    long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+    int firstAddressIndex = ThreadLocalRandom.current().nextInt(clientsBySite.size());
+    for (int attempt = 1; ; attempt++) {
+      List<SiteClient> clients = clientsBySite.get(sites.get((attempt - 1) % sites.size()));
+      int addressIndex = firstAddressIndex + (attempt - 1) / sites.size();
+      try {
+        return call.apply(clients.get(addressIndex % clients.size()));
+      } catch (StatusRuntimeException failure) {
+        boolean isStandby =
+            sites.size() > 1 && failure.getStatus().getCode() == Status.Code.FAILED_PRECONDITION;
+        if (!(isTransient(failure) || isStandby)
+            || Thread.currentThread().isInterrupted()
+            || System.nanoTime() - deadlineNanos > 0) {
+          throw failure;
+        }
+        if (attempt % sites.size() == 0) {
+          LockSupport.parkNanos(RETRY_DELAY.toNanos());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package dev.anabranch.tools.check.workload;
+
+import com.google.protobuf.util.Durations;
+import dev.anabranch.tools.check.workload.CheckedWorkflow.Parameters;
+import dev.anabranch.tools.client.LatencySummary;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SynchronizedHistogram;
+
+/**
+ * Measures how long a fault pauses writes. At a fixed rate it signals workflows in all partitions,
+ * retrying at every site, and records the time to each acknowledgement.
+ */
+public final class WriteProbe implements AutoCloseable {
+  private static final int INTERVAL_MILLIS = 25;
+  private static final int WORKFLOW_COUNT = 32;
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofMillis(500);
+
+  private final SiteConnections connections;
+  private final WriteRequests requests;
+  private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
+  private final ExecutorService calls = Executors.newVirtualThreadPerTaskExecutor();
+  private final Histogram latencyMicros = new SynchronizedHistogram(3);
+  private final AtomicLong writeCount = new AtomicLong();
+
+  /** No worker polls the probe's task queue. Its workflows time out after ten minutes. */
+  WriteProbe(SiteConnections connections, String namespace) {
+    this.connections = connections;
+    requests = new WriteRequests(namespace, "probe-" + UUID.randomUUID());
+    scheduler.scheduleAtFixedRate(
+        () -> calls.execute(this::sendWrite), 0, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Stops the probe and waits for the writes in progress. */
+  public LatencySummary stopAndSummarize() {
+    scheduler.close();
+    calls.close();
+    return LatencySummary.summarizeMicros(latencyMicros);
+  }
+
+  @Override
+  public void close() {
+    scheduler.close();
+    calls.shutdownNow();
+  }
+
+  private void sendWrite() {
+    long index = writeCount.getAndIncrement();
+    String workflowId = requests.taskQueue() + "-" + index % WORKFLOW_COUNT;
+    var request =
+        requests
+            .createSignalWithStart(workflowId, "probe-" + index, new Parameters(0, 0, -1))
+            .toBuilder()
+            .setWorkflowExecutionTimeout(Durations.fromMinutes(10))
+            .build();
+    long startNanos = System.nanoTime();
+    try {
+      connections.callActiveSite(
+          client ->
+              client
+                  .getWorkflowService()
+                  .withDeadlineAfter(ATTEMPT_TIMEOUT)
+                  .signalWithStartWorkflowExecution(request));
+    } catch (StatusRuntimeException _) {
+      // The retries lasted a minute, which the recorded latency shows.
+    }
+    latencyMicros.recordValue((System.nanoTime() - startNanos) / 1000);
+  }
+}

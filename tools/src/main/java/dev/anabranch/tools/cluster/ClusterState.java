@@ -1,0 +1,162 @@
+package dev.anabranch.tools.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.anabranch.tools.link.Endpoint;
+import dev.anabranch.tools.link.LinkFault;
+import dev.anabranch.tools.link.LinkProfile;
+import dev.anabranch.tools.link.NetworkConfig;
+import dev.anabranch.tools.link.NetworkConfig.Balancer;
+import dev.anabranch.tools.link.NetworkConfig.Route;
+import dev.anabranch.tools.link.NetworkConfig.SiteLink;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntSupplier;
+
+/**
+ * The content of {@code cluster.json}: nodes, ports and current faults. The collections are
+ * mutable, for {@link ClusterDirectory#updateState}.
+ *
+ * <p>The ports start with each site's client address and the emulator's control port.
+ */
+record ClusterState(
+    ClusterOptions options,
+    int basePort,
+    List<LocalNode> nodes,
+    List<LinkFault> faults,
+    Set<String> pausedNodes) {
+  private static final int CONTROL_PORT_OFFSET = 3;
+
+  static ClusterState create(ClusterOptions options) throws IOException {
+    int basePort = options.basePort();
+    if (basePort == 0) {
+      basePort = Ports.findFreeRange(createAtPort(options, 0).getLastPort() + 1);
+    }
+    ClusterState state = createAtPort(options, basePort);
+    checkArgument(state.getLastPort() < 65536, "the base port %s is too high", basePort);
+    return state;
+  }
+
+  private static ClusterState createAtPort(ClusterOptions options, int basePort) {
+    ClusterState state =
+        new ClusterState(options, basePort, new ArrayList<>(), new ArrayList<>(), new TreeSet<>());
+    int[] lastPort = {state.getControlPort()};
+    for (String site : state.getSites()) {
+      for (int index = 0; index < options.nodesPerSite(); index++) {
+        state.addNode(site, () -> ++lastPort[0]);
+      }
+    }
+    return state;
+  }
+
+  /** Adds a node, and the emulator ports for its connections in both directions. */
+  LocalNode addNode(String site, IntSupplier ports) {
+    String name = site + "-" + (getNodesOfSite(site).size() + 1);
+    LocalNode added =
+        new LocalNode(
+            site, name, ports.getAsInt(), ports.getAsInt(), ports.getAsInt(), new TreeMap<>());
+    if (options.relayNodeLinks()) {
+      for (LocalNode node : nodes) {
+        added.relayPorts().put(node.name(), ports.getAsInt());
+        node.relayPorts().put(name, ports.getAsInt());
+      }
+    } else {
+      for (String source : getSites()) {
+        if (!source.equals(site)) {
+          added.relayPorts().put(source, ports.getAsInt());
+        }
+      }
+    }
+    nodes.add(added);
+    return added;
+  }
+
+  List<String> getSites() {
+    return ClusterOptions.SITE_NAMES.subList(0, options.siteCount());
+  }
+
+  List<LocalNode> getNodesOfSite(String site) {
+    return nodes.stream().filter(node -> node.site().equals(site)).toList();
+  }
+
+  /** Returns the node named {@code target}, or the nodes of the site named {@code target}. */
+  List<LocalNode> resolveTarget(String target) {
+    List<LocalNode> selected =
+        nodes.stream()
+            .filter(node -> node.site().equals(target) || node.name().equals(target))
+            .toList();
+    checkArgument(
+        !selected.isEmpty(),
+        "'%s' is neither a site %s nor a node, such as %s",
+        target,
+        getSites(),
+        nodes.getFirst().name());
+    return selected;
+  }
+
+  int getSitePort(String site) {
+    checkArgument(getSites().contains(site), "'%s' is not one of the sites %s", site, getSites());
+    return basePort + getSites().indexOf(site);
+  }
+
+  int getControlPort() {
+    return basePort + CONTROL_PORT_OFFSET;
+  }
+
+  int getLastPort() {
+    int lastPort = getControlPort();
+    for (LocalNode node : nodes) {
+      lastPort = Math.max(lastPort, node.httpPort());
+      lastPort = node.relayPorts().values().stream().reduce(lastPort, Math::max);
+    }
+    return lastPort;
+  }
+
+  NetworkConfig toNetworkConfig() {
+    List<Route> routes = new ArrayList<>();
+    for (LocalNode node : nodes) {
+      Endpoint destination = new Endpoint(node.site(), node.name());
+      for (Map.Entry<String, Integer> relay : node.relayPorts().entrySet()) {
+        String sourceName = relay.getKey();
+        String sourceSite = resolveTarget(sourceName).getFirst().site();
+        Endpoint source = new Endpoint(sourceSite, options.relayNodeLinks() ? sourceName : null);
+        routes.add(new Route(relay.getValue(), node.peerPort(), source, destination));
+      }
+    }
+    List<Balancer> balancers = getSites().stream().map(this::createBalancer).toList();
+    return new NetworkConfig(routes, balancers, createSiteLinks(), List.copyOf(faults));
+  }
+
+  /** Omits the nodes whose health check a real balancer would see fail. */
+  private Balancer createBalancer(String site) {
+    return new Balancer(
+        getSitePort(site),
+        getNodesOfSite(site).stream()
+            .filter(node -> !pausedNodes.contains(node.name()) && !isIsolated(node))
+            .map(LocalNode::clientPort)
+            .toList());
+  }
+
+  private boolean isIsolated(LocalNode node) {
+    return faults.contains(new LinkFault(LinkFault.Kind.CUT, node.name(), LinkFault.OTHERS));
+  }
+
+  private List<SiteLink> createSiteLinks() {
+    if (options.siteCount() == 1) {
+      return List.of();
+    }
+    List<String> sites = getSites();
+    LinkProfile shortest = options.shortestLink();
+    long maxMicros = options.maxRoundTripMicros();
+    long meanMicros = (shortest.roundTripMicros() + maxMicros) / 2;
+    return List.of(
+        new SiteLink(sites.get(0), sites.get(1), shortest),
+        new SiteLink(sites.get(1), sites.get(2), shortest.withRoundTripMicros(meanMicros)),
+        new SiteLink(sites.get(0), sites.get(2), shortest.withRoundTripMicros(maxMicros)));
+  }
+}

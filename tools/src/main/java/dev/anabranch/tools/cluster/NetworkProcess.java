@@ -1,0 +1,88 @@
+package dev.anabranch.tools.cluster;
+
+import dev.anabranch.tools.link.LinkEmulator;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The process that runs a local cluster's {@link LinkEmulator}.
+ *
+ * <p>The control port takes no input. Each connection to it makes the process apply {@code
+ * cluster.json} again, and is answered with one byte when that is done.
+ */
+public final class NetworkProcess {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+
+  private NetworkProcess() {}
+
+  /** Takes the cluster directory and a PID whose exit stops the cluster, or 0 for none. */
+  public static void main(String[] arguments) {
+    try {
+      ClusterDirectory directory = new ClusterDirectory(Path.of(arguments[0]));
+      long ownerPid = Long.parseLong(arguments[1]);
+      if (ownerPid != 0) {
+        stopClusterOnExit(ownerPid, LocalCluster.open(directory.getRoot()));
+      }
+      serveControlPort(directory);
+    } catch (IOException | RuntimeException exception) {
+      System.err.println(exception);
+      System.exit(1);
+    }
+  }
+
+  static void start(ClusterDirectory directory, long ownerPid) throws IOException {
+    directory
+        .getNetworkProcess()
+        .start(
+            List.of("-Xmx128m", "-XX:MaxDirectMemorySize=8g", "-XX:+UseSerialGC"),
+            NetworkProcess.class.getName(),
+            List.of(directory.getRoot().toString(), Long.toString(ownerPid)));
+  }
+
+  /** Returns when the process has applied the current {@code cluster.json}. */
+  static void reloadState(ClusterDirectory directory) throws IOException {
+    int controlPort = directory.readState().getControlPort();
+    Polling.waitUntil(
+        "the link emulator",
+        TIMEOUT,
+        () -> {
+          directory.getNetworkProcess().checkRunning();
+          try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), controlPort)) {
+            socket.setSoTimeout((int) TIMEOUT.toMillis());
+            return socket.getInputStream().read() >= 0;
+          } catch (ConnectException _) {
+            return false;
+          }
+        });
+  }
+
+  private static void serveControlPort(ClusterDirectory directory) throws IOException {
+    int controlPort = directory.readState().getControlPort();
+    try (LinkEmulator emulator = new LinkEmulator(THREAD_COUNT);
+        ServerSocket control = new ServerSocket(controlPort, 0, InetAddress.getLoopbackAddress())) {
+      while (true) {
+        try (Socket request = control.accept()) {
+          emulator.applyConfig(directory.readState().toNetworkConfig());
+          request.getOutputStream().write(0);
+        }
+      }
+    }
+  }
+
+  /** Covers the case that no shutdown hook can: SIGKILL of the owner. */
+  private static void stopClusterOnExit(long ownerPid, LocalCluster cluster) {
+    ProcessHandle.of(ownerPid)
+        .map(ProcessHandle::onExit)
+        .orElse(CompletableFuture.completedFuture(ProcessHandle.current()))
+        .thenRun(cluster::close);
+  }
+}

@@ -1,0 +1,216 @@
+package dev.anabranch.tools.demo;
+
+import dev.anabranch.examples.shipment.InMemoryPartners;
+import dev.anabranch.examples.shipment.Receipt;
+import dev.anabranch.examples.shipment.ShipmentMain;
+import dev.anabranch.protocol.admin.DescribeBranchesRequest;
+import dev.anabranch.protocol.replication.PeerLag;
+import dev.anabranch.tools.client.DeploymentReports;
+import dev.anabranch.tools.client.Parallel;
+import dev.anabranch.tools.client.ProgressLog;
+import dev.anabranch.tools.client.RollbackTotals;
+import dev.anabranch.tools.client.SiteClient;
+import dev.anabranch.tools.cluster.ClusterOptions;
+import dev.anabranch.tools.cluster.LocalCluster;
+import dev.anabranch.tools.cluster.Polling;
+import io.temporal.worker.WorkerFactory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+
+/** Runs shipments on three sites, kills the active site, brings it back and checks the outcome. */
+public final class Demo {
+  private static final List<String> SITES = ClusterOptions.SITE_NAMES;
+  private static final String FIRST_SITE = SITES.getFirst();
+  private static final int CONCURRENCY = 24;
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private final LocalCluster cluster;
+  private final ProgressLog log;
+  private final List<DemoShipment> shipments;
+  private final InMemoryPartners partners = new InMemoryPartners();
+  private final Map<String, SiteClient> clientsBySite = new HashMap<>();
+  private final DeploymentReports reports = new DeploymentReports(SITES, this::getClient, TIMEOUT);
+  private final List<String> failures = new CopyOnWriteArrayList<>();
+
+  private Demo(LocalCluster cluster, int shipmentCount, ProgressLog log) {
+    this.cluster = cluster;
+    this.log = log;
+    shipments = IntStream.rangeClosed(1, shipmentCount).mapToObj(DemoShipment::new).toList();
+  }
+
+  public static DemoReport runDemo(Path directory, int basePort, int shipmentCount, ProgressLog log)
+      throws IOException {
+    log.printLine("Starting 3 sites of 3 nodes, 40 to 150 ms apart, in %s", directory);
+    ClusterOptions options =
+        ClusterOptions.newBuilder()
+            .setBasePort(basePort)
+            .setRoundTrips(Duration.ofMillis(40), Duration.ofMillis(150))
+            .addJvmOptions(ClusterOptions.SHORT_RUN_JVM_OPTIONS)
+            // Fewer wake-ups and fsyncs, because nine nodes may share two cores.
+            .addSettings(Map.of("resources.min-loop-cycle", "3ms"))
+            .build();
+    try (LocalCluster cluster =
+        LocalCluster.create(directory, options, LocalCluster.Lifetime.THIS_PROCESS)) {
+      return new Demo(cluster, shipmentCount, log).runWithWorkers();
+    }
+  }
+
+  private DemoReport runWithWorkers() throws IOException {
+    List<WorkerFactory> workers = new ArrayList<>();
+    try {
+      for (String site : SITES) {
+        clientsBySite.put(site, new SiteClient(cluster.getAddress(site), LocalCluster.NAMESPACE));
+        workers.add(ShipmentMain.startWorker(getClient(site).getWorkflowClient(), partners));
+      }
+      return runShipments();
+    } finally {
+      workers.forEach(WorkerFactory::shutdownNow);
+      clientsBySite.values().forEach(SiteClient::close);
+    }
+  }
+
+  private DemoReport runShipments() throws IOException {
+    startShipments();
+    long strandedEventCount = strandSignals();
+
+    log.printLine("Killing all nodes of %s with SIGKILL", FIRST_SITE);
+    long killNanos = System.nanoTime();
+    cluster.kill(FIRST_SITE);
+    String newSite = reports.waitForActiveSite(SITES.subList(1, SITES.size()));
+    shipments.getFirst().reportLocation(getClient(newSite), "Colombo");
+    double takeoverSeconds = (System.nanoTime() - killNanos) / 1e9;
+    log.printLine("%s has taken over by itself, after %.1f s", newSite, takeoverSeconds);
+
+    forkHistories(newSite);
+    restartFirstSite();
+    deliverShipments(newSite);
+    compareHistories();
+    return createReport(newSite, takeoverSeconds, strandedEventCount);
+  }
+
+  private void startShipments() throws IOException {
+    reports.waitForActiveSite(List.of(FIRST_SITE));
+    log.printLine("Starting %d shipments at %s", shipments.size(), FIRST_SITE);
+    Parallel.runForEach(shipments, CONCURRENCY, shipment -> shipment.start(getClient(FIRST_SITE)));
+    waitForSteps();
+    reports.waitUntilReplicated();
+    log.printLine("All have a payment hold, a customs filing and a booking, stored at 3 sites");
+  }
+
+  /** Returns the number of events that only the first site has. */
+  private long strandSignals() throws IOException {
+    log.printLine("Holding replication, then reporting each shipment in Singapore");
+    cluster.holdReplication(FIRST_SITE);
+    reportLocation(shipments, FIRST_SITE, "Singapore");
+    waitForSteps();
+    long eventCount =
+        reports.describeNamespace(FIRST_SITE).getLagsList().stream()
+            .mapToLong(PeerLag::getEventCount)
+            .min()
+            .orElse(0);
+    log.printLine("%d events are stranded at %s", eventCount, FIRST_SITE);
+    return eventCount;
+  }
+
+  /** The other shipments do not fork: their stranded events will be appended when they arrive. */
+  private void forkHistories(String newSite) throws IOException {
+    List<DemoShipment> forked = shipments.subList(0, Math.ceilDiv(2 * shipments.size(), 3));
+    log.printLine("Reporting %d shipments in Suez, which forks their histories", forked.size());
+    reportLocation(forked, newSite, "Suez");
+    waitForSteps();
+  }
+
+  private void restartFirstSite() throws IOException {
+    log.printLine("Restarting %s", FIRST_SITE);
+    cluster.heal();
+    cluster.start(FIRST_SITE);
+    cluster.waitUntilReady(FIRST_SITE);
+    reports.waitUntilReconciled();
+    log.printLine(
+        "%s has rolled back its losing branches, and their signals are re-injected", FIRST_SITE);
+  }
+
+  private void deliverShipments(String site) throws IOException {
+    log.printLine("Delivering all shipments and checking their receipts");
+    reportLocation(shipments, site, "Leeds");
+    Parallel.runForEach(
+        shipments,
+        CONCURRENCY,
+        shipment -> {
+          Receipt receipt = shipment.waitForReceipt(getClient(site));
+          if (!shipment.isCorrect(receipt)) {
+            failures.add(shipment.getWorkflowId() + " has a wrong receipt: " + receipt);
+          }
+        });
+  }
+
+  private void compareHistories() throws IOException {
+    log.printLine("Comparing every history at the 3 sites");
+    reports.waitUntilReconciled();
+    Parallel.runForEach(
+        shipments,
+        CONCURRENCY,
+        shipment -> {
+          String workflowId = shipment.getWorkflowId();
+          if (SITES.stream()
+                  .map(site -> getClient(site).readHistory(workflowId, ""))
+                  .distinct()
+                  .count()
+              > 1) {
+            failures.add("the history of " + workflowId + " differs between sites");
+          }
+        });
+  }
+
+  private DemoReport createReport(String newSite, double takeoverSeconds, long strandedEventCount) {
+    RollbackTotals rollbacks = RollbackTotals.sumRollbacks(reports.listRollbacks(FIRST_SITE));
+    if (rollbacks.reinjectedInputCount() == 0) {
+      failures.add(FIRST_SITE + " reports no re-injected signal, so no history has forked");
+    }
+    Map<String, Integer> requestCounts = partners.getRequestCounts();
+    String forkedWorkflowId = shipments.getFirst().getWorkflowId();
+    DescribeBranchesRequest request =
+        DescribeBranchesRequest.newBuilder()
+            .setNamespace(LocalCluster.NAMESPACE)
+            .setWorkflowId(forkedWorkflowId)
+            .build();
+    return new DemoReport(
+        shipments.size(),
+        shipments.stream().mapToInt(DemoShipment::getSignalCount).sum(),
+        newSite,
+        takeoverSeconds,
+        strandedEventCount,
+        rollbacks,
+        requestCounts.size(),
+        requestCounts.values().stream().mapToInt(count -> count - 1).sum(),
+        forkedWorkflowId,
+        getClient(FIRST_SITE).getAdminService().describeBranches(request),
+        List.copyOf(failures));
+  }
+
+  private void reportLocation(List<DemoShipment> selected, String site, String location)
+      throws IOException {
+    Parallel.runForEach(
+        selected, CONCURRENCY, shipment -> shipment.reportLocation(getClient(site), location));
+  }
+
+  private void waitForSteps() throws IOException {
+    int expectedCount = shipments.stream().mapToInt(DemoShipment::getExpectedStepCount).sum();
+    Polling.waitUntil(
+        expectedCount + " steps",
+        TIMEOUT,
+        () -> partners.getRequestCounts().size() >= expectedCount);
+  }
+
+  private SiteClient getClient(String site) {
+    return Objects.requireNonNull(clientsBySite.get(site));
+  }
+}

@@ -1,0 +1,28 @@
+package dev.anabranch.tools.demo;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import dev.anabranch.protocol.reconciliation.DescribeBranchesResponse;
+import dev.anabranch.tools.client.RollbackTotals;
+import java.util.List;
+
+/**
+ * What the demo measured.
+ *
+ * @param takeoverSeconds from the kill until the new site had accepted a signal
+ * @param strandedEventCount the events that only the killed site had
+ * @param rollbacks the killed site's rollback records, after its return
+ * @param repeatedStepCount the requests that reached a partner with a known idempotency key
+ * @param failures the checks that failed
+ */
+public record DemoReport(
+    int shipmentCount,
+    int signalCount,
+    String newActiveSite,
+    double takeoverSeconds,
+    long strandedEventCount,
+    RollbackTotals rollbacks,
+    int stepCount,
+    int repeatedStepCount,
+    String forkedWorkflowId,
+    @JsonIgnore DescribeBranchesResponse forkedHistory,
+    List<String> failures) {}

@@ -1,0 +1,35 @@
+package dev.anabranch.tools.link;
+
+import dev.anabranch.tools.link.NetworkConfig.Balancer;
+import io.netty.channel.Channel;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** A client's connection to a site. It is closed when its node leaves the balancer's rotation. */
+final class ClientRelay extends Relay {
+  private final int listenPort;
+  private final int connectionIndex;
+
+  ClientRelay(Channel client, int listenPort, int connectionIndex) {
+    super(client, new SharedBandwidth(), new SharedBandwidth());
+    this.listenPort = listenPort;
+    this.connectionIndex = connectionIndex;
+  }
+
+  @Override
+  void applyConfig(NetworkConfig config) {
+    List<Integer> ports = new ArrayList<>();
+    for (Balancer balancer : config.balancers()) {
+      if (balancer.listenPort() == listenPort) {
+        ports.addAll(balancer.targetPorts());
+      }
+    }
+    if (targetPort == 0) {
+      Collections.rotate(ports, -connectionIndex);
+      connectTarget(ports);
+    } else if (!ports.contains(targetPort)) {
+      client.close();
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.anabranch.tools.simulation;
+
+import com.google.common.collect.ImmutableMap;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.namespace.FailoverRecord;
+import dev.anabranch.protocol.namespace.FailoverState;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.tools.simulation.ledger.StoredTransition;
+import dev.anabranch.tools.simulation.ledger.WorkflowTree;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Counts of what simulations have exercised. A zero shows that a check had nothing to check. */
+public final class Coverage {
+  private static final ImmutableMap<String, String> METERS_BY_NAME =
+      ImmutableMap.of(
+          "history.parents-missing", "anabranch.reconciliation.parents.missing",
+          "history.runs-out-of-order", "anabranch.reconciliation.runs.early",
+          "history.rebuilds", "anabranch.reconciliation.rebuilds",
+          "history.purges", "anabranch.retention.purges",
+          "server.cache-misses", "anabranch.partition.loads",
+          "server.tasks-from-backlog", "anabranch.matching.indexed",
+          "server.worker-evictions", "anabranch.matching.evictions",
+          "server.tasks-released", "anabranch.matching.released",
+          "server.namespace-copies", "anabranch.replication.copies",
+          "state-transfers", "anabranch.consensus.transfers");
+
+  private final SortedMap<String, Long> counts = new TreeMap<>();
+
+  static String formatName(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  public SortedMap<String, Long> getCounts() {
+    return Collections.unmodifiableSortedMap(counts);
+  }
+
+  public void addCounts(Coverage other) {
+    other.counts.forEach(this::addCount);
+  }
+
+  void addCount(String name, long count) {
+    counts.merge(name, count, Long::sum);
+  }
+
+  void countFailovers(NamespaceRecord namespace) {
+    for (FailoverRecord failover : namespace.getFailoversList()) {
+      String kind = formatName(failover.getKind()).replace("failover-kind-", "");
+      boolean isAborted = failover.getState() == FailoverState.FAILOVER_STATE_ABORTED;
+      addCount("failover." + kind + (isAborted ? "-aborted" : ""), 1);
+    }
+  }
+
+  void countMeters(SimulatedSite site) {
+    METERS_BY_NAME.forEach((name, meter) -> addCount(name, site.getCounterTotal(meter)));
+  }
+
+  /** Without a delete request, only retention can have deleted a run. */
+  void countHistory(WorkflowTree tree, boolean hasDeleteRequest) {
+    List<StoredTransition> losers = tree.getLosingTransitions();
+    Set<TransitionId> parentIds =
+        tree.getTransitions().stream()
+            .map(transition -> transition.getTransition().getParentId())
+            .collect(Collectors.toSet());
+    addCount("history.transitions", tree.getTransitions().size());
+    addCount("history.transitions-rolled-back", losers.size());
+    addCount("history.forks", tree.getTransitions().size() - parentIds.size());
+    countRecords("history.runs-lost", losers, TransitionRecord::hasRunStarted);
+    List<StoredTransition> winners = tree.getWinningTip().getBranch();
+    countRecords("history.runs", winners, TransitionRecord::hasRunStarted);
+    countRecords(
+        "history.resets", winners, record -> !record.getRunStarted().getBaseRunId().isEmpty());
+    countRecords(
+        "history.children",
+        winners,
+        record -> !record.getRunStarted().getParentMessageId().isEmpty());
+    countRecords(
+        "history.updates",
+        winners,
+        record -> record.getEvent().hasWorkflowExecutionUpdateCompletedEventAttributes());
+    countRecords(
+        hasDeleteRequest ? "history.runs-deleted" : "history.runs-expired",
+        winners,
+        TransitionRecord::hasRunDeleted);
+    addCount("history.scheduled-workflows", tree.getWorkflowId().contains("-schedule-") ? 1 : 0);
+    countRecords("history.steps", winners, TransitionRecord::hasStep);
+    countRecords("history.steps-salvaged", winners, record -> record.getStep().getSalvaged());
+    countRecords("history.inputs", winners, TransitionRecord::hasInput);
+    countRecords("history.inputs-reinjected", winners, record -> record.getInput().hasOriginId());
+    countRecords(
+        "history.signals-late",
+        winners,
+        record -> record.getInput().getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE);
+  }
+
+  private void countRecords(
+      String name, List<StoredTransition> transitions, Predicate<TransitionRecord> filter) {
+    addCount(
+        name,
+        transitions.stream()
+            .flatMap(transition -> transition.getRecords().stream())
+            .filter(filter)
+            .count());
+  }
+}

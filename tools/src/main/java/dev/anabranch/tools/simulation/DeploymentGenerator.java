@@ -1,0 +1,64 @@
+package dev.anabranch.tools.simulation;
+
+import static dev.anabranch.tools.simulation.WeightedChoice.drawUniformly;
+
+import com.google.protobuf.util.Durations;
+import dev.anabranch.cluster.consensus.ConsensusOptions;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.server.partition.PartitionOptions;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Draws the shape of a deployment. Small limits make rare paths common, such as a cold load. */
+final class DeploymentGenerator {
+  /** Sites of one node are cheap, and exercise the protocols between sites as larger ones do. */
+  private static final List<Integer> NODE_COUNTS = List.of(1, 1, 1, 1, 1, 3, 3, 3, 3, 4);
+
+  private static final String LOG_LIMIT_KEY = "replication.log-limit";
+  private static final String SMALL_LOG_LIMIT = "1KiB";
+
+  private DeploymentGenerator() {}
+
+  static ScenarioOptions generateOptions(RandomGenerator random) {
+    return ScenarioOptions.DEFAULT
+        .withNodesPerSite(drawUniformly(random, NODE_COUNTS))
+        .withPartitionCount(random.nextInt(1, 4))
+        .withConsensus(generateConsensusOptions(random))
+        .withPartition(generatePartitionOptions(random))
+        .withConfigValue("membership.dead-node-timeout", random.nextBoolean() ? "8s" : "5m")
+        .withConfigValue("reconciliation.rebuild-from-checkpoints", random.nextInt(4) > 0)
+        .withConfigValue(LOG_LIMIT_KEY, random.nextInt(5) == 0 ? SMALL_LOG_LIMIT : "1GiB")
+        .withSettings(generateSettings(random));
+  }
+
+  static boolean hasSmallLogLimit(ScenarioOptions options) {
+    return SMALL_LOG_LIMIT.equals(options.configValues().get(LOG_LIMIT_KEY));
+  }
+
+  private static ConsensusOptions generateConsensusOptions(RandomGenerator random) {
+    int segmentBytes = 16 << (10 + random.nextInt(4));
+    return new ConsensusOptions(
+        segmentBytes, (long) segmentBytes * random.nextInt(2, 10), 1 << 20, false);
+  }
+
+  private static PartitionOptions generatePartitionOptions(RandomGenerator random) {
+    return new PartitionOptions(
+        drawUniformly(random, List.of(0, 16 << 10, 64 << 20)),
+        drawUniformly(random, List.of(256, 2 << 10, 64 << 10)),
+        drawUniformly(random, List.of(2, 1024)),
+        true,
+        true,
+        PartitionOptions.DEFAULTS.tombstoneRetention());
+  }
+
+  private static SettingsUpdate.Builder generateSettings(RandomGenerator random) {
+    SettingsUpdate.Builder settings =
+        SettingsUpdate.newBuilder()
+            .setAutomaticFailover(random.nextInt(4) > 0)
+            .setForwardWrites(random.nextInt(4) == 0);
+    return random.nextInt(5) == 0
+        ? settings.setRetention(Durations.fromSeconds(random.nextInt(1, 10)))
+        : settings;
+  }
+}

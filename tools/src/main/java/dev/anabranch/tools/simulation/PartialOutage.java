@@ -1,0 +1,161 @@
+package dev.anabranch.tools.simulation;
+
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.tools.simulation.client.ApiChannel;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.ledger.StoredTransition;
+import dev.anabranch.tools.simulation.ledger.WorkflowTree;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.scenario.SimulatedNode;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/**
+ * Checks progress while a minority stays down: one whole site, or one node of each site. Every
+ * namespace must run a new workflow, and the surviving sites must exchange all that they store
+ * (R6).
+ */
+final class PartialOutage {
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+  /** After this time the survivors have trimmed what a lost site lacks, so it needs a full copy. */
+  private static final Duration LOG_OVERFLOW_TIME = Duration.ofSeconds(65);
+
+  private final Scenario scenario;
+  private final Coverage coverage;
+  private final SplittableRandom random;
+  private final List<SimulatedSite> survivors;
+
+  PartialOutage(Scenario scenario, Coverage coverage) {
+    this.scenario = scenario;
+    this.coverage = coverage;
+    this.random = scenario.getScheduler().splitRandom();
+    this.survivors = new ArrayList<>(scenario.getSites());
+  }
+
+  /** Call it when all other faults have just ended. It restarts the nodes before it returns. */
+  void checkProgress(List<String> namespaces, ScenarioOptions options) {
+    if (options.nodesPerSite() < 3 || random.nextBoolean()) {
+      loseSite();
+    } else {
+      loseNodes();
+    }
+    for (String namespace : namespaces) {
+      runProbe(namespace, options.settings().getAutomaticFailover());
+    }
+    awaitExchange();
+    if (survivors.size() < scenario.getSites().size()
+        && DeploymentGenerator.hasSmallLogLimit(options)) {
+      scenario.runFor(LOG_OVERFLOW_TIME);
+    }
+    scenario.healFaults();
+  }
+
+  /**
+   * The site's replication stays cut, so that what it has shipped to one survivor needs a relay.
+   */
+  private void loseSite() {
+    SimulatedSite site = survivors.remove(random.nextInt(survivors.size()));
+    scenario
+        .getNetwork()
+        .cutRoutes(Route.matchSite(site.getName()).and(Route.matchClass(TrafficClass.REPLICATION)));
+    awaitRecovery(List.of());
+    // A restart that an earlier fault has scheduled must not end the outage.
+    site.isolate();
+    site.cutPower();
+    coverage.addCount("outage.site", 1);
+  }
+
+  /** One node of each site is lost, in some sites as the only casualty of a power cut. */
+  private void loseNodes() {
+    List<SimulatedSite> sitesWithPowerCut =
+        survivors.stream().filter(_ -> random.nextInt(3) == 0).toList();
+    awaitRecovery(sitesWithPowerCut);
+    for (SimulatedSite site : survivors) {
+      List<SimulatedNode> nodes = new ArrayList<>(site.getNodes());
+      nodes.remove(random.nextInt(nodes.size())).getMachine().cutPower();
+      if (sitesWithPowerCut.contains(site)) {
+        site.cutPower();
+        scenario.getScheduler().schedule(RETRY_INTERVAL, () -> nodes.forEach(SimulatedNode::start));
+      }
+    }
+    coverage.addCount("outage.nodes", 1);
+  }
+
+  /**
+   * A replica that has yet to recover waits for a lost voter by design: its disk could be old. So
+   * does a site after a power cut, if a stalled disk call has kept its witnesses' notes old.
+   */
+  private void awaitRecovery(List<SimulatedSite> sitesWithPowerCut) {
+    scenario.runFor(RETRY_INTERVAL);
+    scenario.waitUntil(
+        "recovery of all replicas",
+        () ->
+            scenario.getNodes().stream().allMatch(SimulatedNode::hasRecovered)
+                && sitesWithPowerCut.stream()
+                    .flatMap(site -> site.getNodes().stream())
+                    .noneMatch(SimulatedNode::hasStalledDiskCall));
+    scenario.runFor(DiskFaults.WITNESS_PERIOD);
+  }
+
+  private void runProbe(String namespace, boolean hasAutomaticFailover) {
+    String workflowId = namespace + "-probe";
+    RequestFactory requests = scenario.getContext(namespace).requests();
+    var start =
+        requests.createStart(
+            workflowId, scenario.getScripts().registerScript(List.of(Step.runActivity())));
+    var failover = requests.createFailover(survivors.getFirst().getName(), true);
+    boolean needsOperator = !hasAutomaticFailover && survivors.size() < scenario.getSites().size();
+    long deadlineNanos = scenario.getScheduler().getNowNanos() + TIMEOUT.toNanos();
+    do {
+      if (scenario.getScheduler().getNowNanos() > deadlineNanos) {
+        throw scenario.createFailure(
+            "PartialOutage: %s has not completed after %s".formatted(workflowId, TIMEOUT));
+      }
+      for (SimulatedSite site : survivors) {
+        ApiChannel channel = site.getClient().getChannel();
+        channel.call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start, RETRY_INTERVAL);
+        if (needsOperator) {
+          channel.call(
+              AdminServiceGrpc.getFailoverNamespaceMethod(), failover, ApiChannel.CALL_TIMEOUT);
+        }
+      }
+    } while (!scenario.tryWaitUntil(RETRY_INTERVAL, () -> isClosed(workflowId)));
+  }
+
+  private boolean isClosed(String workflowId) {
+    WorkflowTree tree = scenario.getLedger().findTree(workflowId);
+    return tree != null && !tree.getWinningTip().isOpen();
+  }
+
+  private void awaitExchange() {
+    List<String> names = survivors.stream().map(SimulatedSite::getName).toList();
+    List<StoredTransition> pendingTransitions =
+        scenario.getLedger().getTrees().stream()
+            .flatMap(tree -> tree.getTransitions().stream())
+            .filter(transition -> names.stream().anyMatch(transition::isStoredAt))
+            .collect(Collectors.toCollection(ArrayList::new));
+    BooleanSupplier isExchanged =
+        () -> {
+          pendingTransitions.removeIf(
+              transition -> names.stream().allMatch(transition::isStoredAt));
+          return pendingTransitions.isEmpty();
+        };
+    if (!scenario.tryWaitUntil(TIMEOUT, isExchanged)) {
+      throw scenario.createFailure(
+          "PartialOutage: only some of %s store %s"
+              .formatted(names, pendingTransitions.getFirst()));
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package dev.anabranch.tools.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.anabranch.tools.simulation.client.ApiChannel;
+import dev.anabranch.tools.simulation.environment.Scheduler;
+import dev.anabranch.tools.simulation.environment.SimulationFailure;
+import dev.anabranch.tools.simulation.environment.SimulationLog;
+import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
+import dev.anabranch.tools.simulation.invariant.EventCounter;
+import dev.anabranch.tools.simulation.ledger.RunEvent;
+import dev.anabranch.tools.simulation.ledger.WorkflowTree;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One seed: a deployment of random shape runs a random workload under random faults. The faults are
+ * then healed, every workflow must finish, and all sites must converge.
+ */
+public final class RandomSimulation {
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration SIGNAL_INTERVAL = Duration.ofMillis(500);
+
+  /** A seed with bursts costs several times as much as one without. */
+  private static final int SEEDS_PER_BURST_SEED = 8;
+
+  private final VirtualEnvironment environment;
+  private final Scheduler scheduler;
+  private final SplittableRandom random;
+  private final Coverage coverage = new Coverage();
+  private final List<String> namespaces = new ArrayList<>(List.of(Scenario.NAMESPACE));
+
+  public RandomSimulation(long seed) {
+    this.environment = new VirtualEnvironment(seed);
+    this.scheduler = environment.getScheduler();
+    this.random = scheduler.splitRandom();
+  }
+
+  public SimulationLog getLog() {
+    return scheduler.getLog();
+  }
+
+  /** Runs the simulation. Call it once. */
+  public SeedResult run() {
+    Throwable failure = null;
+    try {
+      runPhases();
+    } catch (SimulationFailure simulationFailure) {
+      failure = simulationFailure;
+    } catch (RuntimeException exception) {
+      failure = scheduler.createFailure(exception.toString(), exception);
+    }
+    coverage.addCount("virtual-seconds", TimeUnit.NANOSECONDS.toSeconds(scheduler.getNowNanos()));
+    coverage.addCount("frames", environment.getNetwork().getFrameCount());
+    return new SeedResult(scheduler.getSeed(), scheduler.getTraceHash(), coverage, failure);
+  }
+
+  private void runPhases() {
+    ScenarioOptions options =
+        DeploymentGenerator.generateOptions(random).withSeed(scheduler.getSeed());
+    Scenario scenario = startScenario(options);
+    WorkerPool workers = new WorkerPool(scenario, namespaces);
+    List<Workload> workloads =
+        namespaces.stream().map(namespace -> new Workload(scenario, namespace)).toList();
+    FaultSchedule faults = new FaultSchedule(scenario, namespaces, workers, coverage);
+    workloads.forEach(Workload::start);
+    if (random.nextInt(SEEDS_PER_BURST_SEED) == 0) {
+      new LoadBursts(scenario, namespaces.getFirst(), workloads.getFirst(), coverage).start();
+    }
+    faults.start();
+    scenario.runFor(Duration.ofSeconds(random.nextInt(15, 45)));
+
+    faults.stop();
+    workloads.forEach(Workload::stop);
+    if (random.nextInt(3) == 0) {
+      new PartialOutage(scenario, coverage).checkProgress(namespaces, options);
+    }
+    sendAwaitedSignals(scenario);
+    do {
+      awaitProgress(scenario);
+      scenario.finish();
+    } while (!findOpenTrees(scenario).isEmpty());
+
+    EventCounter events = scenario.getEventCounter();
+    events.getCounts().forEachEntry(coverage::addCount);
+    for (WorkflowTree tree : scenario.getLedger().getTrees()) {
+      coverage.countHistory(tree, events.hasDeleteRequest(tree.getWorkflowId()));
+    }
+    scenario.getSites().forEach(coverage::countMeters);
+    for (String namespace : namespaces) {
+      String site = scenario.getSites().getFirst().getName();
+      coverage.countFailovers(
+          scenario.createClient(site, namespace).describeNamespace().getNamespace());
+    }
+  }
+
+  private Scenario startScenario(ScenarioOptions options) {
+    getLog().logAction(options.toString().replace('\n', ' '));
+    for (String firstSite : options.sites()) {
+      for (String secondSite : options.sites()) {
+        environment
+            .getNetwork()
+            .setRoundTrip(firstSite, secondSite, Duration.ofMillis(random.nextInt(40, 151)));
+      }
+    }
+    Scenario scenario = Scenario.start(options, environment);
+    if (random.nextInt(5) == 0) {
+      namespaces.add("second");
+      scenario.createNamespace("second", options.sites().getLast(), options.settings());
+    }
+    return scenario;
+  }
+
+  private void awaitProgress(Scenario scenario) {
+    if (!scenario.tryWaitUntil(PROGRESS_TIMEOUT, () -> findOpenTrees(scenario).isEmpty())) {
+      throw scenario.createFailure(
+          "Progress: %s is still open %s after healing"
+              .formatted(findOpenTrees(scenario).getFirst().getWorkflowId(), PROGRESS_TIMEOUT));
+    }
+  }
+
+  /** Signals only the runs whose script waits for it: a signal would hide a lost task or timer. */
+  private void sendAwaitedSignals(Scenario scenario) {
+    findOpenTrees(scenario).forEach(tree -> sendAwaitedSignal(scenario, tree));
+    scheduler.schedule(SIGNAL_INTERVAL, () -> sendAwaitedSignals(scenario));
+  }
+
+  private void sendAwaitedSignal(Scenario scenario, WorkflowTree tree) {
+    String workflowId = tree.getWorkflowId();
+    RunEvent lastEvent = requireNonNull(tree.getWinningTip().findLastEvent());
+    String signalName = scenario.getScripts().findAwaitedSignal(workflowId, lastEvent.getHistory());
+    if (signalName != null) {
+      String namespace =
+          namespaces.stream().filter(workflowId::startsWith).findFirst().orElseThrow();
+      var request = scenario.getContext(namespace).requests().createSignal(workflowId, signalName);
+      for (SimulatedSite site : scenario.getSites()) {
+        site.getClient()
+            .getChannel()
+            .call(
+                WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(),
+                request,
+                ApiChannel.CALL_TIMEOUT);
+      }
+    }
+  }
+
+  private static List<WorkflowTree> findOpenTrees(Scenario scenario) {
+    return scenario.getLedger().getTrees().stream()
+        .filter(tree -> tree.getWinningTip().isOpen())
+        .filter(tree -> requireNonNull(tree.getWinningTip().findLastEvent()).isScripted())
+        .toList();
+  }
+}

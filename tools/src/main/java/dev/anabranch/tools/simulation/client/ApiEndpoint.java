@@ -1,0 +1,36 @@
+package dev.anabranch.tools.simulation.client;
+
+import dev.anabranch.server.frontend.ApiDispatcher;
+import dev.anabranch.tools.simulation.environment.VirtualProcess;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The client port of one running process. */
+public final class ApiEndpoint {
+  private final VirtualProcess process;
+  private final ApiDispatcher api;
+  private final Set<Runnable> disconnectListeners = new LinkedHashSet<>();
+
+  public ApiEndpoint(VirtualProcess process, ApiDispatcher api) {
+    this.process = process;
+    this.api = api;
+    process.addTerminationListener(() -> List.copyOf(disconnectListeners).forEach(Runnable::run));
+  }
+
+  VirtualProcess getProcess() {
+    return process;
+  }
+
+  ApiDispatcher getApi() {
+    return api;
+  }
+
+  void addDisconnectListener(Runnable listener) {
+    disconnectListeners.add(listener);
+  }
+
+  void removeDisconnectListener(Runnable listener) {
+    disconnectListeners.remove(listener);
+  }
+}

@@ -1,0 +1,124 @@
+package dev.anabranch.tools.simulation.environment;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.cluster.storage.KeyValueStore;
+import dev.anabranch.cluster.storage.KeyValueWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One process's handle to the rows of a {@link VirtualDisk}. */
+final class VirtualStore implements KeyValueStore {
+  private final VirtualDisk disk;
+  private final VirtualProcess process;
+
+  VirtualStore(VirtualDisk disk, VirtualProcess process) {
+    this.disk = disk;
+    this.process = process;
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return disk.readRows(process).get(key);
+  }
+
+  @Override
+  public void scan(byte[] startKey, byte[] endKey, RowVisitor visitor) {
+    disk.readRows(process).scan(startKey, endKey, visitor);
+  }
+
+  @Override
+  public void scanReverse(byte[] startKey, byte[] endKey, RowVisitor visitor) {
+    disk.readRows(process).scanReverse(startKey, endKey, visitor);
+  }
+
+  @Override
+  public void write(Consumer<KeyValueWriter> batch) {
+    Batch writer = new Batch(disk.readRows(process));
+    batch.accept(writer);
+    disk.writeRows(process, writer.rows, writer.puts);
+  }
+
+  @Override
+  public void flush() {
+    disk.flushRows(process);
+  }
+
+  @Override
+  public Snapshot openSnapshot() {
+    return new TreeSnapshot(disk.readRows(process));
+  }
+
+  @Override
+  public void close() {
+    if (process.isAlive()) {
+      flush();
+    }
+  }
+
+  private static final class Batch implements KeyValueWriter {
+    private final List<Map.Entry<byte[], byte[]>> puts = new ArrayList<>();
+    private RowTree rows;
+
+    Batch(RowTree rows) {
+      this.rows = rows;
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+      rows = rows.put(key, value);
+      puts.add(Map.entry(key, value));
+    }
+
+    @Override
+    public void delete(byte[] key) {
+      rows = rows.deleteRange(key, KeyBuilder.getSuccessor(key));
+    }
+
+    @Override
+    public void deleteRange(byte[] startKey, byte[] endKey) {
+      checkArgument(Arrays.compareUnsigned(startKey, endKey) <= 0, "endKey precedes startKey");
+      rows = rows.deleteRange(startKey, endKey);
+    }
+  }
+
+  private static final class TreeSnapshot implements Snapshot {
+    private final RowTree rows;
+    private boolean isClosed;
+
+    TreeSnapshot(RowTree rows) {
+      this.rows = rows;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return getRows().get(key);
+    }
+
+    @Override
+    public void scan(byte[] startKey, byte[] endKey, RowVisitor visitor) {
+      getRows().scan(startKey, endKey, visitor);
+    }
+
+    @Override
+    public void scanReverse(byte[] startKey, byte[] endKey, RowVisitor visitor) {
+      getRows().scanReverse(startKey, endKey, visitor);
+    }
+
+    @Override
+    public void close() {
+      isClosed = true;
+    }
+
+    private RowTree getRows() {
+      checkState(!isClosed, "the snapshot is closed");
+      return rows;
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.anabranch.tools.simulation.invariant;
+
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.tools.simulation.client.CallRecord;
+import dev.anabranch.tools.simulation.ledger.PartitionRows;
+import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import io.temporal.api.workflowservice.v1.QueryWorkflowResponse;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Counts calls and rows that leave no trace in a history tree. It checks nothing. */
+public final class EventCounter implements Invariant {
+  private final RelayLog relays;
+  private final Multiset<String> counts = TreeMultiset.create();
+  private final Set<String> workflowIdsWithDeleteRequest = new HashSet<>();
+
+  EventCounter(RelayLog relays) {
+    this.relays = relays;
+  }
+
+  public Multiset<String> getCounts() {
+    return counts;
+  }
+
+  @Override
+  public void observeCall(CallRecord call) {
+    if (call.request() instanceof DeleteWorkflowExecutionRequest request) {
+      workflowIdsWithDeleteRequest.add(request.getWorkflowExecution().getWorkflowId());
+    }
+    if (call.response() instanceof QueryWorkflowResponse) {
+      counts.add("calls.queries");
+    }
+    if (call.response() != null && relays.listAnsweringSites(call).size() > 1) {
+      boolean isRead =
+          call.request() instanceof GetWorkflowExecutionHistoryRequest
+              || call.request() instanceof DescribeWorkflowExecutionRequest;
+      counts.add(isRead ? "calls.relayed-reads" : "calls.relayed-others");
+    }
+  }
+
+  @Override
+  public void observeRow(String site, byte[] key, byte[] value) {
+    if (PartitionRows.isInTable(key, PartitionTable.CHECKPOINT)) {
+      counts.add("server.checkpoints");
+    }
+  }
+
+  /** Returns whether a client has asked to delete a run of {@code workflowId}. */
+  public boolean hasDeleteRequest(String workflowId) {
+    return workflowIdsWithDeleteRequest.contains(workflowId);
+  }
+}

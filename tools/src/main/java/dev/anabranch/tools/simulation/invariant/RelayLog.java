@@ -1,0 +1,92 @@
+package dev.anabranch.tools.simulation.invariant;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.frontend.WorkflowCall;
+import dev.anabranch.tools.simulation.client.CallRecord;
+import dev.anabranch.tools.simulation.environment.Route;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Records which site answered a relayed call, from the frames that cross between sites. A frame
+ * starts with its kind. A request then has two 32-bit fields, and both kinds a 64-bit call ID.
+ */
+final class RelayLog {
+  private static final byte REQUEST_KIND = 1;
+  private static final byte RESPONSE_KIND = 2;
+  private static final int REQUEST_HEADER_BYTES = 17;
+  private static final int RESPONSE_HEADER_BYTES = 9;
+
+  private final Map<PeerCall, ByteString> requestsByCall = new HashMap<>();
+  private final ListMultimap<ClientRequest, Answer> answers =
+      MultimapBuilder.hashKeys().arrayListValues().build();
+
+  private record PeerCall(NodeId caller, NodeId callee, long callId) {}
+
+  private record ClientRequest(String site, ByteString content) {}
+
+  private record Answer(String site, long timeNanos) {}
+
+  /** Receives each frame that arrives at its target. */
+  void observeFrame(Route route, ByteString frame, long nowNanos) {
+    if (!route.isBetweenSites() || route.trafficClass() != TrafficClass.DATA) {
+      return;
+    }
+    if (frame.byteAt(0) == REQUEST_KIND) {
+      WorkflowCall call = parseCall(frame.substring(REQUEST_HEADER_BYTES));
+      if (call.getIsRelayed()) {
+        long callId = readCallId(frame, REQUEST_HEADER_BYTES);
+        requestsByCall.put(new PeerCall(route.source(), route.target(), callId), call.getRequest());
+      }
+    } else if (frame.byteAt(0) == RESPONSE_KIND) {
+      long callId = readCallId(frame, RESPONSE_HEADER_BYTES);
+      ByteString request =
+          requestsByCall.remove(new PeerCall(route.target(), route.source(), callId));
+      if (request != null) {
+        answers.put(
+            new ClientRequest(route.target().site(), request),
+            new Answer(route.source().site(), nowNanos));
+      }
+    }
+  }
+
+  /**
+   * Returns the call's own site, and each other site that answered an equal request for it during
+   * the call. The last one is the site that answered last.
+   */
+  List<String> listAnsweringSites(CallRecord call) {
+    return listAnsweringSites(call, call.request());
+  }
+
+  /** Like {@link #listAnsweringSites(CallRecord)}, for a {@code request} that the call causes. */
+  List<String> listAnsweringSites(CallRecord call, Message request) {
+    List<String> sites = new ArrayList<>(List.of(call.site()));
+    for (Answer answer : answers.get(new ClientRequest(call.site(), request.toByteString()))) {
+      if (answer.timeNanos() >= call.startNanos()) {
+        sites.add(answer.site());
+      }
+    }
+    return sites;
+  }
+
+  private static long readCallId(ByteString frame, int headerBytes) {
+    return frame.substring(headerBytes - Long.BYTES, headerBytes).asReadOnlyByteBuffer().getLong();
+  }
+
+  /** Returns the default instance for the payload of a method that takes another message. */
+  private static WorkflowCall parseCall(ByteString payload) {
+    try {
+      return WorkflowCall.parseFrom(payload);
+    } catch (InvalidProtocolBufferException _) {
+      return WorkflowCall.getDefaultInstance();
+    }
+  }
+}

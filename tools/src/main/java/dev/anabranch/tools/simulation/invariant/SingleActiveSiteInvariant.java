@@ -1,0 +1,150 @@
+package dev.anabranch.tools.simulation.invariant;
+
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.server.namespace.FailoverVersions;
+import dev.anabranch.tools.simulation.client.CallRecord;
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.ledger.StoredTransition;
+import dev.anabranch.tools.simulation.ledger.TransitionLedger;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * A site that cannot confirm that it is active refuses writes (R1). Each version has one writer,
+ * and a transition that commits after a later version has begun starts no task. Its site
+ * acknowledges it only after becoming active again, from the winning branch.
+ */
+final class SingleActiveSiteInvariant implements Invariant {
+  private final TransitionLedger ledger;
+  private final RelayLog relays;
+  private final ActivationLog activations;
+  private final List<String> sites;
+
+  /** For each namespace ID, the first transition of each failover version. */
+  private final Map<String, NavigableMap<Long, StoredTransition>> firstTransitions =
+      new HashMap<>();
+
+  /** The transitions that hold each signal payload, activity result or start request ID. */
+  private final ListMultimap<String, StoredTransition> transitionsByWrite =
+      MultimapBuilder.hashKeys().arrayListValues().build();
+
+  SingleActiveSiteInvariant(
+      TransitionLedger ledger, RelayLog relays, ActivationLog activations, List<String> sites) {
+    this.ledger = ledger;
+    this.relays = relays;
+    this.activations = activations;
+    this.sites = sites;
+  }
+
+  @Override
+  public void observeTransition(StoredTransition transition) {
+    String owner = sites.get(FailoverVersions.getSiteIndex(transition.getVersion()));
+    verify(
+        owner.equals(transition.getOriginSite()),
+        "%s wrote %s under a version of %s",
+        transition.getOriginSite(),
+        transition,
+        owner);
+    getFirstTransitions(transition).putIfAbsent(transition.getVersion(), transition);
+    for (TransitionRecord record : transition.getRecords()) {
+      HistoryEvent event = StoredTransition.getRecordedEvent(record);
+      if (record.hasRunStarted()) {
+        transitionsByWrite.put(record.getRunStarted().getRequestId(), transition);
+      } else if (record.hasInput()) {
+        Payloads input = event.getWorkflowExecutionSignaledEventAttributes().getInput();
+        transitionsByWrite.put(TextPayloads.decodeText(input), transition);
+      } else if (record.hasStep()) {
+        Payloads result = event.getActivityTaskCompletedEventAttributes().getResult();
+        transitionsByWrite.put(TextPayloads.decodeText(result), transition);
+      }
+    }
+  }
+
+  @Override
+  public void observeRow(String site, byte[] key, byte[] value) {
+    activations.observeRow(site, key, value);
+  }
+
+  @Override
+  public void observeCall(CallRecord call) {
+    if (call.error() != null) {
+      return;
+    }
+    for (DispatchedTask task : DispatchedTask.extractTasks(call, ledger)) {
+      checkNoSuccessor(task.startTransition(), call, "dispatched a task of");
+    }
+    String write =
+        switch (call.request()) {
+          case StartWorkflowExecutionRequest start -> start.getRequestId();
+          case SignalWorkflowExecutionRequest signal -> TextPayloads.decodeText(signal.getInput());
+          case RespondActivityTaskCompletedRequest step ->
+              TextPayloads.decodeText(step.getResult());
+          default -> "";
+        };
+    if (!write.isEmpty()) {
+      checkAcknowledgement(call, write);
+    }
+  }
+
+  /** Checks the site that served the call: its own, unless another site answered a relay of it. */
+  private void checkAcknowledgement(CallRecord call, String write) {
+    String site = relays.listAnsweringSites(call).getLast();
+    transitionsByWrite.get(write).reversed().stream()
+        .filter(transition -> transition.getOriginSite().equals(site))
+        .filter(transition -> transition.getCommitNanos() >= call.startNanos())
+        .findFirst()
+        .filter(transition -> !isConfirmedByLaterVersion(transition, call))
+        .ifPresent(transition -> checkNoSuccessor(transition, call, "acknowledged"));
+  }
+
+  /**
+   * Returns whether the origin of {@code transition} could answer {@code call} as a duplicate: its
+   * partition has activated a later version of its own, that version had no successor yet, and
+   * {@code transition} was on the winning branch there.
+   */
+  private boolean isConfirmedByLaterVersion(StoredTransition transition, CallRecord call) {
+    String site = transition.getOriginSite();
+    for (var activation : activations.getLaterActivations(transition).entrySet()) {
+      long version = activation.getKey();
+      long sinceNanos = Math.max(activation.getValue(), call.startNanos());
+      if (sites.get(FailoverVersions.getSiteIndex(version)).equals(site)
+          && getFirstTransitions(transition).tailMap(version, false).values().stream()
+              .allMatch(successor -> sinceNanos < successor.getCommitNanos())
+          && transition.getTree().getTipsSince(site, sinceNanos).stream()
+              .anyMatch(tip -> tip.descendsFrom(transition))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void checkNoSuccessor(StoredTransition transition, CallRecord call, String action) {
+    for (StoredTransition successor :
+        getFirstTransitions(transition).tailMap(transition.getVersion(), false).values()) {
+      verify(
+          Math.max(transition.getCommitNanos(), call.startNanos()) < successor.getCommitNanos(),
+          "%s %s %s after the commit of %s",
+          transition.getOriginSite(),
+          action,
+          transition,
+          successor);
+    }
+  }
+
+  private NavigableMap<Long, StoredTransition> getFirstTransitions(StoredTransition transition) {
+    return firstTransitions.computeIfAbsent(
+        transition.getTree().getKey().namespaceId(), _ -> new TreeMap<>());
+  }
+}

@@ -1,0 +1,83 @@
+package dev.anabranch.tools.simulation.invariant;
+
+import static com.google.common.base.Verify.verify;
+
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.tools.simulation.client.CallRecord;
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.ledger.RunEvent;
+import dev.anabranch.tools.simulation.ledger.StoredTransition;
+import dev.anabranch.tools.simulation.ledger.WorkflowTree;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * On any branch, a run ID starts once and an input is delivered once, unless a reset repeats it. An
+ * acknowledged start or update is committed.
+ */
+final class SingleEffectInvariant implements Invariant {
+  private final Set<String> committedRunIds = new HashSet<>();
+  private final Set<String> completedUpdateIds = new HashSet<>();
+
+  @Override
+  public void observeTransition(StoredTransition transition) {
+    for (RunEvent event : transition.getEvents()) {
+      committedRunIds.add(event.getRunId());
+      completedUpdateIds.add(
+          event
+              .getEvent()
+              .getWorkflowExecutionUpdateCompletedEventAttributes()
+              .getMeta()
+              .getUpdateId());
+    }
+  }
+
+  @Override
+  public void observeCall(CallRecord call) {
+    if (call.response() instanceof StartWorkflowExecutionResponse start) {
+      verify(
+          committedRunIds.contains(start.getRunId()),
+          "%s acknowledged the start of run %s, which no transition holds",
+          call.site(),
+          start.getRunId());
+    } else if (call.response() instanceof UpdateWorkflowExecutionResponse update
+        && update.getOutcome().hasSuccess()) {
+      String updateId = update.getUpdateRef().getUpdateId();
+      verify(
+          completedUpdateIds.contains(updateId)
+              && TextPayloads.decodeText(update.getOutcome().getSuccess()).equals(updateId),
+          "%s returned an outcome of update %s that no transition holds",
+          call.site(),
+          updateId);
+    }
+  }
+
+  @Override
+  public void checkFinalState(FinalState state) {
+    for (WorkflowTree tree : state.trees()) {
+      Set<String> runIds = new HashSet<>();
+      Set<String> inputIds = new HashSet<>();
+      for (StoredTransition transition : tree.getWinningTip().getBranch()) {
+        if (transition.isReset()) {
+          inputIds.clear();
+        }
+        for (TransitionRecord record : transition.getRecords()) {
+          String runId = record.getRunStarted().getRunId();
+          verify(runId.isEmpty() || runIds.add(runId), "%s starts run %s again", transition, runId);
+          InputReceipt input = record.getInput();
+          verify(
+              !record.hasInput()
+                  || input.getDisposition() != InputDisposition.INPUT_DISPOSITION_DELIVERED
+                  || inputIds.add(input.getInputId()),
+              "%s delivers the input %s again",
+              transition,
+              input.getInputId());
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package dev.anabranch.tools.simulation.invariant;
+
+import dev.anabranch.tools.simulation.ledger.RunEvent;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.List;
+
+/** Recognizes the events of a workflow task that workers see before they are stored, if ever. */
+final class TransientEvents {
+  private TransientEvents() {}
+
+  /**
+   * Removes trailing events that follow {@code lastStoredEvent} as transient ones on some branch.
+   */
+  static List<HistoryEvent> removeTransientSuffix(
+      RunEvent lastStoredEvent, List<HistoryEvent> events) {
+    int eventCount = events.size();
+    while (eventCount > 0 && isTransient(lastStoredEvent, events.get(eventCount - 1))) {
+      eventCount--;
+    }
+    return events.subList(0, eventCount);
+  }
+
+  /** A history response marks a transient event with a negative task ID. */
+  static HistoryEvent removeMark(HistoryEvent event) {
+    return event.getTaskId() < 0 ? event.toBuilder().clearTaskId().build() : event;
+  }
+
+  private static boolean isTransient(RunEvent lastStoredEvent, HistoryEvent event) {
+    boolean isTaskEvent =
+        event.hasWorkflowTaskScheduledEventAttributes()
+            || event.hasWorkflowTaskStartedEventAttributes();
+    if (!isTaskEvent
+        || (event.getEventId() <= lastStoredEvent.getEvent().getEventId()
+            && lastStoredEvent.getEventById(event.getEventId()).getEvent().equals(event))) {
+      return false;
+    }
+    HistoryEvent unmarkedEvent = removeMark(event);
+    return lastStoredEvent.getTransition().getTree().getTransitions().stream()
+        .flatMap(transition -> transition.getRecords().stream())
+        .anyMatch(
+            record ->
+                record.hasTransientEvent() && record.getTransientEvent().equals(unmarkedEvent));
+  }
+}

@@ -1,0 +1,118 @@
+package dev.anabranch.tools.simulation.invariant;
+
+import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.tools.simulation.client.CallRecord;
+import dev.anabranch.tools.simulation.ledger.PartitionRows;
+import dev.anabranch.tools.simulation.ledger.RunEvent;
+import dev.anabranch.tools.simulation.ledger.StoredTransition;
+import dev.anabranch.tools.simulation.ledger.TransitionLedger;
+import dev.anabranch.tools.simulation.ledger.WorkflowTree;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Tasks from a losing branch are never dispatched. A site extends only its winning tip, a task is
+ * what the branch of its transition scheduled, and no decision comes from a worker that has cached
+ * another branch.
+ */
+final class WinningBranchDispatchInvariant implements Invariant {
+  private final TransitionLedger ledger;
+  private final Set<TaskToken> deliveredTokens = new HashSet<>();
+
+  WinningBranchDispatchInvariant(TransitionLedger ledger) {
+    this.ledger = ledger;
+  }
+
+  @Override
+  public void observeTransition(StoredTransition transition) {
+    for (StoredTransition other : transition.getTree().getTransitions()) {
+      StoredTransition parent = transition.findParent();
+      verify(
+          !other.wasKnownBefore(transition) || (parent != null && !other.outranks(parent)),
+          "%s does not extend %s, which its site stores",
+          transition,
+          other);
+    }
+  }
+
+  @Override
+  public void observeCall(CallRecord call) {
+    if (call.error() == null
+        && call.request() instanceof RespondActivityTaskCompletedRequest completion) {
+      checkCompletion(call, completion.getTaskToken());
+    } else if (call.error() == null
+        && call.request() instanceof RespondWorkflowTaskCompletedRequest completion) {
+      checkCompletion(call, completion.getTaskToken());
+    }
+    for (DispatchedTask dispatch : DispatchedTask.extractTasks(call, ledger)) {
+      StoredTransition start = dispatch.startTransition();
+      verify(
+          start.getOriginSite().equals(call.site())
+              && start.getTree().getTipsSince(call.site(), call.startNanos()).stream()
+                  .anyMatch(tip -> tip.descendsFrom(start)),
+          "%s dispatched a task of %s, which was not on its winning branch during the call",
+          call.site(),
+          start);
+      verify(deliveredTokens.add(dispatch.token()), "a task of %s was delivered twice", start);
+      if (dispatch.task() instanceof PollActivityTaskQueueResponse task) {
+        checkActivityTask(dispatch, task);
+      }
+    }
+  }
+
+  void observeDecision(PollWorkflowTaskQueueResponse task, List<HistoryEvent> events) {
+    DispatchedTask dispatch = requireNonNull(DispatchedTask.findTask(task, ledger));
+    RunEvent lastEvent = dispatch.getLastEvent();
+    List<HistoryEvent> history = lastEvent.getHistory();
+    List<HistoryEvent> storedEvents =
+        TransientEvents.removeTransientSuffix(
+            lastEvent, Lists.transform(events, TransientEvents::removeMark));
+    verify(
+        storedEvents.equals(history),
+        "the task of %s was decided from %s events that differ from its %s events",
+        dispatch.startTransition(),
+        storedEvents.size(),
+        history.size());
+  }
+
+  /** An accepted completion extends the branch that started its task. A by-ID token has none. */
+  private void checkCompletion(CallRecord call, ByteString tokenBytes) {
+    TaskToken token = PartitionRows.parseRow(TaskToken.parser(), tokenBytes);
+    WorkflowTree tree = ledger.getTree(token.getWorkflowId());
+    StoredTransition start = tree.findTransition(token.getStartTransitionId());
+    verify(
+        start == null
+            || tree.getTransitions().stream()
+                .anyMatch(
+                    transition ->
+                        transition.getCommitNanos() >= call.startNanos()
+                            && transition.descendsFrom(start)),
+        "%s accepted the completion of a task of %s on another branch",
+        call.site(),
+        start);
+  }
+
+  private static void checkActivityTask(
+      DispatchedTask dispatch, PollActivityTaskQueueResponse task) {
+    RunEvent step = dispatch.getLastEvent().getEventById(dispatch.token().getScheduledEventId());
+    var scheduled = step.getEvent().getActivityTaskScheduledEventAttributes();
+    verify(
+        scheduled.getActivityId().equals(task.getActivityId())
+            && scheduled.getInput().equals(task.getInput()),
+        "the task %s of %s differs from %s",
+        task.getActivityId(),
+        dispatch.startTransition(),
+        step);
+  }
+}

@@ -1,0 +1,177 @@
+package dev.anabranch.tools.simulation.ledger;
+
+import static com.google.common.base.Verify.verify;
+
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.tools.simulation.environment.Scheduler;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** All transitions of one workflow ID, and each site's winning tip over time. */
+public final class WorkflowTree {
+  private final WorkflowKey key;
+  private final int partitionIndex;
+  private final NavigableMap<TransitionId, StoredTransition> transitions =
+      new TreeMap<>(TransitionIds.ORDER);
+  private final Set<TransitionId> reclaimedTipIds = new TreeSet<>(TransitionIds.ORDER);
+  private final Map<String, List<TipChange>> tipChangesBySite = new HashMap<>();
+
+  /** A site's winning tip became {@code tip}. */
+  public record TipChange(StoredTransition tip, long timeNanos) {}
+
+  /** A batch replaced a site's winning tip with a transition that does not descend from it. */
+  public record BranchSwitch(
+      String site, long timeNanos, StoredTransition oldTip, StoredTransition newTip) {}
+
+  WorkflowTree(WorkflowKey key, int partitionIndex) {
+    this.key = key;
+    this.partitionIndex = partitionIndex;
+  }
+
+  public WorkflowKey getKey() {
+    return key;
+  }
+
+  public String getWorkflowId() {
+    return key.workflowId();
+  }
+
+  public int getPartitionIndex() {
+    return partitionIndex;
+  }
+
+  /** Returns the transitions of all sites, in ascending order. */
+  public Collection<StoredTransition> getTransitions() {
+    return transitions.values();
+  }
+
+  public @Nullable StoredTransition findTransition(TransitionId id) {
+    return transitions.get(id);
+  }
+
+  /** Returns the highest transition that any site has stored. */
+  public StoredTransition getWinningTip() {
+    return transitions.lastEntry().getValue();
+  }
+
+  public List<StoredTransition> getLosingTransitions() {
+    List<StoredTransition> losers = new ArrayList<>(transitions.values());
+    losers.removeAll(new HashSet<>(getWinningTip().getBranch()));
+    return losers;
+  }
+
+  /** Returns the IDs of the inputs that only losing branches have. */
+  public Set<String> getPendingInputIds() {
+    Set<String> inputIds = collectInputIds(getLosingTransitions());
+    inputIds.removeAll(collectInputIds(getWinningTip().getBranch()));
+    return inputIds;
+  }
+
+  public @Nullable StoredTransition findTip(String site) {
+    List<TipChange> changes = getTipChanges(site);
+    return changes.isEmpty() ? null : changes.getLast().tip();
+  }
+
+  /** Returns every transition that was the tip at {@code site} since {@code startNanos}. */
+  public List<StoredTransition> getTipsSince(String site, long startNanos) {
+    List<StoredTransition> tips = new ArrayList<>();
+    for (TipChange change : getTipChanges(site).reversed()) {
+      tips.add(change.tip());
+      if (change.timeNanos() < startNanos) {
+        break;
+      }
+    }
+    return tips.reversed();
+  }
+
+  public List<BranchSwitch> getBranchSwitches(String site) {
+    List<BranchSwitch> switches = new ArrayList<>();
+    SortedMap<Long, StoredTransition> tipsByBatch = new TreeMap<>();
+    getTipChanges(site).forEach(change -> tipsByBatch.put(change.timeNanos(), change.tip()));
+    StoredTransition oldTip = null;
+    for (Map.Entry<Long, StoredTransition> batch : tipsByBatch.entrySet()) {
+      StoredTransition newTip = batch.getValue();
+      if (oldTip != null && !newTip.descendsFrom(oldTip)) {
+        switches.add(new BranchSwitch(site, batch.getKey(), oldTip, newTip));
+      }
+      oldTip = newTip;
+    }
+    return switches;
+  }
+
+  /** Returns one line for each transition. */
+  public String formatTree() {
+    return transitions.values().stream()
+        .map(stored -> Scheduler.formatTime(stored.getCommitNanos()) + " " + stored.formatRecords())
+        .collect(Collectors.joining("\n"));
+  }
+
+  /**
+   * Returns whether some site has reclaimed the tree that ended at {@code id}, and reused its ID.
+   */
+  public boolean isReclaimedTip(TransitionId id) {
+    return reclaimedTipIds.contains(id);
+  }
+
+  /** Returns {@code row} as it would be if no site reclaimed a tombstone. */
+  Transition restoreParent(Transition row) {
+    if (!row.hasGcWatermarkId()) {
+      return row;
+    }
+    Transition.Builder restored = row.toBuilder().clearGcWatermarkId();
+    Map.Entry<TransitionId, StoredTransition> tombstone =
+        transitions.floorEntry(row.getGcWatermarkId());
+    if (tombstone != null) {
+      StoredTransition tip = tombstone.getValue();
+      verify(
+          tip.getDeletedRunIds().containsAll(tip.getRuns().keySet()),
+          "%s is reclaimed with a run that is not deleted",
+          tip);
+      reclaimedTipIds.add(tip.getId());
+      if (!row.hasParentId()) {
+        restored.setParentId(tip.getId());
+      }
+    }
+    return restored.build();
+  }
+
+  void addTransition(StoredTransition transition) {
+    transitions.put(transition.getId(), transition);
+  }
+
+  void updateTip(String site, StoredTransition candidate, long nowNanos) {
+    StoredTransition tip = findTip(site);
+    if (tip == null || candidate.outranks(tip)) {
+      tipChangesBySite
+          .computeIfAbsent(site, _ -> new ArrayList<>())
+          .add(new TipChange(candidate, nowNanos));
+    }
+  }
+
+  private static Set<String> collectInputIds(List<StoredTransition> transitions) {
+    return transitions.stream()
+        .flatMap(transition -> transition.getRecords().stream())
+        .filter(TransitionRecord::hasInput)
+        .map(record -> record.getInput().getInputId())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private List<TipChange> getTipChanges(String site) {
+    return tipChangesBySite.getOrDefault(site, List.of());
+  }
+}

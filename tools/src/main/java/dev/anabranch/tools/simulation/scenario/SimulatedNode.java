@@ -1,0 +1,160 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.anabranch.cluster.consensus.ConsensusOptions;
+import dev.anabranch.cluster.consensus.InitialState;
+import dev.anabranch.cluster.consensus.ReplicaStatus;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.server.config.NodeConfig;
+import dev.anabranch.server.node.Node;
+import dev.anabranch.server.node.NodeEnvironment;
+import dev.anabranch.server.partition.PartitionOptions;
+import dev.anabranch.tools.simulation.client.ApiEndpoint;
+import dev.anabranch.tools.simulation.client.SiteBalancer;
+import dev.anabranch.tools.simulation.environment.VirtualMachine;
+import dev.anabranch.tools.simulation.environment.VirtualProcess;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A machine that runs the production {@link Node}. Inject faults through {@link #getMachine}. */
+public final class SimulatedNode {
+  private static final Duration MAX_HEALTHY_BLOCKED_TIME = Duration.ofMillis(50);
+
+  private final VirtualMachine machine;
+  private final NodeConfig config;
+  private final ConsensusOptions consensus;
+  private final PartitionOptions partition;
+  private final SiteBalancer balancer;
+  private final List<MeterRegistry> meterRegistries = new ArrayList<>();
+  private @Nullable VirtualProcess process;
+  private @Nullable Node node;
+  private boolean isDecommissioned;
+
+  SimulatedNode(VirtualMachine machine, ScenarioOptions options, SiteBalancer balancer) {
+    this.machine = machine;
+    this.config = options.createConfig(machine.getNodeId());
+    this.consensus = options.consensus();
+    this.partition = options.partition();
+    this.balancer = balancer;
+  }
+
+  public NodeId getNodeId() {
+    return machine.getNodeId();
+  }
+
+  public VirtualMachine getMachine() {
+    return machine;
+  }
+
+  /** Returns the node of the running process, or null if it is down or still starting. */
+  public @Nullable Node findNode() {
+    return machine.isRunning() ? node : null;
+  }
+
+  public boolean isReady() {
+    return machine.isRunning() && node != null && node.isReady();
+  }
+
+  /** Returns whether the node is gone for good, or runs without a recovering replica. */
+  public boolean hasRecovered() {
+    Node runningNode = findNode();
+    return isDecommissioned
+        || (runningNode != null
+            && runningNode.getReplicaHost().getStatuses().stream()
+                .noneMatch(ReplicaStatus::recovering));
+  }
+
+  public boolean hasStalledDiskCall() {
+    return machine.isRunning()
+        && requireNonNull(process).getRemainingBlockedTime().compareTo(MAX_HEALTHY_BLOCKED_TIME)
+            >= 0;
+  }
+
+  /** Starts a process, unless one is running. */
+  public void start() {
+    startProcess(consensus);
+  }
+
+  /** Starts a process as {@code server --restored} does, unless one is running. */
+  public void startRestored() {
+    startProcess(consensus.withRestored(true));
+  }
+
+  /** Starts a process as {@code server --restore-from} does, unless one is running. */
+  public void startFromBackup(InitialState backup) {
+    startProcess(consensus.withInitialState(backup));
+  }
+
+  /** Acts as SIGTERM: the process hands over its work and exits. Then {@code listener} runs. */
+  public void stopGracefully(Runnable listener) {
+    Node runningNode = findNode();
+    if (runningNode != null && process != null) {
+      VirtualProcess stoppingProcess = process;
+      stoppingProcess.addTerminationListener(listener);
+      Runnable exit =
+          () -> {
+            if (stoppingProcess.isAlive()) {
+              machine.killProcess();
+            }
+          };
+      stoppingProcess.getControlLoop().schedule(config.membership().shutdownTimeout(), exit);
+      stoppingProcess
+          .getBackgroundExecutor()
+          .execute(
+              () ->
+                  runningNode
+                      .drainNode()
+                      .whenComplete((_, _) -> stoppingProcess.getControlLoop().execute(exit)));
+    }
+  }
+
+  /** Powers the machine off for good: it ignores later calls of {@link #start}. */
+  public void decommission() {
+    isDecommissioned = true;
+    machine.cutPower();
+  }
+
+  /** Returns the sum of the counters with {@code name}, over all processes so far. */
+  public long getCounterTotal(String name) {
+    return (long)
+        meterRegistries.stream()
+            .flatMap(registry -> registry.find(name).counters().stream())
+            .mapToDouble(Counter::count)
+            .sum();
+  }
+
+  private void startProcess(ConsensusOptions options) {
+    if (machine.isRunning() || isDecommissioned) {
+      return;
+    }
+    node = null;
+    VirtualProcess process = machine.startProcess();
+    this.process = process;
+    meterRegistries.add(process.getMeterRegistry());
+    NodeEnvironment environment =
+        new NodeEnvironment(
+            process,
+            process.getDisk(),
+            process.getStore(),
+            process.getPeerNetwork(),
+            options,
+            partition);
+    process
+        .createSerialExecutor("main")
+        .execute(
+            () -> {
+              try {
+                node = Node.start(config, environment);
+                balancer.addEndpoint(new ApiEndpoint(process, node.getApi()));
+              } catch (IOException exception) {
+                process.halt("the node failed to start", exception);
+              }
+            });
+  }
+}

@@ -1,0 +1,135 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.server.frontend.CallHeaders;
+import dev.anabranch.tools.simulation.client.SiteBalancer;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
+import dev.anabranch.tools.simulation.environment.VirtualMachine;
+import dev.anabranch.tools.simulation.invariant.InvariantMonitor;
+import dev.anabranch.tools.simulation.worker.SimulatedWorker;
+import dev.anabranch.tools.simulation.worker.WorkerContext;
+import dev.anabranch.tools.simulation.worker.WorkerOptions;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The nodes and workers of one site. */
+public final class SimulatedSite {
+  private final String name;
+  private final ScenarioOptions options;
+  private final VirtualEnvironment environment;
+  private final InvariantMonitor monitor;
+  private final WorkerContext workerContext;
+  private final SiteBalancer balancer;
+  private final ScenarioClient client;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final Set<NodeId> nodesWithReplacedDisk = new HashSet<>();
+  private int workerCount;
+
+  SimulatedSite(
+      String name,
+      ScenarioOptions options,
+      VirtualEnvironment environment,
+      InvariantMonitor monitor,
+      WorkerContext workerContext) {
+    this.name = name;
+    this.options = options;
+    this.environment = environment;
+    this.monitor = monitor;
+    this.workerContext = workerContext;
+    this.balancer = new SiteBalancer(environment.getScheduler(), name, monitor::observeCall);
+    this.client = new ScenarioClient(workerContext, balancer.openChannel(CallHeaders.JAVA_SDK));
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public SiteBalancer getBalancer() {
+    return balancer;
+  }
+
+  /** Returns a client of the namespace {@code default}. */
+  public ScenarioClient getClient() {
+    return client;
+  }
+
+  public List<SimulatedNode> getNodes() {
+    return List.copyOf(nodes);
+  }
+
+  /** Starts a node with an empty disk and the next name, such as {@code east-4}. */
+  public SimulatedNode addNode() {
+    VirtualMachine machine =
+        environment.getMachine(new NodeId(name, name + "-" + (nodes.size() + 1)));
+    machine.getDisk().setPutListener(puts -> monitor.observePuts(name, puts));
+    machine.getDisk().setReplacementListener(() -> recordReplacement(machine.getNodeId()));
+    SimulatedNode node = new SimulatedNode(machine, options, balancer);
+    nodes.add(node);
+    node.start();
+    return node;
+  }
+
+  /** Starts a worker of the namespace {@code default} that behaves like the Java SDK. */
+  public SimulatedWorker startWorker() {
+    return startWorker(WorkerOptions.JAVA);
+  }
+
+  public SimulatedWorker startWorker(WorkerOptions workerOptions) {
+    return startWorker(workerContext, workerOptions);
+  }
+
+  public SimulatedWorker startWorker(WorkerContext context, WorkerOptions workerOptions) {
+    return SimulatedWorker.start(
+        context, workerOptions, name + "-worker-" + ++workerCount, balancer);
+  }
+
+  public void killNodes() {
+    nodes.forEach(node -> node.getMachine().killProcess());
+  }
+
+  public void cutPower() {
+    nodes.forEach(node -> node.getMachine().cutPower());
+  }
+
+  /** Starts the nodes that are down, and resumes those that are paused. */
+  public void startNodes() {
+    for (SimulatedNode node : nodes) {
+      node.getMachine().resumeProcess();
+      node.start();
+    }
+  }
+
+  /** Silently cuts all traffic between this site and the others. Its own clients still reach it. */
+  public NetworkFault isolate() {
+    environment.getScheduler().getLog().logAction(name + " is isolated");
+    return environment.getNetwork().cutRoutes(Route.matchSite(name));
+  }
+
+  /** Holds the replication traffic that this site sends. Leases keep flowing. */
+  public NetworkFault holdReplication() {
+    environment.getScheduler().getLog().logAction("replication from " + name + " is held");
+    return environment
+        .getNetwork()
+        .holdFrames(Route.matchReplication().and(route -> route.source().site().equals(name)));
+  }
+
+  /** Returns the sum of the counters with {@code counterName} over the site's nodes. */
+  public long getCounterTotal(String counterName) {
+    return nodes.stream().mapToLong(node -> node.getCounterTotal(counterName)).sum();
+  }
+
+  /** A node that has caught up since its disk was replaced has lost nothing. */
+  private void recordReplacement(NodeId node) {
+    nodes.stream()
+        .filter(SimulatedNode::isReady)
+        .forEach(readyNode -> nodesWithReplacedDisk.remove(readyNode.getNodeId()));
+    nodesWithReplacedDisk.add(node);
+    if (2 * nodesWithReplacedDisk.size() > nodes.size()) {
+      monitor.observeMajorityLoss(name);
+    }
+  }
+}

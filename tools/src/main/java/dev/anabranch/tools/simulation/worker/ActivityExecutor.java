@@ -1,0 +1,87 @@
+package dev.anabranch.tools.simulation.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.anabranch.tools.simulation.client.ApiChannel;
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.RecordActivityTaskHeartbeatRequest;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+
+/**
+ * Runs activity tasks. A result is the task's input, the worker's identity and an execution number,
+ * so no two executions have the same result.
+ */
+final class ActivityExecutor {
+  private final WorkerContext context;
+  private final String identity;
+  private final ApiChannel channel;
+  private int executionCount;
+
+  ActivityExecutor(WorkerContext context, String identity, ApiChannel channel) {
+    this.context = context;
+    this.identity = identity;
+    this.channel = channel;
+  }
+
+  void executeTask(PollActivityTaskQueueResponse task) {
+    var position = ScriptRegistry.Position.decodeInput(task.getInput());
+    var step = (Step.RunActivities) requireNonNull(context.scripts().findStep(position));
+    continueTask(task, step, step.duration());
+  }
+
+  private void continueTask(
+      PollActivityTaskQueueResponse task, Step.RunActivities step, Duration remainingTime) {
+    if (remainingTime.compareTo(Commands.HEARTBEAT_INTERVAL) <= 0) {
+      context.scheduler().schedule(remainingTime, () -> reportOutcome(task, step));
+      return;
+    }
+    context
+        .scheduler()
+        .schedule(
+            Commands.HEARTBEAT_INTERVAL,
+            () -> {
+              sendHeartbeat(task);
+              continueTask(task, step, remainingTime.minus(Commands.HEARTBEAT_INTERVAL));
+            });
+  }
+
+  private void sendHeartbeat(PollActivityTaskQueueResponse task) {
+    var request =
+        RecordActivityTaskHeartbeatRequest.newBuilder()
+            .setNamespace(context.getNamespace())
+            .setTaskToken(task.getTaskToken())
+            .setIdentity(identity)
+            .setDetails(TextPayloads.encodeText(Long.toString(context.scheduler().getNowNanos())))
+            .build();
+    var method = WorkflowServiceGrpc.getRecordActivityTaskHeartbeatMethod();
+    channel.call(method, request, ApiChannel.CALL_TIMEOUT);
+  }
+
+  private void reportOutcome(PollActivityTaskQueueResponse task, Step.RunActivities step) {
+    if (task.getAttempt() <= step.failureCount()) {
+      var request =
+          RespondActivityTaskFailedRequest.newBuilder()
+              .setNamespace(context.getNamespace())
+              .setTaskToken(task.getTaskToken())
+              .setIdentity(identity)
+              .setFailure(Commands.SCRIPTED_FAILURE)
+              .build();
+      channel.callWithRetries(WorkflowServiceGrpc.getRespondActivityTaskFailedMethod(), request);
+      return;
+    }
+    String result =
+        TextPayloads.decodeText(task.getInput()) + "@" + identity + "#" + ++executionCount;
+    var request =
+        RespondActivityTaskCompletedRequest.newBuilder()
+            .setNamespace(context.getNamespace())
+            .setTaskToken(task.getTaskToken())
+            .setIdentity(identity)
+            .setResult(TextPayloads.encodeText(result))
+            .build();
+    channel.callWithRetries(WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(), request);
+  }
+}

@@ -1,0 +1,35 @@
+package dev.anabranch.tools.simulation.worker;
+
+import dev.anabranch.server.frontend.CallHeaders;
+
+/**
+ * The behaviour of a simulated worker.
+ *
+ * @param pollerCount the number of concurrent polls of each queue
+ * @param cacheSize the number of cached runs. Zero disables sticky queues.
+ * @param isEager whether completions ask for activity tasks and the next workflow task
+ */
+public record WorkerOptions(Sdk sdk, int pollerCount, int cacheSize, boolean isEager) {
+  public static final WorkerOptions JAVA = new WorkerOptions(Sdk.JAVA, 2, 100, false);
+  public static final WorkerOptions CORE = new WorkerOptions(Sdk.CORE, 2, 100, true);
+
+  /** SDKs differ in how they treat a cached run. */
+  public enum Sdk {
+    /** A history from event 1 replaces the cached run. */
+    JAVA("temporal-java"),
+    /** Keeps the cached run and skips the event IDs that it has seen, as TypeScript's SDK does. */
+    CORE("temporal-typescript"),
+    /** Like {@link #CORE}, but does not report the failure to load a run that it has not cached. */
+    OLD_CORE("temporal-python");
+
+    private final String clientName;
+
+    Sdk(String clientName) {
+      this.clientName = clientName;
+    }
+
+    CallHeaders getHeaders() {
+      return new CallHeaders(clientName, true, "", true);
+    }
+  }
+}

@@ -1,0 +1,274 @@
+package dev.anabranch.tools.check.rule;
+
+import static dev.anabranch.tools.check.rule.RecordBuilder.RUN_ID;
+import static dev.anabranch.tools.check.rule.RecordBuilder.WORKFLOW_ID;
+import static dev.anabranch.tools.check.rule.RecordBuilder.createCall;
+import static dev.anabranch.tools.check.rule.RecordBuilder.createRetry;
+import static dev.anabranch.tools.check.rule.RecordBuilder.createSignal;
+import static dev.anabranch.tools.check.rule.RecordBuilder.createView;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.util.Durations;
+import com.google.protobuf.util.Timestamps;
+import dev.anabranch.protocol.namespace.FailoverKind;
+import dev.anabranch.tools.check.record.CheckRecord;
+import dev.anabranch.tools.check.record.Isolation;
+import dev.anabranch.tools.check.record.Observation;
+import dev.anabranch.tools.check.record.Observation.OpenRun;
+import dev.anabranch.tools.check.record.Observation.OpenRunList;
+import dev.anabranch.tools.check.record.Observation.Write;
+import dev.anabranch.tools.check.record.Observation.WriteKind;
+import dev.anabranch.tools.check.record.SdkPayloads;
+import dev.anabranch.tools.check.record.StepText;
+import io.temporal.api.enums.v1.EventType;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each test changes a correct record, and expects exactly the named promises to be violated. */
+class PromiseTest {
+  private final RecordBuilder record = new RecordBuilder();
+
+  @Test
+  void acceptsReportedRollbackInsideWindow() {
+    assertViolated();
+  }
+
+  @Test
+  void detectsSavedStepThatRunsAgain() {
+    addObservations(createRetry(record.firstStep, "east", 1_500));
+    assertViolated(Promise.SAVED_STEPS);
+  }
+
+  @Test
+  void detectsRepetitionBeforeTheFailoverThatRollsTheStepBack() {
+    addObservations(createRetry(record.lostStep, "east", 3_300));
+    assertViolated(Promise.SAVED_STEPS);
+  }
+
+  @Test
+  void detectsLostStepThatNoRecordLists() {
+    record.rollback.clearSteps();
+    assertViolated(Promise.SAVED_STEPS);
+  }
+
+  @Test
+  void detectsTwoOpenRunsInList() {
+    addObservations(new OpenRunList(createCall("west", 100), WORKFLOW_ID, List.of("a", "b")));
+    assertViolated(Promise.SINGLE_OPEN_RUN);
+  }
+
+  @Test
+  void detectsTwoOpenRunsInDescriptions() {
+    addAlternatingOpenRuns(100);
+    assertViolated(Promise.SINGLE_OPEN_RUN);
+  }
+
+  @Test
+  void acceptsRunThatReopensAtReportedSwitch() {
+    addAlternatingOpenRuns(19_850);
+    assertViolated();
+  }
+
+  @Test
+  void detectsChangeBeforeTheReportedRange() {
+    addObservations(createView("east", 19_995, 1, 2, 30, 4, 5, 6));
+    assertViolated(Promise.STABLE_ORDER);
+  }
+
+  @Test
+  void detectsChangeAtSiteThatReportsNoSwitch() {
+    addObservations(
+        createView("west", 19_000, 1, 2, 3, 40), createView("west", 21_000, 1, 2, 3, 4));
+    assertViolated(Promise.STABLE_ORDER);
+  }
+
+  @Test
+  void detectsChangeBeforeTheSwitchIsReported() {
+    addObservations(createView("east", 15_000, 1, 2, 3, 4, 5, 6));
+    assertViolated(Promise.STABLE_ORDER);
+  }
+
+  @Test
+  void detectsHistoryThatBecomesShorter() {
+    addObservations(createView("east", 22_000, 1, 2, 3));
+    assertViolated(Promise.STABLE_ORDER);
+  }
+
+  @Test
+  void detectsRollbackAtTheWatermark() {
+    record.rollback.getLostRangesBuilder(0).setFirstSequence(RecordBuilder.WATERMARK);
+    assertViolated(Promise.LAG_WINDOW);
+  }
+
+  @Test
+  void detectsLossBeforeTheTimeWindow() {
+    record.namespace.getWindowsBuilder(0).setStartTime(Timestamps.fromMillis(3_200));
+    assertViolated(Promise.LAG_WINDOW);
+  }
+
+  @Test
+  void detectsLossInGracefulFailover() {
+    record
+        .namespace
+        .getNamespaceBuilder()
+        .getFailoversBuilder(0)
+        .setKind(FailoverKind.FAILOVER_KIND_GRACEFUL);
+    assertViolated(Promise.LAG_WINDOW);
+  }
+
+  @Test
+  void detectsLostSignal() {
+    addObservations(createSignal("east", 3_600, "dropped"));
+    assertViolated(Promise.INPUT_DELIVERY);
+  }
+
+  @Test
+  void acceptsSignalThatIsReportedLate() {
+    addObservations(createSignal("east", 3_600, "late"));
+    record.lateSignals.add("late");
+    assertViolated();
+  }
+
+  @Test
+  void detectsDuplicateSignal() {
+    record.addFinalSignal("stranded");
+    assertViolated(Promise.INPUT_DELIVERY);
+  }
+
+  @Test
+  void detectsStartThatVanishesUnreported() {
+    addObservations(new Write(createCall("east", 3_600), WORKFLOW_ID, "gone", WriteKind.START, ""));
+    assertViolated(Promise.INPUT_DELIVERY);
+  }
+
+  @Test
+  void detectsDispatchFromLosingBranch() {
+    addObservations(createRetry(record.lostStep, "west", 25_000));
+    assertThat(findViolated(record.build(true))).contains(Promise.LOSING_BRANCH);
+  }
+
+  @Test
+  void detectsWriteAtStandbySite() {
+    addDeliveredSignal("west", 2_000);
+    assertViolated(Promise.ACTIVE_SITE);
+  }
+
+  @Test
+  void acceptsWriteAtOldSiteUntilItsSuccessorWrites() {
+    addDeliveredSignal("east", 8_000);
+    addDeliveredSignal("west", 9_000);
+    assertViolated();
+  }
+
+  @Test
+  void detectsWriteAtOldSiteAfterItsSuccessorWrote() {
+    addDeliveredSignal("west", 8_000);
+    addDeliveredSignal("east", 9_000);
+    assertViolated(Promise.ACTIVE_SITE);
+  }
+
+  @Test
+  void detectsWriteAtIsolatedSiteAfterItsLease() {
+    record.isolations.add(new Isolation("east", 2_000, 15_000));
+    addDeliveredSignal("east", 9_000);
+    assertViolated(Promise.ACTIVE_SITE);
+  }
+
+  @Test
+  void detectsSitesThatDiffer() {
+    record.eventCountAtWest = 5;
+    assertViolated(Promise.CONVERGENCE);
+  }
+
+  @Test
+  void detectsRunThatNeverCloses() {
+    assertThat(findViolated(record.build(false))).containsExactly(Promise.CONVERGENCE);
+  }
+
+  @Test
+  void detectsWorkerThatMixesBranches() {
+    record
+        .addFinalEvent(EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDULED)
+        .getActivityTaskScheduledEventAttributesBuilder()
+        .setInput(SdkPayloads.encodeValue(StepText.formatInput(2, "lost-result", 1)));
+    assertViolated(Promise.WORKFLOW_STATE);
+  }
+
+  @Test
+  void detectsResultOfAnotherStep() {
+    record
+        .addFinalEvent(EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDULED)
+        .getActivityTaskScheduledEventAttributesBuilder()
+        .setInput(SdkPayloads.encodeValue(StepText.formatInput(2, RecordBuilder.SECOND_RESULT, 1)));
+    long scheduledEventId = record.finalEvents.size();
+    record
+        .addFinalEvent(EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED)
+        .getActivityTaskCompletedEventAttributesBuilder()
+        .setScheduledEventId(scheduledEventId)
+        .setResult(SdkPayloads.encodeValue(StepText.formatResult("another input", 3)));
+    assertViolated(Promise.WORKFLOW_STATE);
+  }
+
+  @Test
+  void detectsUpdateWithResultOfAnotherUpdate() {
+    record
+        .addFinalEvent(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)
+        .getWorkflowExecutionUpdateAcceptedEventAttributesBuilder()
+        .setProtocolInstanceId("update");
+    var completed =
+        record
+            .addFinalEvent(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_COMPLETED)
+            .getWorkflowExecutionUpdateCompletedEventAttributesBuilder();
+    completed.getMetaBuilder().setUpdateId("update");
+    completed.getOutcomeBuilder().setSuccess(SdkPayloads.encodeValue("another update"));
+    assertViolated(Promise.WORKFLOW_STATE);
+  }
+
+  @Test
+  void detectsEarlyTimer() {
+    record
+        .addFinalEvent(EventType.EVENT_TYPE_TIMER_STARTED)
+        .getTimerStartedEventAttributesBuilder()
+        .setStartToFireTimeout(Durations.fromSeconds(1));
+    long startedEventId = record.finalEvents.size();
+    record
+        .addFinalEvent(EventType.EVENT_TYPE_TIMER_FIRED)
+        .setEventTime(Timestamps.fromMillis(999))
+        .getTimerFiredEventAttributesBuilder()
+        .setStartedEventId(startedEventId);
+    assertViolated(Promise.WORKFLOW_STATE);
+  }
+
+  @Test
+  void detectsTimerThatTheBranchNeverStarted() {
+    record.addFinalEvent(EventType.EVENT_TYPE_TIMER_FIRED);
+    assertViolated(Promise.WORKFLOW_STATE);
+  }
+
+  private void addObservations(Observation... observations) {
+    record.observations.addAll(List.of(observations));
+  }
+
+  private void addDeliveredSignal(String site, long millis) {
+    addObservations(createSignal(site, millis, site + millis));
+    record.addFinalSignal(site + millis);
+  }
+
+  private void addAlternatingOpenRuns(long firstMillis) {
+    addObservations(
+        new OpenRun(createCall("east", firstMillis), WORKFLOW_ID, RUN_ID),
+        new OpenRun(createCall("east", firstMillis + 100), WORKFLOW_ID, "other"),
+        new OpenRun(createCall("east", firstMillis + 200), WORKFLOW_ID, RUN_ID));
+  }
+
+  private void assertViolated(Promise... expected) {
+    assertThat(findViolated(record.build(true))).containsExactly(expected);
+  }
+
+  private static List<Promise> findViolated(CheckRecord built) {
+    return Arrays.stream(Promise.values())
+        .filter(promise -> !promise.findViolations(built).isEmpty())
+        .toList();
+  }
+}

@@ -1,0 +1,143 @@
+package dev.anabranch.tools.consensus;
+
+import static dev.anabranch.tools.consensus.ReplicaCluster.SMALL_LOG;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.anabranch.cluster.consensus.ConsensusOptions;
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.storage.Disk;
+import dev.anabranch.cluster.storage.StorageCorruptionException;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.tools.simulation.environment.VirtualDisk;
+import dev.anabranch.tools.simulation.environment.VirtualMachine;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+
+class DiskFaultTest {
+  private static final List<NodeId> NODES = ReplicaCluster.createNodeIds("east", 3);
+  private static final NodeId LEADER = NODES.getFirst();
+  private static final GroupId GROUP = GroupId.forPartition(0);
+
+  @Test
+  void haltsAfterFailedSync() {
+    verifyHaltAndReturn(VirtualDisk::setSyncFailing);
+  }
+
+  @Test
+  void haltsOnFullDisk() {
+    verifyHaltAndReturn(VirtualDisk::setFull);
+  }
+
+  @Test
+  void commitsPastStalledDiskOfLeaderAndHandsLeadershipOver() {
+    var cluster = ReplicaCluster.startCluster(1, SMALL_LOG, NODES, 1);
+    cluster.waitUntilCaughtUp();
+    Ledger ledger = cluster.getLedger(GROUP);
+    ledger.pollLongestPause();
+    cluster.getMachine(LEADER).getDisk().setSyncLatency(Duration.ofSeconds(20));
+    cluster.getScheduler().runFor(Duration.ofSeconds(15));
+
+    assertThat(ledger.getLastWriter()).isNotEqualTo(LEADER);
+    assertThat(ledger.pollLongestPause()).isLessThan(Duration.ofSeconds(1));
+    cluster.getMachine(LEADER).getDisk().setSyncLatency(Duration.ofMillis(1));
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void electsLeaderWhenEverySyncOutlastsElectionTimeout() {
+    var cluster = ReplicaCluster.startCluster(1, ConsensusOptions.DEFAULT, NODES, 1);
+    cluster.waitUntilCaughtUp();
+    cluster.getMachine(LEADER).cutPower();
+    NODES.forEach(node -> cluster.getMachine(node).getDisk().setSyncLatency(Duration.ofSeconds(3)));
+    cluster.waitForWrites(100);
+    assertThat(cluster.getLedger(GROUP).getLastWriter()).isNotEqualTo(LEADER);
+  }
+
+  @Test
+  void repairsLogThatIsCorruptAtStart() {
+    var cluster = ReplicaCluster.startCluster(1, ConsensusOptions.DEFAULT, NODES, 1);
+    cluster.waitForWrites(100);
+    corruptLog(cluster.getMachine(LEADER));
+    cluster.startNode(LEADER);
+    cluster.verifyConvergence();
+    assertThat(cluster.findStatus(LEADER, GROUP).orElseThrow().recovering()).isFalse();
+  }
+
+  @Test
+  void repairsCorruptStore() {
+    var cluster = ReplicaCluster.startCluster(1, SMALL_LOG, NODES, 2);
+    cluster.waitForWrites(500);
+    corruptStore(cluster);
+    cluster.startNode(LEADER);
+    cluster.verifyConvergence();
+    assertThat(cluster.getCounter(LEADER, "anabranch.consensus.transfers")).isEqualTo(2);
+  }
+
+  @Test
+  void haltsOnlyReplicaThatHasLostItsStore() {
+    var cluster = ReplicaCluster.startCluster(1, SMALL_LOG, List.of(LEADER), 1);
+    cluster.waitForWrites(500);
+    corruptStore(cluster);
+    cluster.startNode(LEADER);
+    cluster.getHost(LEADER).createGroup(GROUP, List.of(LEADER));
+    VirtualMachine machine = cluster.getMachine(LEADER);
+    cluster.getScheduler().runUntil("halt", () -> !machine.isRunning());
+    assertThat(machine.getHaltCauses().getLast()).hasMessageContaining("has lost data");
+  }
+
+  @Test
+  void refusesToStartOnlyReplicaWithCorruptLog() {
+    var cluster = ReplicaCluster.startCluster(1, ConsensusOptions.DEFAULT, List.of(LEADER), 1);
+    cluster.waitForWrites(100);
+    corruptLog(cluster.getMachine(LEADER));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> cluster.startNode(LEADER))
+          .hasMessageContainingAll("wal/0000000001.log", "restore the data directory");
+    }
+  }
+
+  @Test
+  void refusesToStartOnlyReplicaWhoseLogIsMissing() throws IOException {
+    var cluster = ReplicaCluster.startCluster(1, SMALL_LOG, List.of(LEADER), 1);
+    cluster.waitForWrites(500);
+    VirtualMachine machine = cluster.getMachine(LEADER);
+    machine.killProcess();
+    Disk disk = machine.startProcess().getDisk();
+    for (String path : machine.getDisk().getFilePaths()) {
+      disk.deleteFile(path);
+    }
+    machine.killProcess();
+    assertThatThrownBy(() -> cluster.startNode(LEADER)).hasMessageContaining("has no segment");
+  }
+
+  private static void corruptStore(ReplicaCluster cluster) {
+    VirtualMachine machine = cluster.getMachine(LEADER);
+    machine.expectHalts(_ -> true);
+    machine.getDisk().corruptStore();
+    cluster.getScheduler().runUntil("halt", () -> !machine.isRunning());
+    assertThat(machine.getHaltCauses().getLast()).isInstanceOf(StorageCorruptionException.class);
+  }
+
+  private static void corruptLog(VirtualMachine machine) {
+    machine.killProcess();
+    machine.getDisk().corruptFile(machine.getDisk().getFilePaths().getFirst(), 5000);
+  }
+
+  private static void verifyHaltAndReturn(BiConsumer<VirtualDisk, Boolean> faultSwitch) {
+    var cluster = ReplicaCluster.startCluster(1, SMALL_LOG, NODES, 1);
+    cluster.waitUntilCaughtUp();
+    VirtualMachine machine = cluster.getMachine(LEADER);
+    machine.expectHalts(cause -> cause instanceof IOException);
+    faultSwitch.accept(machine.getDisk(), true);
+    cluster.waitForWrites(100);
+
+    assertThat(machine.isRunning()).isFalse();
+    faultSwitch.accept(machine.getDisk(), false);
+    cluster.startNode(LEADER);
+    cluster.verifyConvergence();
+  }
+}

@@ -1,0 +1,111 @@
+package dev.anabranch.tools.consensus;
+
+import static dev.anabranch.tools.consensus.ReplicaCluster.SMALL_LOG;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.consensus.ReplicaHost;
+import dev.anabranch.cluster.transport.NodeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MemberChangeTest {
+  private static final List<NodeId> NODES = ReplicaCluster.createNodeIds("east", 6);
+  private static final GroupId GROUP = GroupId.forPartition(0);
+
+  private ReplicaCluster cluster;
+
+  @BeforeEach
+  void startCluster() {
+    cluster = ReplicaCluster.startCluster(1, SMALL_LOG, NODES.subList(0, 3), 1);
+    NODES.subList(3, 6).forEach(cluster::startNode);
+    cluster.waitForWrites(500);
+  }
+
+  @Test
+  void movesGroupToOtherNodesAndBackWithoutPause() {
+    cluster.getLedger(GROUP).pollLongestPause();
+    for (int index = 0; index < NODES.size(); index++) {
+      NodeId removed = NODES.get(index);
+      replaceMember(removed, NODES.get((index + 3) % NODES.size()));
+      awaitResult(cluster.getHost(removed).dropReplica(GROUP));
+      assertThat(cluster.getHost(removed).getStatuses()).isEmpty();
+    }
+    assertThat(cluster.getLedger(GROUP).pollLongestPause()).isLessThan(Duration.ofSeconds(1));
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void keepsRemovedMembersFromFormingSecondGroup() {
+    NodeId outdated = NODES.get(2);
+    cluster.getMachine(outdated).killProcess();
+    awaitResult(getLeaderHost().removeMember(GROUP, outdated));
+    replaceMember(NODES.get(0), NODES.get(3));
+    replaceMember(NODES.get(1), NODES.get(4));
+    for (NodeId removed : NODES.subList(0, 2)) {
+      awaitResult(cluster.getHost(removed).dropReplica(GROUP));
+      cluster.getScheduler().runFor(Duration.ofSeconds(1));
+      cluster.getMachine(removed).cutPower();
+      cluster.startNode(removed);
+      awaitResult(cluster.getHost(removed).createGroup(GROUP, NODES.subList(0, 3)));
+    }
+    cluster.startNode(outdated);
+    cluster.getScheduler().runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.findStatus(outdated, GROUP).orElseThrow().leader()).isNull();
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void refusesChangesThatWouldStopGroup() {
+    NodeId dead = NODES.get(2);
+    NodeId learner = NODES.get(3);
+    cluster.getMachine(dead).killProcess();
+    cluster.getMachine(learner).killProcess();
+    cluster.waitForWrites(50);
+    awaitResult(getLeaderHost().addLearner(GROUP, learner));
+
+    assertFailure(getLeaderHost().promoteLearner(GROUP, learner), "has not caught up");
+    assertFailure(getLeaderHost().promoteLearner(GROUP, NODES.get(4)), "is not a member");
+    assertFailure(getLeaderHost().transferLeadership(GROUP, dead), "has not caught up");
+    assertFailure(getLeaderHost().transferLeadership(GROUP, learner), "is not a voter");
+    assertFailure(getLeaderHost().removeMember(GROUP, NODES.get(1)), "would have no majority");
+    assertFailure(getLeaderHost().removeMember(GROUP, NODES.get(0)), "must transfer leadership");
+    assertFailure(cluster.getHost(NODES.get(1)).addLearner(GROUP, NODES.get(4)), "not the leader");
+  }
+
+  @Test
+  void resumesLeadershipIfTargetOfTransferDies() {
+    cluster.waitUntilCaughtUp();
+    cluster.getMachine(NODES.get(1)).cutPower();
+    assertFailure(getLeaderHost().transferLeadership(GROUP, NODES.get(1)), "was not elected");
+    cluster.waitForWrites(10);
+    assertThat(cluster.getLedger(GROUP).getLastWriter()).isEqualTo(NODES.get(0));
+  }
+
+  private void replaceMember(NodeId removed, NodeId added) {
+    awaitResult(getLeaderHost().addLearner(GROUP, added));
+    cluster.waitUntilCaughtUp();
+    awaitResult(getLeaderHost().promoteLearner(GROUP, added));
+    awaitResult(getLeaderHost().transferLeadership(GROUP, added));
+    cluster.waitUntilCaughtUp();
+    awaitResult(getLeaderHost().removeMember(GROUP, removed));
+    cluster.waitForWrites(5);
+  }
+
+  private ReplicaHost getLeaderHost() {
+    return cluster.getHost(cluster.getLedger(GROUP).getLastWriter());
+  }
+
+  private void awaitResult(CompletableFuture<Void> future) {
+    cluster.getScheduler().awaitResult(future);
+  }
+
+  private void assertFailure(CompletableFuture<Void> future, String expectedMessage) {
+    assertThatThrownBy(() -> awaitResult(future)).hasMessageContaining(expectedMessage);
+  }
+}

@@ -1,0 +1,341 @@
+package dev.anabranch.tools.consensus;
+
+import static dev.anabranch.tools.consensus.ReplicaCluster.SMALL_LOG;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.consensus.ReplicaStatus;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.environment.VirtualDisk;
+import dev.anabranch.tools.simulation.environment.VirtualMachine;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OldDiskTest {
+  private static final List<NodeId> NODES = ReplicaCluster.createNodeIds("east", 3);
+  private static final NodeId FORGETFUL = NODES.get(0);
+  private static final NodeId INTACT = NODES.get(1);
+  private static final NodeId BYSTANDER = NODES.get(2);
+  private static final List<NodeId> CENTRAL_NODES = ReplicaCluster.createNodeIds("central", 3);
+  private static final List<NodeId> WEST_NODES = ReplicaCluster.createNodeIds("west", 3);
+  private static final Duration WITNESS_WINDOW = Duration.ofSeconds(2);
+
+  enum Absence {
+    CUT_OFF,
+    PAUSED,
+    KILLED
+  }
+
+  enum DiskLoss {
+    EMPTY,
+    COPIED_WHILE_RUNNING,
+    COPIED_WHILE_STOPPED,
+    COPIED_DURING_ABSENCE
+  }
+
+  private ReplicaCluster cluster;
+
+  static Stream<Arguments> getHardCases() {
+    return Stream.of(Absence.values())
+        .flatMap(absence -> Stream.of(DiskLoss.values()).map(loss -> Arguments.of(absence, loss)));
+  }
+
+  @BeforeEach
+  void startCluster() {
+    cluster = ReplicaCluster.startCluster(1, SMALL_LOG, NODES, 3);
+    cluster.waitUntilCaughtUp();
+  }
+
+  @Test
+  void reportsReplicasAsRecoveringBeforeTheirFirstCycle() {
+    cluster.getMachine(FORGETFUL).killProcess();
+    cluster.startNode(FORGETFUL);
+
+    assertThat(cluster.getHost(FORGETFUL).getStatuses())
+        .hasSize(cluster.getLedgers().size())
+        .allMatch(ReplicaStatus::recovering);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getHardCases")
+  void waitsForOnlyReplicaThatStillHasWrite(Absence absence, DiskLoss loss) {
+    VirtualMachine forgetful = cluster.getMachine(FORGETFUL);
+    if (loss == DiskLoss.COPIED_WHILE_STOPPED) {
+      forgetful.killProcess();
+    }
+    VirtualDisk.Image image = forgetful.getDisk().copyImage();
+    if (loss == DiskLoss.COPIED_WHILE_STOPPED) {
+      cluster.startNode(FORGETFUL);
+      cluster.waitUntilCaughtUp();
+    } else if (absence == Absence.KILLED) {
+      cluster.getScheduler().runFor(WITNESS_WINDOW);
+    }
+    Runnable bystanderReturn = removeBystander(absence);
+    if (loss == DiskLoss.COPIED_DURING_ABSENCE) {
+      cluster.getScheduler().runFor(absence == Absence.KILLED ? WITNESS_WINDOW : Duration.ZERO);
+      image = forgetful.getDisk().copyImage();
+    }
+    cluster.waitForWrites(50);
+    cluster.getMachine(INTACT).killProcess();
+    forgetful.killProcess();
+    cluster.getScheduler().runFor(Duration.ofMillis(10));
+    if (loss == DiskLoss.EMPTY) {
+      forgetful.getDisk().wipe();
+    } else {
+      forgetful.getDisk().restoreImage(image);
+    }
+    cluster.startNode(FORGETFUL);
+    bystanderReturn.run();
+
+    assertNoWritesFor(Duration.ofSeconds(30));
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  /** A mark takes up to 500 ms to be written, and as long again to be durable at the witness. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 300, 400})
+  void refusesCopyFromJustOverOneSecondBeforeOnlyWitnessStopped(int phaseMillis) {
+    cluster.getScheduler().runFor(WITNESS_WINDOW.plusMillis(phaseMillis));
+    VirtualDisk.Image image = cluster.getMachine(FORGETFUL).getDisk().copyImage();
+    cluster.getScheduler().runFor(Duration.ofMillis(1_050));
+    cluster.getMachine(BYSTANDER).cutPower();
+    cluster.waitForWrites(50);
+    cluster.getMachine(INTACT).cutPower();
+    cluster.getMachine(FORGETFUL).cutPower();
+    cluster.getMachine(FORGETFUL).getDisk().restoreImage(image);
+    cluster.startNode(FORGETFUL);
+    cluster.startNode(BYSTANDER);
+
+    assertNoWritesFor(Duration.ofSeconds(15));
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void resumesAfterPowerCutThatOneNodeDoesNotSurvive() {
+    for (int round = 0; round < 3; round++) {
+      cluster.getScheduler().runFor(WITNESS_WINDOW);
+      NODES.stream()
+          .map(cluster::getMachine)
+          .filter(VirtualMachine::isRunning)
+          .forEach(VirtualMachine::cutPower);
+      cluster.startNode(FORGETFUL);
+      cluster.startNode(BYSTANDER);
+      cluster.waitForWrites(20);
+    }
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void resumesAfterRestartWhileAnotherNodeIsDead() {
+    cluster.getMachine(INTACT).cutPower();
+    cluster.waitForWrites(100);
+    cluster.getMachine(FORGETFUL).killProcess();
+    cluster.startNode(FORGETFUL);
+    cluster.waitForWrites(100);
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void resumesIfBothWitnessesSawNodeGoSilentBeforeOneDied() {
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+    cluster.getMachine(FORGETFUL).cutPower();
+    cluster.getScheduler().runFor(WITNESS_WINDOW.multipliedBy(2));
+    cluster.getMachine(INTACT).cutPower();
+    cluster.startNode(FORGETFUL);
+    cluster.waitForWrites(100);
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void refusesOldDiskIfWitnessWasCutOffFromThatNodeOnly() {
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+    VirtualDisk.Image image = cluster.getMachine(FORGETFUL).getDisk().copyImage();
+    cluster.getNetwork().cutRoutes(Route.matchOneWay(FORGETFUL, BYSTANDER));
+    cluster.waitForWrites(100);
+    cluster.getMachine(FORGETFUL).cutPower();
+    cluster.getScheduler().runFor(WITNESS_WINDOW.multipliedBy(2));
+    cluster.getMachine(INTACT).cutPower();
+    cluster.getScheduler().runFor(Duration.ofMillis(10));
+    cluster.getMachine(FORGETFUL).getDisk().restoreImage(image);
+    cluster.getNetwork().healAll();
+    cluster.startNode(FORGETFUL);
+
+    assertNoWritesFor(Duration.ofSeconds(30));
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void attestsNodeWhoseDiskWasStalledAtPowerCut() {
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+    cluster.getMachine(INTACT).cutPower();
+    cluster.getMachine(FORGETFUL).getDisk().setSyncLatency(Duration.ofMinutes(10));
+    cluster.getScheduler().runFor(WITNESS_WINDOW.multipliedBy(3));
+    NODES.forEach(node -> cluster.getMachine(node).cutPower());
+    cluster.getMachine(FORGETFUL).getDisk().setSyncLatency(Duration.ofMillis(1));
+    cluster.startNode(FORGETFUL);
+    cluster.startNode(BYSTANDER);
+    cluster.getScheduler().runFor(Duration.ofSeconds(7));
+
+    assertThat(cluster.getHost(FORGETFUL).getStatuses()).noneMatch(ReplicaStatus::recovering);
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void neverAttestsDiskThatWasDeclaredRestored() {
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+    NODES.forEach(node -> cluster.getMachine(node).cutPower());
+    cluster.startNode(FORGETFUL, SMALL_LOG.withRestored(true));
+    cluster.startNode(BYSTANDER);
+    assertNoWritesFor(Duration.ofSeconds(15));
+
+    cluster.getMachine(FORGETFUL).killProcess();
+    cluster.startNode(FORGETFUL);
+    assertNoWritesFor(Duration.ofSeconds(15));
+
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void refusesOldDiskThatOnlyWitnessAtAnotherSiteHasSeenRunOn() {
+    var observer = new NodeId("west", "west-1");
+    cluster.declareGroup(GroupId.GLOBAL_METADATA, List.of(FORGETFUL, INTACT, observer));
+    NODES.forEach(node -> cluster.getMachine(node).killProcess());
+    NODES.forEach(cluster::startNode);
+    cluster.startNode(observer);
+    cluster.waitUntilCaughtUp();
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+
+    VirtualDisk.Image image = cluster.getMachine(FORGETFUL).getDisk().copyImage();
+    cluster.getMachine(BYSTANDER).killProcess();
+    cluster.waitForWrites(50);
+    cluster.getMachine(INTACT).killProcess();
+    cluster.getMachine(FORGETFUL).killProcess();
+    cluster.getScheduler().runFor(Duration.ofSeconds(1));
+    cluster.getMachine(FORGETFUL).getDisk().restoreImage(image);
+    cluster.startNode(FORGETFUL);
+    cluster.startNode(BYSTANDER);
+
+    assertNoWritesFor(Duration.ofSeconds(30));
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void attestsGlobalVotersThatRestartAgainBeforeTheirAdmission(int restartCount) {
+    startGlobalCluster();
+    for (int restart = 0; restart < restartCount; restart++) {
+      NODES.forEach(node -> cluster.getMachine(node).killProcess());
+      NODES.forEach(cluster::startNode);
+      runUntilOnlyGlobalVoterIsRecovering(FORGETFUL);
+    }
+
+    List<NodeId> killedNodes = List.of(INTACT, CENTRAL_NODES.getFirst(), WEST_NODES.getLast());
+    killedNodes.forEach(node -> cluster.getMachine(node).killProcess());
+    cluster.getScheduler().runFor(Duration.ofSeconds(7));
+
+    assertThat(isRecovering(FORGETFUL, GroupId.GLOBAL_METADATA)).isFalse();
+    assertThat(isRecovering(BYSTANDER, GroupId.GLOBAL_METADATA)).isFalse();
+    cluster.waitForWrites(20);
+    killedNodes.forEach(cluster::startNode);
+    cluster.verifyConvergence();
+  }
+
+  /** The second restart finds a current disk, on which the global replica is still the old copy. */
+  @ParameterizedTest
+  @EnumSource(names = {"COPIED_WHILE_RUNNING", "COPIED_WHILE_STOPPED"})
+  void neverAttestsGlobalVoterWhoseDiskWasOldBeforeAnEarlierRestart(DiskLoss loss) {
+    startGlobalCluster();
+    VirtualMachine forgetful = cluster.getMachine(FORGETFUL);
+    if (loss == DiskLoss.COPIED_WHILE_STOPPED) {
+      forgetful.killProcess();
+    }
+    VirtualDisk.Image image = forgetful.getDisk().copyImage();
+    if (loss == DiskLoss.COPIED_WHILE_STOPPED) {
+      cluster.startNode(FORGETFUL);
+      cluster.waitUntilCaughtUp();
+    }
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+    forgetful.killProcess();
+    forgetful.getDisk().restoreImage(image);
+    // Without a quorum, no leader admits the global replica.
+    List<NodeId> remoteNodes = Stream.concat(CENTRAL_NODES.stream(), WEST_NODES.stream()).toList();
+    remoteNodes.forEach(node -> cluster.getMachine(node).killProcess());
+    cluster.startNode(FORGETFUL);
+    runUntilOnlyGlobalVoterIsRecovering(FORGETFUL);
+
+    NODES.forEach(node -> cluster.getMachine(node).killProcess());
+    cluster.startNode(FORGETFUL);
+    cluster.startNode(BYSTANDER);
+    cluster.getScheduler().runFor(Duration.ofSeconds(15));
+
+    assertThat(isRecovering(FORGETFUL, GroupId.forPartition(0))).isFalse();
+    assertThat(isRecovering(FORGETFUL, GroupId.GLOBAL_METADATA)).isTrue();
+    cluster.startNode(INTACT);
+    remoteNodes.forEach(cluster::startNode);
+    cluster.verifyConvergence();
+  }
+
+  /** Replaces the cluster with one partition on {@code NODES} and a global group of nine voters. */
+  private void startGlobalCluster() {
+    List<NodeId> voters =
+        Stream.of(CENTRAL_NODES, WEST_NODES, NODES).flatMap(List::stream).toList();
+    cluster = new ReplicaCluster(1, SMALL_LOG);
+    cluster.declareGroup(GroupId.forPartition(0), NODES);
+    cluster.declareGroup(GroupId.GLOBAL_METADATA, voters);
+    voters.forEach(cluster::startNode);
+    cluster.waitUntilCaughtUp();
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+  }
+
+  private void runUntilOnlyGlobalVoterIsRecovering(NodeId node) {
+    cluster
+        .getScheduler()
+        .runUntil("the admission of " + node, () -> !isRecovering(node, GroupId.forPartition(0)));
+    cluster.getScheduler().runFor(Duration.ofSeconds(1));
+    assertThat(isRecovering(node, GroupId.GLOBAL_METADATA)).isTrue();
+  }
+
+  private boolean isRecovering(NodeId node, GroupId group) {
+    return cluster.findStatus(node, group).map(ReplicaStatus::recovering).orElse(true);
+  }
+
+  /** Returns the action that brings it back. */
+  private Runnable removeBystander(Absence absence) {
+    VirtualMachine bystander = cluster.getMachine(BYSTANDER);
+    return switch (absence) {
+      case CUT_OFF -> cluster.getNetwork().cutRoutes(Route.matchNode(BYSTANDER))::heal;
+      case PAUSED -> {
+        bystander.pauseProcess();
+        yield bystander::resumeProcess;
+      }
+      case KILLED -> {
+        bystander.killProcess();
+        yield () -> cluster.startNode(BYSTANDER);
+      }
+    };
+  }
+
+  private void assertNoWritesFor(Duration duration) {
+    List<Long> initialCounts = cluster.getAcknowledgedCounts();
+    cluster.getScheduler().runFor(duration);
+    assertThat(cluster.getAcknowledgedCounts()).isEqualTo(initialCounts);
+  }
+}

@@ -1,0 +1,148 @@
+package dev.anabranch.tools.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.examples.shipment.InMemoryPartners;
+import dev.anabranch.examples.shipment.Shipment;
+import dev.anabranch.examples.shipment.ShipmentMain;
+import dev.anabranch.examples.shipment.ShipmentWorkflow;
+import dev.anabranch.examples.shipment.TrackingEvent;
+import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
+import dev.anabranch.protocol.admin.ListRollbacksRequest;
+import dev.anabranch.protocol.reconciliation.InputOutcome;
+import dev.anabranch.server.config.ConfigFile;
+import dev.anabranch.server.config.NodeConfig;
+import dev.anabranch.tools.client.SiteClient;
+import dev.anabranch.tools.cluster.ClusterOptions;
+import dev.anabranch.tools.cluster.LocalCluster;
+import dev.anabranch.tools.cluster.Polling;
+import io.temporal.worker.WorkerFactory;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Forks some shipments on three sites, then runs {@code src/test/console/console.test.js} in
+ * headless Chromium. That test saves a screenshot of every page in {@code target/console}.
+ */
+@Tag("external")
+final class ConsoleIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Path PROJECT_DIRECTORY = Path.of("src/test/console");
+  private static final String HTML = "<img src=x onerror=alert(1)><script>alert(2)</script>";
+  private static final List<String> WORKFLOW_IDS = List.of("shipment-4711", "shipment-4712", HTML);
+
+  @Test
+  void showsAForkedHistoryAndFailsOver(@TempDir Path directory) throws Exception {
+    runCommand(Map.of(), "npm", "ci", "--no-audit", "--no-fund");
+    ClusterOptions options =
+        ClusterOptions.newBuilder()
+            .setSize(3, 1)
+            .setPartitionCount(4)
+            .addJvmOptions(ClusterOptions.SHORT_RUN_JVM_OPTIONS)
+            .build();
+    try (LocalCluster cluster =
+        LocalCluster.create(directory, options, LocalCluster.Lifetime.THIS_PROCESS)) {
+      forkShipments(cluster);
+      NodeConfig config =
+          ConfigFile.readConfig(
+              cluster.getDataDirectory("east-1").resolveSibling("node.yaml"), Map.of());
+
+      runCommand(
+          Map.of("CONSOLE_URL", "http://" + config.listen().http() + "/", "HTML_TEXT", HTML),
+          "npm",
+          "test");
+    }
+  }
+
+  /** Leaves west active with a signal that central lacks, because west's replication is held. */
+  private static void forkShipments(LocalCluster cluster) throws IOException {
+    try (SiteClient east = new SiteClient(cluster.getAddress("east"), LocalCluster.NAMESPACE);
+        SiteClient west = new SiteClient(cluster.getAddress("west"), LocalCluster.NAMESPACE)) {
+      WorkerFactory eastWorkers =
+          ShipmentMain.startWorker(east.getWorkflowClient(), new InMemoryPartners());
+      WorkerFactory westWorkers =
+          ShipmentMain.startWorker(west.getWorkflowClient(), new InMemoryPartners());
+      WORKFLOW_IDS.forEach(
+          id ->
+              ShipmentMain.startShipment(
+                  east.getWorkflowClient(), new Shipment(id, HTML, "Leeds", 184_000)));
+      reportLocation(east, "Busan");
+      Polling.waitUntil(
+          "replication has caught up",
+          TIMEOUT,
+          () ->
+              east.describeNamespace().getLagsList().stream()
+                  .allMatch(lag -> lag.getEntryCount() == 0));
+      cluster.holdReplication("east");
+      reportLocation(east, "Singapore");
+      west.getAdminService()
+          .failoverNamespace(
+              FailoverNamespaceRequest.newBuilder()
+                  .setNamespace(LocalCluster.NAMESPACE)
+                  .setTargetSite("west")
+                  .setForce(true)
+                  .build());
+      reportLocation(west, "Suez");
+      cluster.heal();
+      waitForLocation(west, "Singapore");
+      Polling.waitUntil(
+          "east has the re-injected signals",
+          TIMEOUT,
+          () -> countReinjectedSignals(east) == WORKFLOW_IDS.size());
+      cluster.holdReplication("west");
+      reportLocation(west, "Rotterdam");
+      eastWorkers.shutdownNow();
+      westWorkers.shutdownNow();
+    }
+  }
+
+  private static void reportLocation(SiteClient site, String location) throws IOException {
+    WORKFLOW_IDS.forEach(
+        id -> getShipment(site, id).reportTracking(new TrackingEvent(location, false)));
+    waitForLocation(site, location);
+  }
+
+  private static void waitForLocation(SiteClient site, String location) throws IOException {
+    Polling.waitUntil(
+        "the shipments are in " + location,
+        TIMEOUT,
+        () ->
+            WORKFLOW_IDS.stream()
+                .allMatch(id -> getShipment(site, id).getRoute().contains(location)));
+  }
+
+  private static ShipmentWorkflow getShipment(SiteClient site, String workflowId) {
+    return site.getWorkflowClient().newWorkflowStub(ShipmentWorkflow.class, workflowId);
+  }
+
+  private static long countReinjectedSignals(SiteClient site) {
+    return site
+        .getAdminService()
+        .listRollbacks(
+            ListRollbacksRequest.newBuilder().setNamespace(LocalCluster.NAMESPACE).build())
+        .getRollbacksList()
+        .stream()
+        .flatMap(rollback -> rollback.getInputsList().stream())
+        .filter(input -> input.getOutcome() == InputOutcome.INPUT_OUTCOME_REINJECTED)
+        .count();
+  }
+
+  private static void runCommand(Map<String, String> environment, String... command)
+      throws IOException, InterruptedException {
+    ProcessBuilder builder =
+        new ProcessBuilder(command).directory(PROJECT_DIRECTORY.toFile()).redirectErrorStream(true);
+    builder.environment().putAll(environment);
+    Process process = builder.start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor())
+        .as("exit code of %s, which printed:%n%s", List.of(command), output)
+        .isZero();
+  }
+}

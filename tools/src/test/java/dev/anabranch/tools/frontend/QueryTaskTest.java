@@ -1,0 +1,278 @@
+package dev.anabranch.tools.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.util.Durations;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.server.frontend.CallHeaders;
+import dev.anabranch.tools.simulation.client.ApiChannel;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.client.SiteBalancer;
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioClient;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.enums.v1.QueryResultType;
+import io.temporal.api.enums.v1.TaskQueueKind;
+import io.temporal.api.taskqueue.v1.StickyExecutionAttributes;
+import io.temporal.api.taskqueue.v1.TaskQueue;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.QueryWorkflowRequest;
+import io.temporal.api.workflowservice.v1.QueryWorkflowResponse;
+import io.temporal.api.workflowservice.v1.RespondQueryTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No worker answers or decides from a history or a cache that is outdated. */
+class QueryTaskTest {
+  private static final String WORKFLOW_ID = "shipment";
+  private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(1);
+  private static final TaskQueue STICKY_QUEUE =
+      TaskQueue.newBuilder()
+          .setName("sticky")
+          .setKind(TaskQueueKind.TASK_QUEUE_KIND_STICKY)
+          .setNormalName(RequestFactory.TASK_QUEUE.getName())
+          .build();
+
+  private final Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withNodesPerSite(1));
+  private final ManualWorker worker = new ManualWorker(scenario, "east", "worker");
+  private final ScenarioClient client = worker.getClient();
+
+  @Test
+  void replyIsRefusedAfterALaterWorkflowTaskAndStillAnswersItsQuery() {
+    worker.scheduleActivities(WORKFLOW_ID, List.of());
+    CompletableFuture<QueryWorkflowResponse> answer = startQuery(client);
+    PollWorkflowTaskQueueResponse queryTask = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+    client.signalWorkflow(WORKFLOW_ID, "tracking");
+    completeNextTask(worker);
+
+    assertReplyIsRefused(client, queryTask, "");
+    assertThat(awaitText(answer)).isEmpty();
+  }
+
+  @Test
+  void replyIsRefusedWhileALaterWorkflowTaskRuns() {
+    worker.scheduleActivities(WORKFLOW_ID, List.of());
+    startQuery(client);
+    PollWorkflowTaskQueueResponse queryTask = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+    client.signalWorkflow(WORKFLOW_ID, "tracking");
+    worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+
+    assertReplyIsRefused(client, queryTask, "");
+  }
+
+  @Test
+  void replyIsRefusedAfterTheRunHasBeenSuperseded() {
+    worker.scheduleActivities(WORKFLOW_ID, List.of());
+    startQuery(client);
+    PollWorkflowTaskQueueResponse queryTask = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+    client.terminateWorkflow(WORKFLOW_ID);
+    client.startWorkflow(WORKFLOW_ID);
+
+    assertReplyIsRefused(client, queryTask, "");
+  }
+
+  @Test
+  void queryTaskNeverHasTheEventsOfAPendingWorkflowTask() {
+    worker.scheduleActivities(WORKFLOW_ID, List.of());
+    startQuery(client);
+    scenario.runFor(Duration.ofMillis(100));
+    client.signalWorkflow(WORKFLOW_ID, "tracking");
+
+    PollWorkflowTaskQueueResponse task = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+
+    assertThat(task.hasQuery()).isFalse();
+  }
+
+  @Test
+  void waitingQueryMovesToTheRunThatIsCurrentAfterASwitch() {
+    worker.scheduleActivities(WORKFLOW_ID, List.of());
+    client.signalWorkflow(WORKFLOW_ID, "tracking");
+    scenario.awaitReplication();
+    NetworkFault hold = holdReplicationOfCentral();
+    client.signalWorkflow(WORKFLOW_ID, "tracking");
+    ScenarioClient central = scenario.getSite("central").getClient();
+    central.failOverByForce();
+    central.terminateWorkflow(WORKFLOW_ID);
+    String laterRunId = central.startWorkflow(WORKFLOW_ID);
+    ManualWorker westWorker = new ManualWorker(scenario, "west", "west-worker");
+    westWorker.getClient().failOverByForce();
+    startQuery(westWorker.getClient());
+    scenario.runFor(Duration.ofMillis(100));
+    hold.heal();
+    scenario.awaitReplication();
+    scenario.runFor(Duration.ofSeconds(1));
+
+    PollWorkflowTaskQueueResponse task = westWorker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+
+    assertThat(task.getWorkflowExecution().getRunId()).isEqualTo(laterRunId);
+    assertThat(task.getQueriesCount()).isOne();
+  }
+
+  @Test
+  void repeatedWorkflowTaskCarriesNoQueryThatArrivedAfterItsStart() {
+    var start =
+        scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance()).toBuilder()
+            .setRequestEagerExecution(true)
+            .build();
+    SiteBalancer balancer = scenario.getSite("east").getBalancer();
+    balancer.setResponseLossProbability(1);
+    assertThatThrownBy(
+            () -> client.callOnce(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start))
+        .hasMessageContaining("response lost");
+    balancer.setResponseLossProbability(0);
+    client.signalWorkflow(WORKFLOW_ID, "tracking");
+    startQuery(client);
+    scenario.runFor(Duration.ofMillis(100));
+
+    var response = client.call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
+
+    assertThat(response.getEagerWorkflowTask().getStartedEventId()).isEqualTo(3);
+    assertThat(response.getEagerWorkflowTask().getQueriesMap()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"temporal-java, 0", "temporal-go, 0", "temporal-typescript, 4"})
+  void stickyQueryTaskHasTheHistoryIfTheSdkIgnoresRefusals(String sdkName, int eventCount) {
+    startStickyWorkflow();
+    var headers = new CallHeaders(sdkName, true, "", true);
+    var poll =
+        PollWorkflowTaskQueueRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskQueue(STICKY_QUEUE)
+            .setIdentity("worker")
+            .build();
+    ApiChannel channel = scenario.getSite("east").getBalancer().openChannel(headers);
+    var task =
+        channel.call(WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(), poll, QUERY_TIMEOUT);
+
+    startQuery(client);
+
+    assertThat(scenario.getScheduler().awaitResult(task).getHistory().getEventsCount())
+        .isEqualTo(eventCount);
+  }
+
+  @Test
+  void replyToATaskWithoutHistoryIsRefusedIfTheWorkerHasMovedToAStandbySite() {
+    startStickyWorkflow();
+    scenario.awaitReplication();
+    CompletableFuture<QueryWorkflowResponse> answer = startQuery(client);
+    PollWorkflowTaskQueueResponse queryTask = worker.pollWorkflowTask(STICKY_QUEUE);
+
+    assertReplyIsRefused(scenario.getSite("west").getClient(), queryTask, "stale");
+    sendReply(client, worker.pollWorkflowTask(STICKY_QUEUE), "");
+
+    assertThat(awaitText(answer)).isEmpty();
+  }
+
+  @Test
+  void replyFromAHistoryThatHasRolledBackIsDiscarded() {
+    worker.scheduleActivities(WORKFLOW_ID, List.of());
+    scenario.awaitReplication();
+    NetworkFault hold = holdReplicationOfCentral();
+    String losingSignal = client.signalWorkflow(WORKFLOW_ID, "tracking").getRequestId();
+    completeNextTask(worker);
+    ScenarioClient central = scenario.getSite("central").getClient();
+    central.failOverByForce();
+    String winningSignal = central.signalWorkflow(WORKFLOW_ID, "tracking").getRequestId();
+    ManualWorker westWorker = new ManualWorker(scenario, "west", "west-worker");
+    ScenarioClient west = westWorker.getClient();
+    west.failOverByForce();
+    CompletableFuture<QueryWorkflowResponse> answer = startQuery(west);
+    var queryTask = westWorker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+    hold.heal();
+    west.awaitEvents(WORKFLOW_ID, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED, 2);
+
+    assertReplyIsRefused(west, queryTask, losingSignal);
+    scenario.getSite("west").startWorker();
+
+    assertThat(awaitText(answer)).isEqualTo(winningSignal + "," + losingSignal);
+  }
+
+  @Test
+  void stickyWorkflowTaskThatSpansAForcedFailoverRunsAgainWithTheFullHistory() {
+    startStickyWorkflow();
+    client.signalWorkflow(WORKFLOW_ID, "tracking");
+    PollWorkflowTaskQueueResponse task = worker.pollWorkflowTask(STICKY_QUEUE);
+    scenario.awaitReplication();
+    ManualWorker movedWorker = new ManualWorker(scenario, "west", "worker");
+    movedWorker.getClient().failOverByForce();
+
+    assertThatThrownBy(() -> movedWorker.completeTask(movedWorker.createCompletion(task)))
+        .hasMessageContaining("before a forced failover");
+    assertThat(
+            movedWorker
+                .pollWorkflowTask(RequestFactory.TASK_QUEUE)
+                .getHistory()
+                .getEvents(0)
+                .getEventId())
+        .isOne();
+  }
+
+  private NetworkFault holdReplicationOfCentral() {
+    return scenario
+        .getNetwork()
+        .holdFrames(Route.matchReplication().and(Route.matchSite("central")));
+  }
+
+  private void startStickyWorkflow() {
+    var start =
+        scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance()).toBuilder()
+            .setWorkflowTaskTimeout(Durations.fromMinutes(1));
+    client.call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start.build());
+    worker.completeTask(
+        worker
+            .createCompletion(worker.pollWorkflowTask(RequestFactory.TASK_QUEUE))
+            .setStickyAttributes(
+                StickyExecutionAttributes.newBuilder().setWorkerTaskQueue(STICKY_QUEUE)));
+  }
+
+  private static void completeNextTask(ManualWorker worker) {
+    worker.completeTask(
+        worker.createCompletion(worker.pollWorkflowTask(RequestFactory.TASK_QUEUE)));
+  }
+
+  private CompletableFuture<QueryWorkflowResponse> startQuery(ScenarioClient sender) {
+    QueryWorkflowRequest request = scenario.getRequests().createQuery(WORKFLOW_ID);
+    return sender
+        .getChannel()
+        .call(WorkflowServiceGrpc.getQueryWorkflowMethod(), request, QUERY_TIMEOUT);
+  }
+
+  private String awaitText(CompletableFuture<QueryWorkflowResponse> answer) {
+    return TextPayloads.decodeText(scenario.getScheduler().awaitResult(answer).getQueryResult());
+  }
+
+  private static void assertReplyIsRefused(
+      ScenarioClient sender, PollWorkflowTaskQueueResponse task, String text) {
+    assertThat(task.hasQuery()).isTrue();
+    assertThatThrownBy(() -> sendReply(sender, task, text))
+        .isInstanceOfSatisfying(
+            ApiException.class, error -> assertThat(error.getCode()).isEqualTo(Code.NOT_FOUND))
+        .hasMessageContaining("outdated");
+  }
+
+  private static void sendReply(
+      ScenarioClient sender, PollWorkflowTaskQueueResponse task, String text) {
+    sender.callOnce(
+        WorkflowServiceGrpc.getRespondQueryTaskCompletedMethod(),
+        RespondQueryTaskCompletedRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskToken(task.getTaskToken())
+            .setCompletedType(QueryResultType.QUERY_RESULT_TYPE_ANSWERED)
+            .setQueryResult(TextPayloads.encodeText(text))
+            .build());
+  }
+}

@@ -1,0 +1,101 @@
+package dev.anabranch.tools.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.tools.client.SiteClient;
+import dev.anabranch.tools.cluster.ClusterOptions;
+import dev.anabranch.tools.cluster.LocalCluster;
+import dev.anabranch.tools.cluster.Polling;
+import io.grpc.Status.Code;
+import io.grpc.StatusRuntimeException;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.client.WorkflowOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class StoreRepairIT {
+  private static final int WORKFLOW_COUNT = 12;
+  private static final int INPUT_BYTES = 200_000;
+  private static final String DAMAGED_NODE = "east-1";
+
+  private final Map<String, List<HistoryEvent>> expectedHistories = new TreeMap<>();
+
+  @Test
+  void nodeThatReadsACorruptTableRepairsItselfInTheSameProcess(@TempDir Path directory)
+      throws IOException {
+    ClusterOptions options =
+        ClusterOptions.newBuilder()
+            .setSize(1, 3)
+            .setPartitionCount(3)
+            .addJvmOptions(ClusterOptions.SHORT_RUN_JVM_OPTIONS)
+            .build();
+    try (LocalCluster cluster =
+            LocalCluster.create(directory, options, LocalCluster.Lifetime.THIS_PROCESS);
+        SiteClient client = new SiteClient(cluster.getAddress("east"), LocalCluster.NAMESPACE)) {
+      startWorkflows(client);
+      Path dataDirectory = cluster.getDataDirectory(DAMAGED_NODE);
+      cluster.stop(DAMAGED_NODE);
+      corruptDataBlocks(dataDirectory.resolve("store"));
+      cluster.start(DAMAGED_NODE);
+
+      Polling.waitUntil(
+          "the repair of the store",
+          Duration.ofMinutes(2),
+          () -> checkHistories(client) && Files.exists(dataDirectory.resolve("store.corrupt")));
+      cluster.waitUntilReady(DAMAGED_NODE);
+      cluster.stop("east-2");
+
+      Polling.waitUntil("all histories", Duration.ofMinutes(2), () -> checkHistories(client));
+    }
+  }
+
+  private void startWorkflows(SiteClient client) {
+    Random random = new Random(1);
+    for (int index = 0; index < WORKFLOW_COUNT; index++) {
+      String workflowId = "shipment-" + index;
+      byte[] input = new byte[INPUT_BYTES];
+      random.nextBytes(input);
+      var options = WorkflowOptions.newBuilder().setWorkflowId(workflowId).setTaskQueue("unpolled");
+      client.getWorkflowClient().newUntypedWorkflowStub("Shipment", options.build()).start(input);
+      expectedHistories.put(workflowId, client.readHistory(workflowId, ""));
+    }
+  }
+
+  /** Returns false if a read fails. Every answer must be right. */
+  private boolean checkHistories(SiteClient client) {
+    try {
+      expectedHistories.forEach(
+          (workflowId, expected) ->
+              assertThat(client.readHistory(workflowId, "")).isEqualTo(expected));
+      return true;
+    } catch (StatusRuntimeException failure) {
+      assertThat(failure.getStatus().getCode()).isIn(Code.UNAVAILABLE, Code.DEADLINE_EXCEEDED);
+      return false;
+    }
+  }
+
+  /** Leaves the index at the end of each table intact, so that the store opens. */
+  private static void corruptDataBlocks(Path storeDirectory) throws IOException {
+    try (var tables = Files.newDirectoryStream(storeDirectory, "*.sst")) {
+      for (Path table : tables) {
+        byte[] content = Files.readAllBytes(table);
+        for (int offset = INPUT_BYTES / 2;
+            offset < content.length - INPUT_BYTES / 2;
+            offset += INPUT_BYTES / 2) {
+          content[offset] ^= 1;
+        }
+        Files.write(table, content);
+      }
+    }
+  }
+}

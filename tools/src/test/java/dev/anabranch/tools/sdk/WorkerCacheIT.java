@@ -1,0 +1,183 @@
+package dev.anabranch.tools.sdk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import dev.anabranch.tools.cluster.LocalCluster;
+import dev.anabranch.tools.sdk.SdkProcesses.Program;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.client.WorkflowOptions;
+import io.temporal.client.WorkflowStub;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Workers on Temporal's Core library have cached a branch that is then rolled back. They keep a
+ * cached run even when they are sent its full history, so the server must make them evict it.
+ *
+ * <p>Each SDK has one task queue and two workers with the same identity. The mobile worker follows
+ * the forced failover, and the stationary one waits for the failback. Their proxies drop the first
+ * eviction tasks of each run.
+ */
+@Tag("external")
+@Timeout(value = 8, unit = TimeUnit.MINUTES)
+class WorkerCacheIT {
+  private static final Path WORKERS = Path.of("src/test/workers");
+
+  @TempDir private Path directory;
+  private final Map<String, WorkerProxy> mobileProxies = new LinkedHashMap<>();
+  private final Map<String, WorkerProxy> stationaryProxies = new LinkedHashMap<>();
+  private final List<String> workflowIds = new ArrayList<>();
+  private SdkProcesses processes;
+  private ThreeSites sites;
+
+  @BeforeEach
+  void startWorkers() throws IOException {
+    processes = new SdkProcesses(directory);
+    sites = new ThreeSites(directory.resolve("cluster"));
+    Path pythonWorker = WORKERS.resolve("python/worker.py");
+    startWorkers(
+        "typescript", processes.installTypeScript(WORKERS.resolve("typescript/worker.ts")));
+    startWorkers("python", processes.installPython(pythonWorker, "requirements.txt"));
+    startWorkers("old-python", processes.installPython(pythonWorker, "requirements-old.txt"));
+  }
+
+  @AfterEach
+  void stopProcesses() {
+    processes.close();
+    mobileProxies.values().forEach(WorkerProxy::close);
+    stationaryProxies.values().forEach(WorkerProxy::close);
+    sites.close();
+  }
+
+  @Test
+  void workersNeverUseTheirCachesOfALosingBranch() throws IOException {
+    List<String> mobileIds = startWorkflows("mobile");
+    List<String> stationaryIds = startWorkflows("stationary");
+    sites.waitUntilReplicated("east");
+
+    LocalCluster cluster = sites.getCluster();
+    cluster.holdReplication("east");
+    appendText("east", mobileIds, "A");
+    moveWorkers(mobileProxies, "central");
+    moveWorkers(stationaryProxies, "east");
+    appendText("east", stationaryIds, "A");
+    sites.failOver("central", /* force= */ true);
+    appendText("central", workflowIds, "B");
+    assertThat(mobileProxies.values()).allMatch(proxy -> proxy.getEvictionCount() > 0);
+    cluster.heal();
+    for (String workflowId : workflowIds) {
+      sites.waitUntil("re-injection", () -> queryText("central", workflowId).equals("BA"));
+    }
+
+    sites.failOver("east", /* force= */ false);
+    moveWorkers(mobileProxies, "east");
+    ThreeSites.runConcurrently(workflowIds, this::finishWorkflow);
+    assertThat(stationaryProxies.values()).allMatch(proxy -> proxy.getEvictionCount() > 0);
+    List<String> executions = readLocalActivities();
+    assertThat(executions).hasSameElementsAs(Lists.transform(workflowIds, this::formatExecution));
+    workflowIds.forEach(workflowId -> checkExecutionCount(workflowId, executions));
+  }
+
+  /** A local activity is saved with its workflow task, so only a task that is lost repeats it. */
+  private void checkExecutionCount(String workflowId, List<String> executions) {
+    List<EventType> finalEventTypes =
+        sites.getSiteClient("east").readHistory(workflowId, "").reversed().stream()
+            .map(HistoryEvent::getEventType)
+            .takeWhile(type -> type != EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED)
+            .toList()
+            .reversed();
+    int lostTaskCount =
+        Collections.frequency(finalEventTypes, EventType.EVENT_TYPE_WORKFLOW_TASK_FAILED)
+            + Collections.frequency(finalEventTypes, EventType.EVENT_TYPE_WORKFLOW_TASK_TIMED_OUT);
+    assertThat(Collections.frequency(executions, formatExecution(workflowId)))
+        .as("executions in %s, whose last signal is followed by %s", workflowId, finalEventTypes)
+        .isLessThanOrEqualTo(1 + lostTaskCount);
+  }
+
+  private String formatExecution(String workflowId) {
+    return "local activity " + workflowId + " BA.";
+  }
+
+  private void startWorkers(String taskQueue, Program worker) throws IOException {
+    WorkerProxy mobile = new WorkerProxy(sites.getCluster().getAddress("east"));
+    mobileProxies.put(taskQueue, mobile);
+    processes.startProgram("mobile-" + taskQueue, worker, mobile.getAddress(), taskQueue);
+    WorkerProxy stationary = new WorkerProxy(sites.getCluster().getAddress("west"));
+    stationaryProxies.put(taskQueue, stationary);
+    processes.startProgram("stationary-" + taskQueue, worker, stationary.getAddress(), taskQueue);
+  }
+
+  private void moveWorkers(Map<String, WorkerProxy> proxies, String site) throws IOException {
+    for (WorkerProxy proxy : proxies.values()) {
+      proxy.moveToSite(sites.getCluster().getAddress(site));
+    }
+  }
+
+  /** Returns the IDs of the new workflows, after their first tasks. */
+  private List<String> startWorkflows(String prefix) {
+    List<String> newIds = new ArrayList<>();
+    for (String taskQueue : mobileProxies.keySet()) {
+      for (String suffix : List.of("queried", "signalled")) {
+        String workflowId = String.join("-", prefix, taskQueue, suffix);
+        var options =
+            WorkflowOptions.newBuilder().setWorkflowId(workflowId).setTaskQueue(taskQueue);
+        sites
+            .getClient("east")
+            .newUntypedWorkflowStub("concatenateSignals", options.build())
+            .start();
+        assertThat(queryText("east", workflowId)).isEmpty();
+        newIds.add(workflowId);
+      }
+    }
+    workflowIds.addAll(newIds);
+    return newIds;
+  }
+
+  /** Signals each workflow. The query returns only after a worker has cached the signal. */
+  private void appendText(String site, List<String> targetIds, String text) {
+    ThreeSites.runConcurrently(
+        targetIds,
+        workflowId -> {
+          sites.getClient(site).newUntypedWorkflowStub(workflowId).signal("append", text);
+          assertThat(queryText(site, workflowId)).as(workflowId).isEqualTo(text);
+        });
+  }
+
+  private void finishWorkflow(String workflowId) {
+    if (workflowId.endsWith("queried")) {
+      for (int queryIndex = 0; queryIndex < 4; queryIndex++) {
+        assertThat(queryText("east", workflowId)).as(workflowId).isEqualTo("BA");
+      }
+    }
+    WorkflowStub workflow = sites.getClient("east").newUntypedWorkflowStub(workflowId);
+    workflow.signal("append", ".");
+    assertThat(workflow.getResult(String.class)).as(workflowId).isEqualTo("BA.");
+  }
+
+  private String queryText(String site, String workflowId) {
+    return sites.getClient(site).newUntypedWorkflowStub(workflowId).query("getText", String.class);
+  }
+
+  private List<String> readLocalActivities() throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (String taskQueue : mobileProxies.keySet()) {
+      lines.addAll(processes.readLog("mobile-" + taskQueue));
+      lines.addAll(processes.readLog("stationary-" + taskQueue));
+    }
+    return lines.stream().filter(line -> line.startsWith("local activity")).toList();
+  }
+}

@@ -1,0 +1,158 @@
+package dev.anabranch.tools.simulation.invariant;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.Message;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.protocol.transition.VersionClaimed;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
+import dev.anabranch.tools.simulation.client.CallRecord;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.environment.Scheduler;
+import dev.anabranch.tools.simulation.environment.SimulationFailure;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.history.v1.History;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.history.v1.WorkflowExecutionStartedEventAttributes;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Each test feeds the monitor an execution that a correct server cannot produce. */
+final class InvariantMonitorTest {
+  private static final WorkflowKey KEY = new WorkflowKey("namespace", "shipment");
+  private static final byte[] FIRST_PARTITION_PREFIX = {0, 3};
+
+  private final Scheduler scheduler = new Scheduler(1);
+  private final InvariantMonitor monitor =
+      new InvariantMonitor(scheduler, List.of("east", "central"));
+  private final RequestFactory requests = new RequestFactory("default");
+  private final Transition start = createStart(10, 1, TransitionIds.NONE);
+
+  @Test
+  void acceptsChainThatEachSiteStoresInOrder() {
+    Transition claim = createClaim(11, 1, start.getId());
+    storeTransitions("east", start);
+    storeTransitions("central", start, claim);
+    storeTransitions("east", claim);
+    scheduler.runFor(Duration.ZERO);
+    assertThat(monitor.getLedger().getTree("shipment").getWinningTip().getId())
+        .isEqualTo(claim.getId());
+  }
+
+  @Test
+  void rejectsChildBeforeParent() {
+    Transition claim = createClaim(10, 2, start.getId());
+    storeTransitions("east", start, claim);
+    storeTransitions("central", claim);
+    assertViolation("central stores transition 10:2 of shipment before its parent");
+  }
+
+  @Test
+  void rejectsReusedTransitionId() {
+    storeTransitions("east", start);
+    storeTransitions("east", start.toBuilder().setTimestampMillis(1).build());
+    assertViolation("east stores other content for transition 10:1");
+  }
+
+  @Test
+  void rejectsWriteUnderVersionOfAnotherSite() {
+    storeTransitions("central", start);
+    assertViolation("SingleActiveSiteInvariant: central wrote transition 10:1");
+  }
+
+  @Test
+  void rejectsSecondOpenRun() {
+    storeTransitions("east", start, createStart(10, 2, start.getId()));
+    assertViolation("SingleOpenRunInvariant: transition 10:2 of shipment starts a run");
+  }
+
+  @Test
+  void rejectsWriteThatIgnoresWinningTip() {
+    Transition claim = createClaim(10, 2, start.getId());
+    storeTransitions("east", start, claim);
+    storeTransitions("central", start, claim);
+    storeTransitions("central", createClaim(11, 1, start.getId()));
+    assertViolation("transition 11:1 of shipment does not extend transition 10:2");
+  }
+
+  @Test
+  void rejectsAcknowledgedSignalThatIsNotCommitted() {
+    storeTransitions("east", start);
+    observeCall(
+        requests.createSignal("shipment", "arrived"),
+        SignalWorkflowExecutionResponse.getDefaultInstance());
+    assertViolation("SignalDeliveryInvariant: east accepted the signal request-default-1");
+  }
+
+  @Test
+  void rejectsHistoryOfNoBranch() {
+    storeTransitions("east", start);
+    HistoryEvent otherEvent = start.getRecords(1).getEvent().toBuilder().setVersion(11).build();
+    observeCall(
+        requests.createHistoryRequest(RequestFactory.createExecution("shipment", "")),
+        GetWorkflowExecutionHistoryResponse.newBuilder()
+            .setHistory(History.newBuilder().addEvents(otherEvent))
+            .build());
+    assertViolation("StableHistoryInvariant: east returned events 1 to 1 of shipment");
+  }
+
+  private void storeTransitions(String site, Transition... transitions) {
+    for (Transition transition : transitions) {
+      byte[] key =
+          Bytes.concat(
+              FIRST_PARTITION_PREFIX, WorkflowRows.getTransitionKey(KEY, transition.getId()));
+      scheduler.runFor(Duration.ofMillis(1));
+      monitor.observePuts(site, List.of(Map.entry(key, transition.toByteArray())));
+    }
+  }
+
+  private void observeCall(Message request, Message response) {
+    long nowNanos = scheduler.getNowNanos();
+    monitor.observeCall(new CallRecord("east", request, response, null, nowNanos, nowNanos));
+  }
+
+  private void assertViolation(String message) {
+    assertThatThrownBy(() -> scheduler.runFor(Duration.ZERO))
+        .isInstanceOf(SimulationFailure.class)
+        .hasMessageContaining(message);
+  }
+
+  private static Transition createStart(long version, long sequence, TransitionId parentId) {
+    Transition.Builder transition = startTransition(version, sequence, parentId);
+    transition.addRecordsBuilder().getRunStartedBuilder().setRunId("run-" + sequence);
+    transition
+        .addRecordsBuilder()
+        .getEventBuilder()
+        .setEventId(1)
+        .setEventType(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_STARTED)
+        .setWorkflowExecutionStartedEventAttributes(
+            WorkflowExecutionStartedEventAttributes.getDefaultInstance());
+    return transition.build();
+  }
+
+  private static Transition createClaim(long version, long sequence, TransitionId parentId) {
+    return startTransition(version, sequence, parentId)
+        .setRunId("run-1")
+        .addRecords(
+            TransitionRecord.newBuilder().setVersionClaimed(VersionClaimed.getDefaultInstance()))
+        .build();
+  }
+
+  private static Transition.Builder startTransition(
+      long version, long sequence, TransitionId parentId) {
+    return Transition.newBuilder()
+        .setWorkflowId(KEY.workflowId())
+        .setId(TransitionIds.createId(version, sequence))
+        .setParentId(parentId);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.anabranch.tools.simulation.invariant;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Bytes;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.replication.Activation;
+import dev.anabranch.protocol.replication.LogDescriptor;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
+import dev.anabranch.tools.simulation.client.CallRecord;
+import dev.anabranch.tools.simulation.environment.Scheduler;
+import dev.anabranch.tools.simulation.ledger.TransitionLedger;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** East commits a start under version 10 during the call, after central has written under 11. */
+final class SingleActiveSiteInvariantTest {
+  private static final String NAMESPACE_ID = "namespace";
+  private static final byte[] FIRST_PARTITION_PREFIX = {0, 3};
+  private static final byte[] SECOND_PARTITION_PREFIX = {0, 4};
+
+  private final Scheduler scheduler = new Scheduler(1);
+  private final TransitionLedger ledger = new TransitionLedger(scheduler);
+  private final SingleActiveSiteInvariant invariant =
+      new SingleActiveSiteInvariant(
+          ledger, new RelayLog(), new ActivationLog(scheduler), List.of("east", "central"));
+
+  @BeforeEach
+  void commitLateStart() {
+    storeStart("central", "shipment", 11);
+    storeStart("east", "shipment", 10);
+  }
+
+  @Test
+  void acceptsAcknowledgementAfterSiteIsActiveAgain() {
+    storeActivation("east", FIRST_PARTITION_PREFIX, 20);
+    assertThatCode(this::acknowledgeStart).doesNotThrowAnyException();
+  }
+
+  @Test
+  void rejectsAcknowledgementWithoutLaterActivation() {
+    storeActivation("east", FIRST_PARTITION_PREFIX, 10);
+    assertViolation();
+  }
+
+  @Test
+  void rejectsAcknowledgementAfterActivationOfAnotherSite() {
+    storeActivation("east", FIRST_PARTITION_PREFIX, 11);
+    assertViolation();
+  }
+
+  @Test
+  void rejectsAcknowledgementAfterActivationOfAnotherPartition() {
+    storeActivation("east", SECOND_PARTITION_PREFIX, 20);
+    assertViolation();
+  }
+
+  @Test
+  void rejectsAcknowledgementAfterSupersededActivation() {
+    storeStart("central", "invoice", 21);
+    storeActivation("east", FIRST_PARTITION_PREFIX, 20);
+    assertViolation();
+  }
+
+  @Test
+  void rejectsAcknowledgementOfLosingBranch() {
+    storeStart("east", "shipment", 11);
+    storeActivation("east", FIRST_PARTITION_PREFIX, 20);
+    assertViolation();
+  }
+
+  private void storeStart(String site, String workflowId, long version) {
+    Transition.Builder start =
+        Transition.newBuilder().setWorkflowId(workflowId).setId(TransitionIds.createId(version, 2));
+    start.addRecordsBuilder().getRunStartedBuilder().setRequestId("request-" + version);
+    byte[] key =
+        WorkflowRows.getTransitionKey(new WorkflowKey(NAMESPACE_ID, workflowId), start.getId());
+    var row = Map.entry(Bytes.concat(FIRST_PARTITION_PREFIX, key), start.build().toByteArray());
+    scheduler.runFor(Duration.ofMillis(1));
+    ledger.recordBatch(site, List.of(row)).stream()
+        .filter(transition -> transition.getOriginSite().equals(site))
+        .forEach(invariant::observeTransition);
+  }
+
+  private void storeActivation(String site, byte[] partitionPrefix, long version) {
+    byte[] key =
+        PartitionTable.REPLICATION_DESCRIPTOR
+            .startKey()
+            .addString(NAMESPACE_ID)
+            .addLong(version)
+            .build();
+    LogDescriptor descriptor =
+        LogDescriptor.newBuilder().setActivation(Activation.getDefaultInstance()).build();
+    scheduler.runFor(Duration.ofMillis(1));
+    invariant.observeRow(site, Bytes.concat(partitionPrefix, key), descriptor.toByteArray());
+  }
+
+  private void acknowledgeStart() {
+    var request = StartWorkflowExecutionRequest.newBuilder().setRequestId("request-10").build();
+    var response = StartWorkflowExecutionResponse.getDefaultInstance();
+    invariant.observeCall(
+        new CallRecord("east", request, response, null, 0, scheduler.getNowNanos()));
+  }
+
+  private void assertViolation() {
+    assertThatThrownBy(this::acknowledgeStart)
+        .hasMessageContaining("east acknowledged transition 10:2 of shipment after the commit of");
+  }
+}

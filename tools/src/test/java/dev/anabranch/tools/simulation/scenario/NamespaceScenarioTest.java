@@ -1,0 +1,118 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.util.Durations;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.operatorservice.v1.DeleteNamespaceRequest;
+import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
+import io.temporal.api.workflowservice.v1.RegisterNamespaceRequest;
+import io.temporal.api.workflowservice.v1.UpdateNamespaceRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+final class NamespaceScenarioTest {
+  private static final Step AWAIT_ARRIVAL = new Step.AwaitSignal("arrived");
+
+  @Test
+  void changeOfTheActiveClusterIsAGracefulFailover() {
+    Scenario scenario = Scenario.start(SMALL);
+    UpdateNamespaceRequest.Builder request =
+        UpdateNamespaceRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
+    request.getReplicationConfigBuilder().setActiveClusterName("west");
+
+    var response =
+        scenario
+            .getSite("central")
+            .getClient()
+            .call(WorkflowServiceGrpc.getUpdateNamespaceMethod(), request.build());
+
+    assertThat(response.getReplicationConfig().getActiveClusterName()).isEqualTo("west");
+    assertThat(response.getFailoverVersion()).isEqualTo(12);
+    scenario.getSite("west").getClient().startWorkflow("shipment", AWAIT_ARRIVAL);
+    scenario.finish();
+  }
+
+  @Test
+  void namespacesAreActiveAtDifferentSitesAndMoveIndependently() {
+    Scenario scenario = Scenario.start(SMALL);
+    scenario.createNamespace("billing", "west", SettingsUpdate.getDefaultInstance());
+
+    scenario.createClient("central", "billing").failOverByForce();
+
+    scenario.createClient("central", "billing").startWorkflow("invoice", AWAIT_ARRIVAL);
+    scenario.getSite("east").getClient().startWorkflow("shipment", AWAIT_ARRIVAL);
+    assertThatThrownBy(
+            () -> scenario.createClient("east", "billing").startWorkflow("refund", AWAIT_ARRIVAL))
+        .hasMessageContaining("central");
+    scenario.finish();
+  }
+
+  @Test
+  void namespaceOfOneSiteAcceptsWritesWhileThatSiteIsIsolatedAndRestarts() {
+    Scenario scenario = Scenario.start(SMALL);
+    SimulatedSite west = scenario.getSite("west");
+    west.getClient()
+        .call(
+            WorkflowServiceGrpc.getRegisterNamespaceMethod(),
+            RegisterNamespaceRequest.newBuilder().setNamespace("local").build());
+    scenario.runFor(Duration.ofSeconds(2));
+
+    west.isolate();
+    west.cutPower();
+    west.startNodes();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(scenario.createClient("west", "local").startWorkflow("report", AWAIT_ARRIVAL))
+        .isNotEmpty();
+  }
+
+  @Test
+  void registrationRefusesAUsedNameAnUnknownSiteAndAnInvalidRetention() {
+    ScenarioClient client = Scenario.start(SMALL).getSite("east").getClient();
+    RegisterNamespaceRequest request =
+        RegisterNamespaceRequest.newBuilder().setNamespace("new").build();
+
+    assertRefused(client, request.toBuilder().setNamespace(Scenario.NAMESPACE), "already exists");
+    assertRefused(client, request.toBuilder().setNamespace("a b"), "no whitespace");
+    assertRefused(
+        client, request.toBuilder().setActiveClusterName("north"), "Unknown site 'north'");
+    assertRefused(
+        client,
+        request.toBuilder().setWorkflowExecutionRetentionPeriod(Durations.fromSeconds(-1)),
+        "retention must be between");
+  }
+
+  @Test
+  void nameOfADeletedNamespaceCanBeReusedWithoutItsWorkflows() {
+    Scenario scenario = Scenario.start(SMALL);
+    ScenarioClient client = scenario.getSite("east").getClient();
+    client.startWorkflow("shipment", AWAIT_ARRIVAL);
+
+    client.call(
+        OperatorServiceGrpc.getDeleteNamespaceMethod(),
+        DeleteNamespaceRequest.newBuilder().setNamespace(Scenario.NAMESPACE).build());
+    assertThatThrownBy(() -> client.signalWorkflow("shipment", "arrived"))
+        .hasMessageContaining("is not found");
+    scenario.createNamespace(Scenario.NAMESPACE, "east", SettingsUpdate.getDefaultInstance());
+
+    assertThat(
+            client
+                .call(
+                    WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
+                    scenario.getRequests().createList())
+                .getExecutionsList())
+        .isEmpty();
+  }
+
+  private static void assertRefused(
+      ScenarioClient client, RegisterNamespaceRequest.Builder request, String expectedMessage) {
+    assertThatThrownBy(
+            () -> client.call(WorkflowServiceGrpc.getRegisterNamespaceMethod(), request.build()))
+        .hasMessageContaining(expectedMessage);
+  }
+}

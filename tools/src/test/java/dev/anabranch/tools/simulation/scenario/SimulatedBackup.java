@@ -1,0 +1,51 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.storage.FileDisk;
+import dev.anabranch.protocol.backup.BackupChunkRequest;
+import dev.anabranch.protocol.backup.BackupManifest;
+import dev.anabranch.protocol.backup.BackupServiceGrpc;
+import dev.anabranch.protocol.backup.OpenBackupRequest;
+import dev.anabranch.protocol.backup.SnapshotInfo;
+import dev.anabranch.protocol.consensus.StateChunk;
+import dev.anabranch.server.backup.BackupFiles;
+import dev.anabranch.server.backup.RestoreSource;
+import dev.anabranch.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** The backup of a simulated site in {@code directory}. Each group must fit in one chunk. */
+public record SimulatedBackup(Path directory) {
+  public BackupFiles getFiles() {
+    return new BackupFiles(new FileDisk(directory));
+  }
+
+  public static BackupManifest openBackup(ScenarioClient client) {
+    return client.call(
+        BackupServiceGrpc.getOpenBackupMethod(), OpenBackupRequest.getDefaultInstance());
+  }
+
+  public void downloadFiles(ScenarioClient client, BackupManifest manifest) throws IOException {
+    for (SnapshotInfo snapshot : manifest.getSnapshotsList()) {
+      var request =
+          BackupChunkRequest.newBuilder().setSnapshot(snapshot).setStartKey(ByteString.EMPTY);
+      StateChunk chunk =
+          client.callOnce(BackupServiceGrpc.getDownloadBackupChunkMethod(), request.build());
+      assertThat(chunk.getLast()).isTrue();
+      getFiles().writeChunk(snapshot.getId(), 0, chunk);
+    }
+    getFiles().writeManifest(manifest);
+  }
+
+  public void restoreSite(SimulatedSite site, ScenarioOptions options, boolean areAllSitesLost)
+      throws IOException {
+    site.killNodes();
+    for (SimulatedNode node : site.getNodes()) {
+      node.getMachine().getDisk().wipe();
+      NodeConfig config = options.createConfig(node.getNodeId());
+      node.startFromBackup(RestoreSource.openBackup(getFiles(), config, areAllSitesLost));
+    }
+  }
+}

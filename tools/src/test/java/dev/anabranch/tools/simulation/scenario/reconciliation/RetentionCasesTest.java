@@ -1,0 +1,357 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.util.Durations;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.protocol.reconciliation.InputOutcome;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.environment.VirtualClock;
+import dev.anabranch.tools.simulation.ledger.PartitionRows;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.operatorservice.v1.DeleteNamespaceRequest;
+import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Deleted runs free their rows at every site, and never return. */
+class RetentionCasesTest extends ThreeSiteFixture {
+  private static final Duration RETENTION = Duration.ofSeconds(20);
+
+  private boolean hasTrimmedSite;
+
+  RetentionCasesTest() {
+    super(
+        OPTIONS
+            .withSettings(
+                SettingsUpdate.newBuilder()
+                    .setRetention(Durations.fromSeconds(RETENTION.toSeconds())))
+            .withConfigValue("replication.log-limit", "1KiB"));
+  }
+
+  @Test
+  void expiredRunIsFreedAtEverySiteWithItsLosingBranch() {
+    String runId = startReplicated(Step.runActivity(), AWAIT_RELEASE);
+    east.holdReplication();
+    sendSignal(east, "release");
+    central.getClient().failOverByForce();
+    central.startWorker();
+    awaitEvents(central, EVENT_TYPE_ACTIVITY_TASK_COMPLETED, 1);
+    scenario.healFaults();
+    central.getClient().awaitResult(WORKFLOW_ID);
+    scenario.runFor(RETENTION.minusSeconds(2));
+    assertThat(describeRun(west, runId).hasCloseTime()).isTrue();
+
+    scenario.getSites().forEach(this::awaitTombstone);
+    for (SimulatedSite site : scenario.getSites()) {
+      assertThat(catchApiException(() -> describeRun(site, runId)).getCode())
+          .isEqualTo(Code.NOT_FOUND);
+      for (PartitionTable table :
+          List.of(
+              PartitionTable.RUN,
+              PartitionTable.RETENTION,
+              PartitionTable.TIMER,
+              PartitionTable.SALVAGEABLE_STEP)) {
+        assertThat(countRows(site, table)).as("%s at %s", table, site.getName()).isZero();
+      }
+    }
+    assertThat(listInputOutcomes(east)).containsExactly(InputOutcome.INPUT_OUTCOME_REINJECTED);
+    central.getClient().startWorkflow(WORKFLOW_ID, Step.runActivity());
+    assertThat(central.getClient().awaitResult(WORKFLOW_ID)).isEmpty();
+    finishScenario();
+  }
+
+  @Test
+  void earlierRunsOfAChainAreFreedAndTheOpenRunStillRebuilds() {
+    String firstRunId =
+        startReplicatedWithWorker(Step.runActivity(), new Step.ContinueAsNew(), AWAIT_RELEASE);
+    scenario.waitUntil(
+        "a purge at east", () -> east.getCounterTotal("anabranch.retention.purges") > 0);
+    scenario.runFor(Duration.ofSeconds(1));
+    assertThat(countRows(east, PartitionTable.TRANSITION))
+        .isLessThan(scenario.getLedger().getTransitionCount());
+    assertThat(catchApiException(() -> describeRun(east, firstRunId)).getCode())
+        .isEqualTo(Code.NOT_FOUND);
+
+    east.holdReplication();
+    String stranded = sendSignal(east, "stranded");
+    central.getClient().failOverByForce();
+    String rival = sendSignal(central, "rival");
+    finishScenario();
+    assertThat(getSignals(east)).containsExactly(rival, stranded);
+  }
+
+  @Test
+  void strandedDeletionThatLosesLeavesTheRunReadable() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    scenario.awaitReplication();
+    east.holdReplication();
+    deleteRun(east, runId);
+    scenario.runFor(Duration.ofSeconds(6));
+    central.getClient().failOverByForce();
+    central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    finishScenario();
+
+    assertThat(east.getClient().getHistory(WORKFLOW_ID, runId)).hasSize(3);
+  }
+
+  @Test
+  void restartedIdGetsNoSignalThatItsDeletedRunHadReceived() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    var retried = east.getClient().signalWorkflow(WORKFLOW_ID, "retried");
+    east.killNodes();
+    central.getClient().failOverByForce();
+    central.getClient().sendSignal(retried);
+    deleteRun(central, runId);
+    fallBehindTheLog();
+    awaitTombstone(central);
+    central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    scenario.healFaults();
+    awaitSameCurrentRun();
+    finishScenario();
+
+    scenario.getSites().forEach(site -> assertThat(getSignals(site)).isEmpty());
+  }
+
+  @Test
+  void signalRetriedAfterItsRunIsFreedReachesNoLaterRun() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    var retried = east.getClient().signalWorkflow(WORKFLOW_ID, "retried");
+    deleteRun(east, runId);
+    scenario.getSites().forEach(this::awaitTombstone);
+    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+
+    east.getClient().sendSignal(retried);
+    scenario.awaitReplication();
+    central.getClient().failOverByForce();
+    central.getClient().sendSignal(retried);
+    finishScenario();
+
+    scenario.getSites().forEach(site -> assertThat(getSignals(site)).isEmpty());
+  }
+
+  @Test
+  void startRetriedAfterItsRunIsDeletedStartsNoRun() {
+    var request = scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
+    var method = WorkflowServiceGrpc.getStartWorkflowExecutionMethod();
+    String runId = east.getClient().call(method, request).getRunId();
+    deleteRun(east, runId);
+    awaitTombstone(east);
+
+    assertThat(east.getClient().call(method, request).getRunId()).isEqualTo(runId);
+    assertThat(catchApiException(() -> describeRun(east, "")).getCode()).isEqualTo(Code.NOT_FOUND);
+    finishScenario();
+  }
+
+  @Test
+  void siteThatOutlastsRetentionAndTheLogHandsOverItsTailAndNoDeletedRunReturns() {
+    String deletedRunId = startReplicated(new Step.ContinueAsNew(), AWAIT_RELEASE);
+    east.holdReplication();
+    String stranded = sendSignal(east, "stranded");
+    east.killNodes();
+    central.getClient().failOverByForce();
+    central.startWorker();
+    fallBehindTheLog();
+    scenario.waitUntil(
+        "a purge while east is down",
+        () -> central.getCounterTotal("anabranch.retention.purges") > 0);
+    scenario.healFaults();
+    awaitSameCurrentRun();
+    finishScenario();
+
+    assertThat(getSignals(east)).containsExactly(stranded);
+    assertThat(catchApiException(() -> describeRun(east, deletedRunId)).getCode())
+        .isEqualTo(Code.NOT_FOUND);
+    var listed =
+        east.getClient()
+            .call(
+                WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
+                scenario.getRequests().createList());
+    assertThat(listed.getExecutionsList())
+        .extracting(info -> info.getExecution().getRunId())
+        .doesNotContain(deletedRunId);
+  }
+
+  @Test
+  void siteThatGetsACopyAcceptsTheRestOfALosingTailWhoseStartWasFreed() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    AtomicBoolean isEastCut = new AtomicBoolean();
+    scenario
+        .getNetwork()
+        .cutRoutes(Route.matchReplication().and(Route.matchSite("east")).and(_ -> isEastCut.get()));
+    holdReplication(east, west);
+    NetworkFault firstSignalHold = holdReplication(east, central);
+    sendSignal(east, "reaches central late");
+    scenario.runFor(Duration.ofSeconds(1));
+    isEastCut.set(true);
+    sendSignal(east, "stranded");
+    central.getClient().failOverByForce();
+    deleteRun(central, runId);
+    scenario.runFor(Duration.ofSeconds(1));
+    copyToWestAfterAPurge(firstSignalHold);
+    finishScenario();
+
+    assertThat(central.getCounterTotal("anabranch.replication.copies")).isPositive();
+    assertThat(scenario.getLedger().getTree(WORKFLOW_ID).getLosingTransitions()).hasSize(2);
+  }
+
+  @Test
+  void siteThatGetsACopyNoLongerListsOrCountsARunThatWasFreed() {
+    startReplicated(AWAIT_RELEASE);
+    NetworkFault hold = east.holdReplication();
+    sendSignal(east, "stranded");
+    central.getClient().failOverByForce();
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    scenario.runFor(Duration.ofSeconds(1));
+    copyToWestAfterAPurge(hold);
+    finishScenario();
+
+    assertThat(west.getClient().listRuns())
+        .filteredOn(run -> run.getExecution().getWorkflowId().equals(WORKFLOW_ID))
+        .hasSize(1);
+  }
+
+  @Test
+  void unmatchedSignalOfATailThatForksInsideDeletedDataIsLate() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    sendSignal(east, "stranded");
+    east.killNodes();
+    central.getClient().failOverByForce();
+    deleteRun(central, runId);
+    fallBehindTheLog();
+    awaitTombstone(central);
+    scenario.healFaults();
+
+    east.getClient()
+        .pollUntil(
+            "a late signal", () -> getStatus(east), status -> status.getLateSignalCount() == 1);
+    finishScenario();
+  }
+
+  @Test
+  void winningTailThatForksInsideDeletedDataBringsItsHistory() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    central.getClient().failOverGracefully();
+    scenario.awaitReplication();
+    scenario
+        .getNetwork()
+        .cutRoutes(Route.matchSite("west").and(Route.matchClass(TrafficClass.REPLICATION)));
+    String lostSignal = sendSignal(central, "lost");
+    deleteRun(central, runId);
+    fallBehindTheLog();
+    List.of(east, central).forEach(this::awaitTombstone);
+    west.getClient().failOverByForce();
+    String signal = sendSignal(west, "revived");
+
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(10));
+    finishScenario();
+
+    scenario
+        .getSites()
+        .forEach(site -> assertThat(getSignals(site)).containsExactly(signal, lostSignal));
+    hasTrimmedSite = false;
+    deleteRun(west, runId);
+    scenario.getSites().forEach(this::awaitTombstone);
+  }
+
+  @Test
+  void rollbackRecordsExpireAfterThirtyDays() {
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    sendSignal(east, "stranded");
+    central.getClient().failOverByForce();
+    sendSignal(central, "rival");
+    finishScenario();
+    VirtualClock clock = east.getNodes().getFirst().getMachine().getClock();
+
+    clock.shiftWallClock(Duration.ofDays(29));
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(listRollbacks(east)).hasSize(1);
+    clock.shiftWallClock(Duration.ofDays(2));
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(listRollbacks(east)).isEmpty();
+  }
+
+  @Test
+  void deletedNamespaceLeavesNoWorkflowRows() {
+    startReplicatedWithWorker(new Step.Sleep(Duration.ofHours(1)));
+    sendSignal(east, "indexed");
+    scenario.awaitReplication();
+    east.getClient()
+        .call(
+            OperatorServiceGrpc.getDeleteNamespaceMethod(),
+            DeleteNamespaceRequest.newBuilder().setNamespace(Scenario.NAMESPACE).build());
+    scenario.runFor(Duration.ofSeconds(30));
+
+    for (PartitionTable table :
+        List.of(
+            PartitionTable.WORKFLOW_HEAD,
+            PartitionTable.TRANSITION,
+            PartitionTable.INPUT,
+            PartitionTable.TIMER)) {
+      scenario
+          .getSites()
+          .forEach(site -> assertThat(countRows(site, table)).as("%s", table).isZero());
+    }
+  }
+
+  /** Central receives a losing tail that west lacks, and frees it. West then gets a copy. */
+  private void copyToWestAfterAPurge(NetworkFault tailHold) {
+    NetworkFault westCut =
+        scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchSite("west")));
+    tailHold.heal();
+    fallBehindTheLog();
+    scenario.waitUntil(
+        "a purge at central", () -> central.getCounterTotal("anabranch.retention.purges") > 0);
+    westCut.heal();
+    scenario.waitUntil(
+        "the copy at west", () -> scenario.getLedger().getTree("filler").findTip("west") != null);
+  }
+
+  /** Writes more than the log limit at central, and waits until the log has been trimmed. */
+  private void fallBehindTheLog() {
+    hasTrimmedSite = true;
+    central.getClient().startWorkflow("filler", AWAIT_RELEASE);
+    IntStream.range(0, 20).forEach(_ -> central.getClient().signalWorkflow("filler", "filler"));
+    scenario.runFor(Duration.ofSeconds(65));
+  }
+
+  private void awaitSameCurrentRun() {
+    String runId = getCurrentRunId(central);
+    east.getClient().pollUntil("the copy at east", () -> getCurrentRunId(east), runId::equals);
+  }
+
+  private void awaitTombstone(SimulatedSite site) {
+    scenario.waitUntil(
+        "one remaining transition at " + site.getName(),
+        () ->
+            readRows(site, PartitionTable.TRANSITION).stream()
+                    .map(value -> PartitionRows.parseRow(Transition.parser(), value))
+                    .filter(transition -> transition.getWorkflowId().equals(WORKFLOW_ID))
+                    // While a site is behind, a purge keeps the inputs.
+                    .filter(
+                        transition ->
+                            !hasTrimmedSite || Transitions.getInputIds(transition).isEmpty())
+                    .count()
+                == 1);
+  }
+}
