@@ -1,13 +1,13 @@
 package dev.anabranch.cli.tool;
 
 import dev.anabranch.cli.OutputOptions;
-import dev.anabranch.cli.TextTable;
 import dev.anabranch.tools.bench.BenchOptions;
 import dev.anabranch.tools.bench.BenchReport;
 import dev.anabranch.tools.bench.Benchmark;
+import dev.anabranch.tools.bench.ConfinedCluster;
 import dev.anabranch.tools.bench.LatencyChart;
+import dev.anabranch.tools.bench.RateSearch;
 import dev.anabranch.tools.bench.WorkloadKind;
-import dev.anabranch.tools.client.LatencySummary;
 import dev.anabranch.tools.client.SiteClient;
 import dev.anabranch.tools.cluster.ClusterStatus;
 import dev.anabranch.tools.cluster.LocalCluster;
@@ -34,10 +34,13 @@ import picocli.CommandLine.Option;
       "",
       "Examples:",
       "  anabranch bench --dir sites",
+      "  anabranch bench --cores 12 --workload cold --size 100000 --driver protocol",
       "  anabranch bench --dir sites --rate 1000,2000,4000 --chart latency.svg",
       "  anabranch bench --address 127.0.0.1:7233 --server-pid 4711 --workload signals"
     })
 public final class BenchCommand implements Callable<Integer> {
+  private static final Duration MAX_P99 = Duration.ofMillis(50);
+
   @Option(
       names = "--address",
       split = ",",
@@ -172,18 +175,51 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Write latency by throughput as SVG.")
   private @Nullable Path chartFile;
 
+  @Option(
+      names = "--cores",
+      paramLabel = "N",
+      description =
+          "Start three local sites, in DIR if given, confine the active one to N cores, and search"
+              + " for the highest rate per core. Needs Linux.")
+  private @Nullable Integer coreCount;
+
+  @Option(
+      names = "--search",
+      description = "Continue after the last rate, and find the highest with a p99 of 50 ms.")
+  private boolean searchesRate;
+
+  @Mixin private NodeOptions nodeOptions;
   @Mixin private OutputOptions output;
 
   @Override
   public Integer call() throws IOException {
+    if (coreCount == null) {
+      return runBenchmark(clusterDirectory == null ? null : LocalCluster.open(clusterDirectory));
+    }
+    searchesRate = true;
+    WorkDirectory directory = WorkDirectory.create(clusterDirectory, "bench");
+    int exitCode;
+    try (ConfinedCluster confined =
+        new ConfinedCluster(directory.path(), coreCount, nodeOptions::applyTo)) {
+      exitCode = runBenchmark(confined.getCluster());
+    }
+    if (exitCode == ExitCode.OK) {
+      directory.deleteIfTemporary();
+    }
+    return exitCode;
+  }
+
+  private int runBenchmark(@Nullable LocalCluster cluster) throws IOException {
     Map<String, List<Long>> pidsByGroup = new LinkedHashMap<>();
     if (!serverPids.isEmpty()) {
       pidsByGroup.put("server", serverPids);
     }
-    List<String> defaultAddresses = List.of("127.0.0.1:7233");
-    if (clusterDirectory != null) {
-      defaultAddresses = inspectCluster(LocalCluster.open(clusterDirectory), pidsByGroup);
-    }
+    List<ClusterStatus.Node> activeNodes =
+        cluster == null ? List.of() : inspectCluster(cluster, pidsByGroup);
+    List<String> defaultAddresses =
+        cluster == null
+            ? List.of("127.0.0.1:7233")
+            : activeNodes.stream().map(ClusterStatus.Node::address).toList();
     List<String> clientAddresses = addresses.isEmpty() ? defaultAddresses : addresses;
     BenchOptions options =
         new BenchOptions(
@@ -204,7 +240,9 @@ public final class BenchCommand implements Callable<Integer> {
                 fleetSize,
                 fleetAddresses.isEmpty() ? clientAddresses : fleetAddresses,
                 sharedQueue),
-            pidsByGroup);
+            pidsByGroup,
+            activeNodes,
+            searchesRate ? MAX_P99 : null);
     BenchReport report = Benchmark.runBenchmark(options, output::printProgress);
     output.print(report, writer -> printReport(report, writer));
     if (chartFile != null) {
@@ -213,9 +251,9 @@ public final class BenchCommand implements Callable<Integer> {
     return report.failureCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  /** Adds each site's PIDs to {@code pidsByGroup}, and returns the active nodes' addresses. */
-  private List<String> inspectCluster(LocalCluster cluster, Map<String, List<Long>> pidsByGroup)
-      throws IOException {
+  /** Adds each site's PIDs to {@code pidsByGroup}, and returns the active nodes. */
+  private List<ClusterStatus.Node> inspectCluster(
+      LocalCluster cluster, Map<String, List<Long>> pidsByGroup) throws IOException {
     List<ClusterStatus.Site> sites = cluster.getStatus().sites();
     ClusterStatus.Site liveSite =
         sites.stream()
@@ -226,7 +264,7 @@ public final class BenchCommand implements Callable<Integer> {
     try (SiteClient client = new SiteClient(liveSite.address(), namespace)) {
       activeSite = client.describeNamespace().getNamespace().getActiveSite();
     }
-    List<String> activeAddresses = new ArrayList<>();
+    List<ClusterStatus.Node> activeNodes = new ArrayList<>();
     for (ClusterStatus.Site site : sites) {
       boolean isActive = site.name().equals(activeSite);
       List<Long> pids = new ArrayList<>();
@@ -235,47 +273,21 @@ public final class BenchCommand implements Callable<Integer> {
           pids.add(node.pid());
         }
         if (isActive) {
-          activeAddresses.add(node.address());
+          activeNodes.add(node);
         }
       }
       pidsByGroup.put(isActive ? "active" : "standby-" + site.name(), pids);
     }
-    return activeAddresses;
+    return activeNodes;
   }
 
-  private static void printReport(BenchReport report, PrintWriter writer) {
-    for (BenchReport.Phase phase : report.phases()) {
-      long offeredRate = Math.round(phase.offeredStepsPerSecond());
-      writer.println();
-      TextTable table =
-          new TextTable(
-              "Load", offeredRate == 0 ? "closed loop" : offeredRate + " steps/s offered");
-      table.addRow("Throughput", Math.round(phase.stepsPerSecond()) + " steps/s");
-      addLatencyRow(table, "Step latency", phase.stepLatency());
-      addLatencyRow(table, "Start or signal latency", phase.callLatency());
-      addLatencyRow(table, "Replication lag", phase.replicationLag());
-      if (phase.workerCache().missRatio() > 0) {
-        table.addRow(
-            "Worker cache misses",
-            "%d%% of workflow tasks, %d events each"
-                .formatted(
-                    Math.round(100 * phase.workerCache().missRatio()),
-                    Math.round(phase.workerCache().meanEventCount())));
-      }
-      phase
-          .cpuMicrosPerStep()
-          .forEach((group, micros) -> table.addRow("CPU per step, " + group, micros + " us"));
-      table.print(writer);
-    }
-    writer.printf(
-        "%n%d workflow results checked, %d failures, %d steps repeated%n",
-        report.checkedWorkflowCount(), report.failureCount(), report.repeatedStepCount());
-    report.failures().forEach(failure -> writer.println("  " + failure));
-  }
-
-  private static void addLatencyRow(TextTable table, String label, LatencySummary latency) {
-    if (latency.count() > 0) {
-      table.addRow(label, latency.formatPercentiles());
+  private void printReport(BenchReport report, PrintWriter writer) {
+    BenchPrinter.printReport(report, writer);
+    if (searchesRate) {
+      long rate = Math.round(RateSearch.findHighestRate(report.phases(), MAX_P99));
+      writer.printf(
+          "Highest rate with a p99 of %d ms: %d steps/s%s%n",
+          MAX_P99.toMillis(), rate, coreCount == null ? "" : ", " + rate / coreCount + " per core");
     }
   }
 }

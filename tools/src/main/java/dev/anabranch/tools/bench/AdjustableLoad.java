@@ -3,11 +3,6 @@ package dev.anabranch.tools.bench;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.anabranch.tools.client.LatencySummary;
 import dev.anabranch.tools.client.SiteClient;
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
-import io.temporal.api.common.v1.WorkflowType;
-import io.temporal.api.taskqueue.v1.TaskQueue;
-import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -126,10 +121,9 @@ public final class AdjustableLoad implements AutoCloseable {
   private boolean runWorkflow() {
     StepLedger.Entry entry = ledger.addWorkflow(StepLedger.getWallTimeMicros());
     Plan plan = workload.planForIndex().apply(entry.workflowIndex);
-    SiteClient connection = clientConnections.get(entry.workflowIndex % clientConnections.size());
-    String workflowId = taskQueue + "-" + entry.workflowIndex;
+
     AtomicBoolean isStarted = new AtomicBoolean();
-    client.runRecordingFailure(() -> isStarted.set(tryStartWorkflow(connection, workflowId, plan)));
+    client.runRecordingFailure(() -> isStarted.set(client.offerStart(plan)));
     if (isStarted.get()) {
       client.runRecordingFailure(
           () -> client.checkResult(new ScriptClient.Started(plan, entry), 0));
@@ -138,30 +132,5 @@ public final class AdjustableLoad implements AutoCloseable {
       ledger.removeWorkflow(entry);
     }
     return isStarted.get();
-  }
-
-  /** Returns false if the server answers RESOURCE_EXHAUSTED. */
-  private boolean tryStartWorkflow(SiteClient connection, String workflowId, Plan plan) {
-    StartWorkflowExecutionRequest request =
-        StartWorkflowExecutionRequest.newBuilder()
-            .setNamespace(connection.getNamespace())
-            .setWorkflowId(workflowId)
-            .setRequestId(workflowId)
-            .setWorkflowType(WorkflowType.newBuilder().setName(Script.WORKFLOW_TYPE))
-            .setTaskQueue(TaskQueue.newBuilder().setName(taskQueue))
-            .setInput(ScriptReplayer.encodePayloads(plan.toBytes()))
-            .build();
-    return CallRetries.callWithRetries(
-        () -> {
-          try {
-            connection.getWorkflowService().startWorkflowExecution(request);
-            return true;
-          } catch (StatusRuntimeException failure) {
-            if (failure.getStatus().getCode() != Status.Code.RESOURCE_EXHAUSTED) {
-              throw failure;
-            }
-            return false;
-          }
-        });
   }
 }

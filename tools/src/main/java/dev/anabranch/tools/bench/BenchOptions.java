@@ -2,6 +2,7 @@ package dev.anabranch.tools.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.anabranch.tools.cluster.ClusterStatus;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param size the workload's size parameter, or 0 for its default; see {@link WorkloadKind}
  * @param phasesPerRate the consecutive phases at each rate, between which the load continues
  * @param serverPids the processes whose CPU time is reported, by the name of their group
+ * @param activeNodes the local processes whose storage work is reported
+ * @param maxP99 if set, the phases search for the highest rate that holds this step latency
  */
 public record BenchOptions(
     List<String> addresses,
@@ -33,7 +36,9 @@ public record BenchOptions(
     int pollerCount,
     Cold cold,
     Background background,
-    Map<String, List<Long>> serverPids) {
+    Map<String, List<Long>> serverPids,
+    List<ClusterStatus.Node> activeNodes,
+    @Nullable Duration maxP99) {
 
   /** The implementation of the workers. */
   public enum Driver {
@@ -99,6 +104,10 @@ public record BenchOptions(
         background.sharedQueue() == null || workload == WorkloadKind.WARM,
         "a shared queue requires the workload warm, not %s",
         workload);
+    checkArgument(
+        maxP99 == null || phasesPerRate == 1,
+        "a search has one phase per rate, not %s",
+        phasesPerRate);
     checkArgument(size >= 0, "size must not be negative: %s", size);
     checkArgument(duration.isPositive(), "duration must be positive: %s", duration);
     checkArgument(phasesPerRate > 0, "the phase count must be positive: %s", phasesPerRate);

@@ -3,6 +3,7 @@ package dev.anabranch.tools.bench;
 import dev.anabranch.tools.client.LatencySummary;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a benchmark run.
@@ -23,6 +24,7 @@ public record BenchReport(
    * One measurement interval.
    *
    * @param offeredStepsPerSecond 0 in a closed-loop phase
+   * @param refusalsPerSecond starts and signals that were refused because of overload
    * @param stepLatency from the return of the previous step, or else from the intended time of the
    *     start, signal or timer, to the start of the step
    * @param callLatency from the intended time of a start or signal to its acknowledgement
@@ -33,11 +35,21 @@ public record BenchReport(
       double offeredStepsPerSecond,
       double stepsPerSecond,
       double callsPerSecond,
+      double refusalsPerSecond,
       LatencySummary stepLatency,
       LatencySummary callLatency,
       LatencySummary replicationLag,
       WorkerCache workerCache,
-      Map<String, Long> cpuMicrosPerStep) {}
+      Map<String, Long> cpuMicrosPerStep,
+      @Nullable Storage storagePerStep) {}
+
+  /**
+   * The work of the active site's storage.
+   *
+   * @param diskReadCount the read requests of the whole machine
+   */
+  public record Storage(
+      double loadCount, double diskReadCount, double readBytes, double writtenBytes) {}
 
   /**
    * The effect of the workers' caches.

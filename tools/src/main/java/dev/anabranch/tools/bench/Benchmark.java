@@ -24,6 +24,7 @@ public final class Benchmark {
   private static final int COLD_CACHE_SIZE = 200;
 
   private static final int BURST_NEIGHBOR_STEP_COUNT = 16;
+  private static final Duration SEARCH_WARM_UP = Duration.ofSeconds(2);
   private static final int MAX_RAMP_UP_SECONDS = 30;
   private static final double RAMPED_UP_SHARE = 0.9;
 
@@ -50,7 +51,7 @@ public final class Benchmark {
     taskQueue = sharedQueue == null ? population.taskQueue() : sharedQueue;
     ledger = new StepLedger(sharedQueue != null);
     client = new ScriptClient(sites, ledger, taskQueue);
-    meter = new PhaseMeter(ledger, client, sites.getFirst(), missCounter, options.serverPids());
+    meter = new PhaseMeter(ledger, client, sites.getFirst(), missCounter, options);
   }
 
   public static BenchReport runBenchmark(BenchOptions options, Consumer<String> progress)
@@ -183,7 +184,25 @@ public final class Benchmark {
       phases.addAll(
           measureLoad(workload, rate, phases.isEmpty() ? options.warmUp() : Duration.ZERO));
     }
+    if (options.maxP99() != null) {
+      RateSearch search = new RateSearch(options.maxP99());
+      for (search.addPhase(phases.getLast());
+          !search.isFinished();
+          search.addPhase(phases.getLast())) {
+        waitUntilIdle();
+        phases.addAll(measureLoad(workload, search.getNextRate(), SEARCH_WARM_UP));
+      }
+    }
     return phases;
+  }
+
+  /** Keeps the backlog of an overloaded phase out of the next one. */
+  private void waitUntilIdle() throws IOException {
+    long previousStepCount;
+    do {
+      previousStepCount = ledger.getStepCount();
+      Polling.sleepFor(Duration.ofSeconds(1));
+    } while (ledger.getStepCount() > previousStepCount);
   }
 
   /** Runs open loop at {@code rate} steps per second, or closed loop if it is 0. */

@@ -11,6 +11,8 @@ import java.util.function.Supplier;
 final class CallRetries {
   static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
+  static final Duration REFUSAL_DELAY = Duration.ofSeconds(1);
+
   private static final int MAX_ATTEMPTS = 100;
   private static final Set<Status.Code> RETRYABLE_CODES =
       Set.of(
@@ -31,5 +33,21 @@ final class CallRetries {
         Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
       }
     }
+  }
+
+  /** Like {@link #callWithRetries}, but returns false if the answer is RESOURCE_EXHAUSTED. */
+  static boolean callUnlessRefused(Runnable call) {
+    return callWithRetries(
+        () -> {
+          try {
+            call.run();
+            return true;
+          } catch (StatusRuntimeException failure) {
+            if (failure.getStatus().getCode() != Status.Code.RESOURCE_EXHAUSTED) {
+              throw failure;
+            }
+            return false;
+          }
+        });
   }
 }

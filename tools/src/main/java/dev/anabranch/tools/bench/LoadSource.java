@@ -8,7 +8,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Issues a workload's operations in the background, until it is closed. */
 final class LoadSource implements AutoCloseable {
-  /** Bounds memory. Operations that wait for a permit keep their intended time. */
+  /** Bounds memory. An operation beyond it is not sent, and counts as refused. */
   private static final int MAX_OPEN_LOOP_OPERATIONS = 20_000;
 
   private final Workload workload;
@@ -72,8 +72,11 @@ final class LoadSource implements AutoCloseable {
         LockSupport.parkNanos(remainingMicros * 1000);
         continue;
       }
-      permits.acquireUninterruptibly();
       operationIndex++;
+      if (!permits.tryAcquire()) {
+        client.recordRefusal();
+        continue;
+      }
       operations.execute(
           () -> {
             runOperation(intendedMicros);

@@ -1,8 +1,13 @@
 package dev.anabranch.tools.bench;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import dev.anabranch.protocol.replication.PeerLag;
 import dev.anabranch.tools.client.LatencySummary;
 import dev.anabranch.tools.client.SiteClient;
+import dev.anabranch.tools.cluster.ClusterStatus;
 import dev.anabranch.tools.cluster.Polling;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -20,6 +25,7 @@ final class PhaseMeter {
   private final StepLedger ledger;
   private final ScriptClient client;
   private final SiteClient site;
+  private final List<ClusterStatus.Node> activeNodes;
   private final CacheMissCounter missCounter;
   private final Map<String, List<Long>> pidsByGroup;
 
@@ -28,15 +34,17 @@ final class PhaseMeter {
       ScriptClient client,
       SiteClient site,
       CacheMissCounter missCounter,
-      Map<String, List<Long>> serverPids) {
+      BenchOptions options) {
+    this.activeNodes = options.activeNodes();
     this.ledger = ledger;
     this.client = client;
     this.site = site;
     this.missCounter = missCounter;
-    pidsByGroup = new LinkedHashMap<>(serverPids);
+    pidsByGroup = new LinkedHashMap<>(options.serverPids());
     pidsByGroup.put("load-generator", List.of(ProcessHandle.current().pid()));
-    // Fails before the run if a process does not exist.
-    pidsByGroup.values().forEach(PhaseMeter::readCpuNanos);
+    for (long pid : Iterables.concat(pidsByGroup.values())) {
+      checkArgument(ProcessHandle.of(pid).isPresent(), "no process has the PID %s", pid);
+    }
   }
 
   BenchReport.Phase measurePhase(double offeredStepsPerSecond, Duration duration)
@@ -48,11 +56,13 @@ final class PhaseMeter {
   /** Measures from now until {@code isOver} returns true. */
   BenchReport.Phase measurePhase(double offeredStepsPerSecond, BooleanSupplier isOver)
       throws IOException {
+    StorageMeter storageMeter = new StorageMeter(activeNodes);
     ledger.takeStepLatencyMicros();
+    client.takeRefusedCallCount();
     client.takeCallLatencyMicros();
     missCounter.takeSummary();
-    Map<String, Long> cpuByGroup = new LinkedHashMap<>();
-    pidsByGroup.forEach((group, pids) -> cpuByGroup.put(group, readCpuNanos(pids)));
+    Map<Long, Long> initialCpuNanos =
+        Maps.toMap(Iterables.concat(pidsByGroup.values()), PhaseMeter::readCpuNanos);
     Histogram lagMicros = new Histogram(3);
     long startNanos = System.nanoTime();
     do {
@@ -63,19 +73,27 @@ final class PhaseMeter {
     Histogram stepMicros = ledger.takeStepLatencyMicros();
     Histogram callMicros = client.takeCallLatencyMicros();
     long stepCount = Math.max(1, stepMicros.getTotalCount());
+    Map<String, Long> cpuByGroup = new LinkedHashMap<>();
     pidsByGroup.forEach(
-        (group, pids) ->
-            cpuByGroup.merge(
-                group, readCpuNanos(pids), (start, end) -> (end - start) / 1000 / stepCount));
+        (group, pids) -> {
+          long cpuNanos =
+              pids.stream()
+                  .mapToLong(
+                      pid -> Math.max(0, readCpuNanos(pid) - initialCpuNanos.getOrDefault(pid, 0L)))
+                  .sum();
+          cpuByGroup.put(group, cpuNanos / 1000 / stepCount);
+        });
     return new BenchReport.Phase(
         offeredStepsPerSecond,
         stepMicros.getTotalCount() / seconds,
         callMicros.getTotalCount() / seconds,
+        client.takeRefusedCallCount() / seconds,
         LatencySummary.summarizeMicros(stepMicros),
         LatencySummary.summarizeMicros(callMicros),
         LatencySummary.summarizeMicros(lagMicros),
         missCounter.takeSummary(),
-        cpuByGroup);
+        cpuByGroup,
+        storageMeter.computeCostPerStep(stepCount));
   }
 
   private void sampleLag(Histogram lagMicros) {
@@ -89,15 +107,11 @@ final class PhaseMeter {
     }
   }
 
-  private static long readCpuNanos(List<Long> pids) {
-    long totalNanos = 0;
-    for (long pid : pids) {
-      totalNanos +=
-          ProcessHandle.of(pid)
-              .flatMap(process -> process.info().totalCpuDuration())
-              .orElseThrow(() -> new IllegalArgumentException("no process has the PID " + pid))
-              .toNanos();
-    }
-    return totalNanos;
+  /** Returns 0 for a process that has exited. */
+  private static long readCpuNanos(long pid) {
+    return ProcessHandle.of(pid)
+        .flatMap(process -> process.info().totalCpuDuration())
+        .orElse(Duration.ZERO)
+        .toNanos();
   }
 }

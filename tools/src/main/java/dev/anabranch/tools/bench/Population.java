@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param members in the order of their Zipf ranks
  */
 record Population(String taskQueue, List<Member> members) {
-  private static final int FORMAT_MARKER = 0x414e5001;
+  private static final int FORMAT_MARKER = 0x414e5002;
 
   /** An idle workflow that has received {@code signalCount} signals. */
   record Member(Plan plan, int signalCount) {

@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** The benchmark workflow as a deterministic state machine, which both kinds of worker drive. */
 final class Script {
@@ -19,17 +18,6 @@ final class Script {
 
   sealed interface Action {}
 
-  record RecordMarkers(int count) implements Action {
-    /** As many payload bytes as a signal's step has per event: 512 in 10 events. */
-    private static final int MARKER_BYTES = 52;
-
-    static byte[] createMarkerData() {
-      byte[] data = new byte[MARKER_BYTES];
-      ThreadLocalRandom.current().nextBytes(data);
-      return data;
-    }
-  }
-
   record RunStep(byte[] input) implements Action {}
 
   record StartTimer(Duration delay) implements Action {}
@@ -37,7 +25,7 @@ final class Script {
   record Complete(byte[] result) implements Action {}
 
   private final Plan plan;
-  private boolean markersRequired;
+
   private int remainingSequentialSteps;
   private int remainingParallelSteps;
   private boolean timerRequired;
@@ -54,7 +42,7 @@ final class Script {
 
   Script(Plan plan) {
     this.plan = plan;
-    markersRequired = plan.markerCount() > 0;
+
     remainingSequentialSteps = plan.sequentialStepCount();
     remainingParallelSteps = plan.parallelStepCount();
     timerRequired = plan.dueTimeMillis() != 0;
@@ -91,10 +79,7 @@ final class Script {
   }
 
   boolean hasActions() {
-    if (markersRequired
-        || remainingSequentialSteps > 0
-        || remainingParallelSteps > 0
-        || timerRequired) {
+    if (remainingSequentialSteps > 0 || remainingParallelSteps > 0 || timerRequired) {
       return pendingActionCount == 0;
     }
     if (!wakeTimesMicros.isEmpty()) {
@@ -106,10 +91,7 @@ final class Script {
   /** Returns the actions of the workflow task that started at {@code workflowTimeMillis}. */
   List<Action> takeActions(long workflowTimeMillis) {
     List<Action> actions = new ArrayList<>();
-    if (markersRequired) {
-      markersRequired = false;
-      actions.add(new RecordMarkers(plan.markerCount()));
-    }
+
     if (!hasActions()) {
       return actions;
     }

@@ -1,23 +1,31 @@
 package dev.anabranch.tools.bench;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.anabranch.tools.client.SiteClient;
+import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.history.v1.HistoryEvent;
-import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
-import io.temporal.client.WorkflowOptions;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlockingStub;
 import io.temporal.client.WorkflowStub;
 import java.util.List;
 import java.util.Locale;
 import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
-/** Starts and signals {@link Script} workflows through the SDK, and checks their results. */
+/** Starts and signals {@link Script} workflows, and checks their results. */
 final class ScriptClient {
   private static final int RESULT_TIMEOUT_MINUTES = 30;
   private static final int MAX_DESCRIBED_FAILURES = 10;
@@ -28,6 +36,8 @@ final class ScriptClient {
   private final List<SiteClient> clients;
   private final StepLedger ledger;
   private final String taskQueue;
+  private final String identity;
+  private final LongAdder refusedCallCount = new LongAdder();
   private final Recorder callLatencyMicros = new Recorder(3);
   private final AtomicLong checkedWorkflowCount = new AtomicLong();
   private final AtomicLong failureCount = new AtomicLong();
@@ -38,48 +48,63 @@ final class ScriptClient {
     this.clients = clients;
     this.ledger = ledger;
     this.taskQueue = taskQueue;
+    this.identity = clients.getFirst().getWorkflowClient().getOptions().getIdentity();
   }
 
   Started startWorkflow(IntFunction<Plan> planForIndex, long intendedMicros) {
     StepLedger.Entry entry = ledger.addWorkflow(intendedMicros);
     Plan plan = planForIndex.apply(entry.workflowIndex);
-    WorkflowOptions options =
-        WorkflowOptions.newBuilder()
-            .setWorkflowId(getWorkflowId(plan))
-            .setTaskQueue(taskQueue)
-            .build();
-    WorkflowStub stub =
-        getClient(plan).getWorkflowClient().newUntypedWorkflowStub(Script.WORKFLOW_TYPE, options);
-    stub.start((Object) plan.toBytes());
+    while (!offerStart(plan)) {
+      Uninterruptibles.sleepUninterruptibly(CallRetries.REFUSAL_DELAY);
+    }
     recordCall(intendedMicros);
     return new Started(plan, entry);
   }
 
-  /**
-   * Starts a workflow that records markers and then waits for signals. Its first task is completed
-   * in the name of the protocol worker of its connection, which halves the calls.
-   */
-  Started startWithMarkers(int markerCount) {
-    StepLedger.Entry entry = ledger.addWorkflow(0);
-    Plan plan = new Plan(entry.workflowIndex, markerCount, 0, 0, 0, true);
-    OpenWorkflows.startAndCompleteFirstTask(
-        getClient(plan),
+  /** Returns false if the server refuses the start because of overload. */
+  boolean offerStart(Plan plan) {
+    StartWorkflowExecutionRequest request =
         OpenWorkflows.createStart(getWorkflowId(plan), Script.WORKFLOW_TYPE, taskQueue)
-            .setInput(ScriptReplayer.encodePayloads(plan.toBytes())),
-        RespondWorkflowTaskCompletedRequest.newBuilder()
-            .addAllCommands(ScriptReplayer.createMarkers(markerCount))
-            .setStickyAttributes(
-                ProtocolWorker.createStickiness(taskQueue, plan.workflowIndex() % clients.size())));
-    return new Started(plan, entry);
+            .setNamespace(clients.getFirst().getNamespace())
+            .setIdentity(identity)
+            .setInput(ScriptReplayer.encodePayloads(plan.toBytes()))
+            .build();
+    return offerCall(plan, service -> service.startWorkflowExecution(request));
   }
 
   Started restoreWorkflow(Plan plan, int stepCount) {
     return new Started(plan, ledger.restoreWorkflow(plan.workflowIndex(), stepCount));
   }
 
-  void sendSignal(Started workflow, SignalPayload signal) {
-    createStub(workflow.plan()).signal(Script.SIGNAL_NAME, (Object) signal.toBytes());
-    recordCall(signal.intendedTimeMicros());
+  /** Returns false if the server refuses the signal because of overload. */
+  boolean offerSignal(Started workflow, SignalPayload signal) {
+    Plan plan = workflow.plan();
+    // As random as an SDK's request ID, and equal for every attempt with this index.
+    RandomGenerator random =
+        new SplittableRandom((long) plan.workflowIndex() << 32 | signal.signalIndex());
+    SignalWorkflowExecutionRequest request =
+        SignalWorkflowExecutionRequest.newBuilder()
+            .setNamespace(clients.getFirst().getNamespace())
+            .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(getWorkflowId(plan)))
+            .setSignalName(Script.SIGNAL_NAME)
+            .setIdentity(identity)
+            .setRequestId(new UUID(random.nextLong(), random.nextLong()).toString())
+            .setInput(ScriptReplayer.encodePayloads(signal.toBytes()))
+            .build();
+    boolean isAccepted = offerCall(plan, service -> service.signalWorkflowExecution(request));
+    if (isAccepted) {
+      recordCall(signal.intendedTimeMicros());
+    }
+    return isAccepted;
+  }
+
+  void recordRefusal() {
+    refusedCallCount.increment();
+  }
+
+  /** Returns the number of refused starts and signals since the previous call. */
+  long takeRefusedCallCount() {
+    return refusedCallCount.sumThenReset();
   }
 
   /** Waits for the result, and compares it with the plan and with what the workers executed. */
@@ -175,8 +200,22 @@ final class ScriptClient {
     return getClient(plan).getWorkflowClient().newUntypedWorkflowStub(getWorkflowId(plan));
   }
 
+  private boolean offerCall(Plan plan, Consumer<WorkflowServiceBlockingStub> call) {
+    boolean isAccepted =
+        CallRetries.callUnlessRefused(() -> call.accept(getClient(plan).getWorkflowService()));
+    refusedCallCount.add(isAccepted ? 0 : 1);
+    return isAccepted;
+  }
+
+  /** Spreads the workflows over the addresses, and avoids those of dead nodes. */
   private SiteClient getClient(Plan plan) {
-    return clients.get(plan.workflowIndex() % clients.size());
+    for (int offset = 0; offset < clients.size(); offset++) {
+      SiteClient client = clients.get((plan.workflowIndex() + offset) % clients.size());
+      if (!client.isDisconnected()) {
+        return client;
+      }
+    }
+    return clients.getFirst();
   }
 
   private String getWorkflowId(Plan plan) {

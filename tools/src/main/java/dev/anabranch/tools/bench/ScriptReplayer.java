@@ -5,7 +5,6 @@ import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.command.v1.CompleteWorkflowExecutionCommandAttributes;
-import io.temporal.api.command.v1.RecordMarkerCommandAttributes;
 import io.temporal.api.command.v1.ScheduleActivityTaskCommandAttributes;
 import io.temporal.api.command.v1.StartTimerCommandAttributes;
 import io.temporal.api.common.v1.ActivityType;
@@ -17,7 +16,6 @@ import io.temporal.api.taskqueue.v1.TaskQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 
 /** Drives a {@link Script} from history events and turns its actions into commands. */
 final class ScriptReplayer {
@@ -78,7 +76,6 @@ final class ScriptReplayer {
     for (Script.Action action :
         script.takeActions(Timestamps.toMillis(events.getLast().getEventTime()))) {
       switch (action) {
-        case Script.RecordMarkers markers -> commands.addAll(createMarkers(markers.count()));
         case Script.RunStep step ->
             commands.add(createActivity(step, stepCount++ < MAX_EAGER_ACTIVITY_COUNT));
         case Script.StartTimer timer -> commands.add(createTimer(timer));
@@ -101,20 +98,6 @@ final class ScriptReplayer {
     } else if (event.hasTimerFiredEventAttributes()) {
       script.applyTimerFired();
     }
-  }
-
-  static List<Command> createMarkers(int count) {
-    return Stream.generate(ScriptReplayer::createMarker).limit(count).toList();
-  }
-
-  private static Command createMarker() {
-    return Command.newBuilder()
-        .setCommandType(CommandType.COMMAND_TYPE_RECORD_MARKER)
-        .setRecordMarkerCommandAttributes(
-            RecordMarkerCommandAttributes.newBuilder()
-                .setMarkerName("SideEffect")
-                .putDetails("data", encodePayloads(Script.RecordMarkers.createMarkerData())))
-        .build();
   }
 
   private Command createActivity(Script.RunStep step, boolean requestsEagerExecution) {

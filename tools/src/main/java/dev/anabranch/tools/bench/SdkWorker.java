@@ -102,7 +102,6 @@ public final class SdkWorker implements BenchWorker {
         Workflow.await(script::hasActions);
         for (Script.Action action : script.takeActions(Workflow.currentTimeMillis())) {
           switch (action) {
-            case Script.RecordMarkers markers -> recordMarkers(markers.count());
             case Script.RunStep step ->
                 Async.function(activity::executeStep, step.input())
                     .thenApply(result -> applyResult(() -> script.applyStepResult(result)));
@@ -120,12 +119,6 @@ public final class SdkWorker implements BenchWorker {
     @Override
     public void receiveSignal(byte[] input) {
       script.applySignal(input);
-    }
-
-    private static void recordMarkers(int count) {
-      for (int index = 0; index < count; index++) {
-        Workflow.sideEffect(byte[].class, Script.RecordMarkers::createMarkerData);
-      }
     }
 
     /** Adapts {@code update} to {@code thenApply}: the SDK's promises have no thenAccept. */

@@ -1,19 +1,16 @@
 package dev.anabranch.tools.bench;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.anabranch.tools.client.Parallel;
 import dev.anabranch.tools.client.Zipf;
-import dev.anabranch.tools.cluster.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Each operation signals one of a population of open workflows, which then runs one step. Histories
@@ -21,64 +18,74 @@ import org.jspecify.annotations.Nullable;
  * twice the mean length. The distribution therefore stays the same throughout a run.
  */
 final class SignalWorkload implements Workload {
-  /**
-   * The busiest workflows get initial histories of steps, with this many events in total. The
-   * others get markers, which one call records: a million histories of steps would take 25 million
-   * steps.
-   */
-  private static final int STEP_HISTORY_EVENT_COUNT = 1_500_000;
+  /** Fewer for a busy workflow, whose signals share workflow tasks. */
+  private static final int EVENTS_PER_SIGNAL = 10;
 
-  /**
-   * Signals continue while a successor starts, until the history exceeds its limit by this factor.
-   */
-  private static final double MAX_OVERRUN_FACTOR = 1.4;
+  private static final double COLD_BUSY_SHARE = 0.2;
+  private static final int COLD_BUSY_WORKFLOW_COUNT = 1_000;
 
-  private static final int START_EVENT_COUNT = 4;
-  private static final int EVENTS_PER_STEP = 6;
-
-  /** Up to 10, and fewer for a busy workflow, whose signals share workflow tasks. */
-  private static final int EVENTS_PER_SIGNAL = 9;
+  /** With the signals that arrive during its replacement, a history stays below 51,200 events. */
+  private static final int HOT_MAX_SIGNAL_COUNT = 3_000;
 
   /** Few enough to stay in the caches of three workers. */
   private static final int PREPARATION_CONCURRENCY = 384;
 
   private static final Duration STEP_WAIT_TIMEOUT = Duration.ofMinutes(10);
 
-  private final ScriptClient client;
-  private final List<Slot> slots;
-  private final int maxInitialEventCount;
-  private final int maxEventCount;
+  /**
+   * The lengths of the histories and the distribution of the signals.
+   *
+   * @param busyShare the share of the signals that go to the first {@code busyCount} workflows by a
+   *     Zipf distribution; the others are uniform over all workflows
+   */
+  private record Shape(
+      int maxInitialSignalCount, int maxSignalCount, double busyShare, int busyCount) {}
 
-  private SignalWorkload(
-      ScriptClient client, int workflowCount, int maxInitialEventCount, int maxEventCount) {
+  private final ScriptClient client;
+  private final AtomicReferenceArray<SignalTarget> targets;
+  private final Shape shape;
+  private int restoredCount;
+
+  private SignalWorkload(ScriptClient client, int workflowCount, Shape shape) {
     this.client = client;
-    this.slots = Stream.generate(Slot::new).limit(workflowCount).toList();
-    this.maxInitialEventCount = maxInitialEventCount;
-    this.maxEventCount = maxEventCount;
+    this.targets = new AtomicReferenceArray<>(workflowCount);
+    this.shape = shape;
   }
 
   static SignalWorkload createCold(ScriptClient client, int workflowCount, int meanEventCount) {
-    return new SignalWorkload(client, workflowCount, 2 * meanEventCount, 2 * meanEventCount);
+    int maxSignalCount = 2 * meanEventCount / EVENTS_PER_SIGNAL;
+    int busyCount = Math.clamp(workflowCount / 100, 1, COLD_BUSY_WORKFLOW_COUNT);
+    return new SignalWorkload(
+        client,
+        workflowCount,
+        new Shape(maxSignalCount - 1, maxSignalCount, COLD_BUSY_SHARE, busyCount));
   }
 
-  /** The busiest workflows stay below the history limit of 51,200 events. */
   static SignalWorkload createHot(ScriptClient client, int workflowCount) {
-    return new SignalWorkload(client, workflowCount, 0, 36_000);
+    return new SignalWorkload(
+        client, workflowCount, new Shape(0, HOT_MAX_SIGNAL_COUNT, 1, workflowCount));
   }
 
   /** Continues with the workflows of an earlier run, which {@link #prepareState} then keeps. */
   void restoreMembers(List<Population.Member> members) {
-    for (int rank = 0; rank < Math.min(members.size(), slots.size()); rank++) {
-      slots.get(rank).restoreMember(members.get(rank));
+    for (Population.Member member : members) {
+      ScriptClient.Started workflow = client.restoreWorkflow(member.plan(), member.getStepCount());
+      targets.set(restoredCount++, new SignalTarget(workflow, member.signalCount()));
     }
   }
 
   /** Waits until every signal has caused its step, and returns the workflows by rank. */
   List<Population.Member> listMembers() throws IOException {
-    for (Slot slot : slots) {
-      waitForSteps(slot);
-    }
-    return slots.stream().map(Slot::toMember).toList();
+    Parallel.runForEach(
+        listTargets(),
+        PREPARATION_CONCURRENCY,
+        target -> {
+          sendRefusedSignals(target);
+          waitForSteps(target);
+        });
+    return listTargets().stream()
+        .map(target -> new Population.Member(target.getWorkflow().plan(), target.getSignalCount()))
+        .toList();
   }
 
   @Override
@@ -86,148 +93,107 @@ final class SignalWorkload implements Workload {
     return 1;
   }
 
+  /**
+   * Writes the histories in rounds of one step per workflow, so that the steps of one workflow lie
+   * as far apart in the store as those of real traffic.
+   */
   @Override
   public void prepareState() throws IOException {
-    Parallel.runForRange(
-        slots.size(),
+    int newCount = targets.length() - restoredCount;
+    int roundCount = shape.maxInitialSignalCount() + 1;
+    int[] startRounds = ThreadLocalRandom.current().ints(newCount, 0, roundCount).toArray();
+    for (int round = 0; round < roundCount; round++) {
+      runPreparationRound(round, startRounds);
+    }
+  }
+
+  /** No operation waits for another: a signal avoids a workflow whose replacement is overdue. */
+  @Override
+  public void runOperation(long intendedMicros) {
+    RandomGenerator random = ThreadLocalRandom.current();
+    boolean isSent =
+        random.nextDouble() < shape.busyShare()
+            && trySignal(Zipf.sampleIndex(random, shape.busyCount()), intendedMicros);
+    while (!isSent && !client.hasFailures()) {
+      isSent = trySignal(random.nextInt(targets.length()), intendedMicros);
+      if (!isSent) {
+        LockSupport.parkNanos(1);
+      }
+    }
+  }
+
+  @Override
+  public void checkRemainingResults() throws IOException {
+    Parallel.runForEach(
+        listTargets(),
         PREPARATION_CONCURRENCY,
-        rank -> {
-          int eventCount = ThreadLocalRandom.current().nextInt(maxInitialEventCount + 1);
-          int addedCount = Math.max(1, eventCount - START_EVENT_COUNT);
-          Slot slot = slots.get(rank);
-          if ((long) rank * maxInitialEventCount / 2 < STEP_HISTORY_EVENT_COUNT) {
-            slot.startIfEmpty(() -> startWorkflow(Math.ceilDiv(addedCount, EVENTS_PER_STEP)));
-            waitForSteps(slot);
-          } else {
-            slot.startIfEmpty(() -> client.startWithMarkers(addedCount));
+        target -> client.runRecordingFailure(() -> completeWorkflow(target)));
+  }
+
+  private void runPreparationRound(int round, int[] startRounds) throws IOException {
+    Parallel.runForRange(
+        startRounds.length,
+        PREPARATION_CONCURRENCY,
+        index -> {
+          if (startRounds[index] == round) {
+            targets.set(restoredCount + index, startWorkflow());
+          } else if (startRounds[index] < round) {
+            SignalTarget target = targets.get(restoredCount + index);
+            sendSignal(target, target.reserveIndex(Integer.MAX_VALUE), false);
+            waitForSteps(target);
           }
         });
   }
 
-  @Override
-  public void runOperation(long intendedMicros) {
-    Slot slot = slots.get(Zipf.sampleIndex(ThreadLocalRandom.current(), slots.size()));
-    Reservation reservation = slot.reserveSignal();
-    while (reservation == null) {
-      slot.replacementLock.lock();
-      replaceAndUnlock(slot);
-      reservation = slot.reserveSignal();
+  /** Returns false if the workflow at {@code rank} takes no more signals. */
+  private boolean trySignal(int rank, long intendedMicros) {
+    SignalTarget target = targets.get(rank);
+    int signalIndex = target.reserveIndex(shape.maxSignalCount() * 3 / 2);
+    if (signalIndex == SignalTarget.NO_INDEX) {
+      return false;
     }
-    client.sendSignal(
-        reservation.workflow(),
-        new SignalPayload(reservation.signalIndex(), intendedMicros, false));
-    if (slot.isFull() && slot.replacementLock.tryLock()) {
-      replaceAndUnlock(slot);
+    SignalPayload signal = new SignalPayload(signalIndex, intendedMicros, false);
+    if (!client.offerSignal(target.getWorkflow(), signal) && !target.releaseIndex(signalIndex)) {
+      sendSignal(target, signalIndex, false);
     }
+    if (target.claimReplacement(shape.maxSignalCount())) {
+      targets.set(rank, startWorkflow());
+      completeWorkflow(target);
+    }
+    return true;
   }
 
-  /** Completes the workflows that have received a signal. The others stay open. */
-  @Override
-  public void checkRemainingResults() throws IOException {
-    Parallel.runForEach(
-        slots.stream().filter(Slot::hasSignals).toList(),
-        PREPARATION_CONCURRENCY,
-        slot -> client.runRecordingFailure(() -> completeWorkflow(slot.removeWorkflow())));
-  }
-
-  private ScriptClient.Started startWorkflow(int stepCount) {
-    return client.startWorkflow(
-        index -> new Plan(index, 0, stepCount, 0, 0, true), StepLedger.getWallTimeMicros());
-  }
-
-  private void replaceAndUnlock(Slot slot) {
-    Reservation last;
-    try {
-      if (!slot.isFull()) {
-        return;
-      }
-      last = slot.replaceWorkflow(startWorkflow(0));
-    } finally {
-      slot.replacementLock.unlock();
-    }
-    completeWorkflow(last);
+  private SignalTarget startWorkflow() {
+    return new SignalTarget(
+        client.startWorkflow(
+            index -> new Plan(index, 0, 0, 0, true), StepLedger.getWallTimeMicros()),
+        0);
   }
 
   /** The final signal causes no step. */
-  private void completeWorkflow(Reservation last) {
-    client.sendSignal(
-        last.workflow(),
-        new SignalPayload(last.signalIndex(), StepLedger.getWallTimeMicros(), true));
-    client.checkResult(last.workflow(), last.signalIndex() + 1);
+  private void completeWorkflow(SignalTarget target) {
+    sendRefusedSignals(target);
+    sendSignal(target, target.getSignalCount(), true);
+    client.checkResult(target.getWorkflow(), target.getSignalCount() + 1);
   }
 
-  private static void waitForSteps(Slot slot) throws IOException {
-    Population.Member member = slot.toMember();
-    StepLedger.Entry entry = slot.getWorkflow().entry();
-    Polling.waitUntil(
-        member.getStepCount() + " steps of workflow " + entry.workflowIndex,
-        STEP_WAIT_TIMEOUT,
-        () -> entry.getExecutedStepCount() == member.getStepCount());
+  private void sendRefusedSignals(SignalTarget target) {
+    target.closeReservations().forEach(signalIndex -> sendSignal(target, signalIndex, false));
   }
 
-  private record Reservation(ScriptClient.Started workflow, int signalIndex) {}
-
-  /** One rank of the Zipf distribution, and the workflow that currently has it. */
-  private final class Slot {
-    /** Held while the successor of a full workflow starts. */
-    final Lock replacementLock = new ReentrantLock();
-
-    private ScriptClient.@Nullable Started workflow;
-    private int signalCount;
-
-    synchronized ScriptClient.Started getWorkflow() {
-      return requireNonNull(workflow, "the slot has no workflow");
+  private void sendSignal(SignalTarget target, int signalIndex, boolean isFinal) {
+    while (!client.offerSignal(
+        target.getWorkflow(),
+        new SignalPayload(signalIndex, StepLedger.getWallTimeMicros(), isFinal))) {
+      Uninterruptibles.sleepUninterruptibly(CallRetries.REFUSAL_DELAY);
     }
+  }
 
-    synchronized void startIfEmpty(Supplier<ScriptClient.Started> starter) {
-      if (workflow == null) {
-        workflow = starter.get();
-      }
-    }
+  private List<SignalTarget> listTargets() {
+    return IntStream.range(0, targets.length()).mapToObj(targets::get).toList();
+  }
 
-    synchronized void restoreMember(Population.Member member) {
-      workflow = client.restoreWorkflow(member.plan(), member.getStepCount());
-      signalCount = member.signalCount();
-    }
-
-    synchronized Population.Member toMember() {
-      return new Population.Member(getWorkflow().plan(), signalCount);
-    }
-
-    synchronized boolean hasSignals() {
-      return signalCount > 0;
-    }
-
-    synchronized boolean isFull() {
-      return estimateEventCount() >= maxEventCount;
-    }
-
-    /** Returns null if the workflow must be replaced first. */
-    synchronized @Nullable Reservation reserveSignal() {
-      return estimateEventCount() > MAX_OVERRUN_FACTOR * maxEventCount
-          ? null
-          : new Reservation(getWorkflow(), signalCount++);
-    }
-
-    /** Returns the reservation of the removed workflow's final signal. */
-    synchronized Reservation removeWorkflow() {
-      Reservation last = new Reservation(getWorkflow(), signalCount);
-      workflow = null;
-      signalCount = 0;
-      return last;
-    }
-
-    synchronized Reservation replaceWorkflow(ScriptClient.Started successor) {
-      Reservation last = removeWorkflow();
-      workflow = successor;
-      return last;
-    }
-
-    private int estimateEventCount() {
-      Plan plan = getWorkflow().plan();
-      return plan.markerCount()
-          + plan.sequentialStepCount() * EVENTS_PER_STEP
-          + signalCount * EVENTS_PER_SIGNAL;
-    }
+  private static void waitForSteps(SignalTarget target) throws IOException {
+    target.getWorkflow().entry().waitForSteps(target.getSignalCount(), STEP_WAIT_TIMEOUT);
   }
 }

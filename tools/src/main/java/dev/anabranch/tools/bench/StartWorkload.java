@@ -14,7 +14,7 @@ record StartWorkload(
         client,
         index -> {
           int stepCount = ThreadLocalRandom.current().nextInt(minStepCount, maxStepCount + 1);
-          return new Plan(index, 0, stepCount, 0, 0, false);
+          return new Plan(index, stepCount, 0, 0, false);
         },
         (minStepCount + maxStepCount) / 2.0,
         false);
@@ -22,12 +22,12 @@ record StartWorkload(
 
   static StartWorkload createFanout(ScriptClient client, int stepCount) {
     return new StartWorkload(
-        client, index -> new Plan(index, 0, 0, stepCount, 0, false), stepCount, false);
+        client, index -> new Plan(index, 0, stepCount, 0, false), stepCount, false);
   }
 
   static StartWorkload createLongHistory(ScriptClient client, int stepCount) {
     return new StartWorkload(
-        client, index -> new Plan(index, 0, stepCount, 0, 0, false), stepCount, true);
+        client, index -> new Plan(index, stepCount, 0, 0, false), stepCount, true);
   }
 
   @Override

@@ -1,11 +1,15 @@
 package dev.anabranch.tools.bench;
 
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
@@ -29,6 +33,24 @@ final class StepLedger {
       return executedSteps.cardinality();
     }
 
+    synchronized void waitForSteps(int stepCount, Duration timeout) throws IOException {
+      long deadlineNanos = System.nanoTime() + timeout.toNanos();
+      while (getExecutedStepCount() < stepCount) {
+        long remainingNanos = deadlineNanos - System.nanoTime();
+        if (remainingNanos <= 0) {
+          throw new IOException(
+              "timeout while waiting for %d steps of workflow %d"
+                  .formatted(stepCount, workflowIndex));
+        }
+        try {
+          TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
+        } catch (InterruptedException _) {
+          Thread.currentThread().interrupt();
+          throw new InterruptedIOException("interrupted");
+        }
+      }
+    }
+
     /** Returns whether a step has told the workflow to omit its remaining sequential steps. */
     synchronized boolean isSequenceEnded() {
       return sequenceEnded;
@@ -39,6 +61,7 @@ final class StepLedger {
       boolean isFirst = !executedSteps.get(step.stepIndex());
       executedSteps.set(step.stepIndex());
       sequenceEnded |= endsSequence;
+      notifyAll();
       return isFirst;
     }
   }

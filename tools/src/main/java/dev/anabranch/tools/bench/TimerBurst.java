@@ -61,6 +61,6 @@ record TimerBurst(ScriptClient client, StepLedger ledger, PhaseMeter meter) {
 
   private ScriptClient.Started startWorkflow(long dueMillis) {
     return client.startWorkflow(
-        index -> new Plan(index, 0, 0, 0, dueMillis, false), StepLedger.getWallTimeMicros());
+        index -> new Plan(index, 0, 0, dueMillis, false), StepLedger.getWallTimeMicros());
   }
 }

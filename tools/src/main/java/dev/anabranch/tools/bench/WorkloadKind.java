@@ -7,8 +7,9 @@ public enum WorkloadKind {
   /** Workflows whose steps run back to back, between an eighth of the size and the size. */
   WARM(400),
   /**
-   * As many open workflows as the size, with 150 events on average. Zipf-distributed signals wake
-   * them for one step, and half of the workflow tasks miss the worker's cache.
+   * As many open workflows as the size, with 150 events on average. Signals wake them for one step.
+   * A fifth go to a few busy workflows, and the rest are uniform; half of the workflow tasks miss
+   * the worker's cache.
    */
   COLD(10_000),
   /** Zipf-distributed signals to as many open workflows as the size, all in the worker's cache. */

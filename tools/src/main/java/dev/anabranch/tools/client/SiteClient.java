@@ -9,6 +9,7 @@ import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.node.NodeServiceGrpc;
 import dev.anabranch.protocol.node.NodeServiceGrpc.NodeServiceBlockingStub;
 import io.grpc.ClientInterceptor;
+import io.grpc.ConnectivityState;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
@@ -46,6 +47,11 @@ public final class SiteClient implements AutoCloseable {
 
   public String getNamespace() {
     return namespace;
+  }
+
+  /** Returns whether the last attempt to connect has failed. */
+  public boolean isDisconnected() {
+    return service.getRawChannel().getState(true) == ConnectivityState.TRANSIENT_FAILURE;
   }
 
   public WorkflowClient getWorkflowClient() {

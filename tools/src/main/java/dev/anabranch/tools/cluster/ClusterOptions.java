@@ -2,6 +2,8 @@ package dev.anabranch.tools.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.anabranch.tools.link.LinkProfile;
 import java.time.Duration;
@@ -19,6 +21,8 @@ import java.util.TreeMap;
  * @param maxRoundTripMicros the round trip between the first and the third site
  * @param relayNodeLinks whether the emulator also relays inside a site, which node cuts require
  * @param emulateDisks whether each node runs with a {@link DiskEmulator}
+ * @param firstSiteCores the cores that the nodes of the first site divide among them, or none for
+ *     no limit
  * @param settings values for each node's configuration file, by dotted key
  */
 public record ClusterOptions(
@@ -30,6 +34,7 @@ public record ClusterOptions(
     long maxRoundTripMicros,
     boolean relayNodeLinks,
     boolean emulateDisks,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> firstSiteCores,
     List<String> jvmOptions,
     Map<String, String> settings) {
   public static final List<String> SITE_NAMES = List.of("east", "central", "west");
@@ -55,6 +60,11 @@ public record ClusterOptions(
         nodesPerSite >= 1 && nodesPerSite <= 100,
         "the node count per site is %s, expected 1 to 100",
         nodesPerSite);
+    checkArgument(
+        firstSiteCores.size() % nodesPerSite == 0,
+        "%s cores cannot be divided among %s nodes",
+        firstSiteCores.size(),
+        nodesPerSite);
     checkArgument(basePort >= 0 && basePort < 65536, "the base port %s is out of range", basePort);
     checkArgument(
         partitionCount >= 1, "the partition count is %s, expected 1 or more", partitionCount);
@@ -79,6 +89,7 @@ public record ClusterOptions(
     private Duration maxRoundTrip = Duration.ZERO;
     private boolean relayNodeLinks;
     private boolean emulateDisks;
+    private List<Integer> firstSiteCores = List.of();
     private final List<String> jvmOptions = new ArrayList<>();
     private final Map<String, String> settings = new TreeMap<>();
 
@@ -129,6 +140,12 @@ public record ClusterOptions(
     }
 
     @CanIgnoreReturnValue
+    public Builder setFirstSiteCores(List<Integer> cores) {
+      firstSiteCores = List.copyOf(cores);
+      return this;
+    }
+
+    @CanIgnoreReturnValue
     public Builder addDefaultSetting(String key, String value) {
       settings.putIfAbsent(key, value);
       return this;
@@ -156,6 +173,7 @@ public record ClusterOptions(
           maxRoundTrip.toNanos() / 1000,
           relayNodeLinks,
           emulateDisks,
+          firstSiteCores,
           List.copyOf(jvmOptions),
           new TreeMap<>(settings));
     }

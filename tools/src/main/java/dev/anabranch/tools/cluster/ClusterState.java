@@ -99,6 +99,15 @@ record ClusterState(
     return selected;
   }
 
+  /** Returns the cores to which {@code node} is confined, or none if it is not. */
+  List<Integer> getCoresOfNode(LocalNode node) {
+    int nodeIndex = nodes.indexOf(node);
+    int coreCount = options.firstSiteCores().size() / options.nodesPerSite();
+    return nodeIndex < options.nodesPerSite()
+        ? options.firstSiteCores().subList(nodeIndex * coreCount, (nodeIndex + 1) * coreCount)
+        : List.of();
+  }
+
   int getSitePort(String site) {
     checkArgument(getSites().contains(site), "'%s' is not one of the sites %s", site, getSites());
     return basePort + getSites().indexOf(site);

@@ -132,7 +132,8 @@ public final class LocalCluster implements AutoCloseable {
             state.options().emulateDisks()
                 ? directory.getDiskEmulator(node).prepareStart()
                 : Map.of();
-        process.start(jvmOptions, NODE_MAIN_CLASS, arguments, environment);
+        process.start(
+            jvmOptions, NODE_MAIN_CLASS, arguments, environment, state.getCoresOfNode(node));
       }
     }
   }
@@ -239,6 +240,10 @@ public final class LocalCluster implements AutoCloseable {
     String name = updated.nodes().getLast().name();
     start(name);
     return name;
+  }
+
+  public ClusterOptions getOptions() throws IOException {
+    return directory.readState().options();
   }
 
   public ClusterStatus getStatus() throws IOException {

@@ -35,21 +35,28 @@ public final class ManagedProcess {
   /** Starts {@code mainClass} with the class path and the JDK of this process. */
   public void start(List<String> jvmOptions, String mainClass, List<String> arguments)
       throws IOException {
-    start(jvmOptions, mainClass, arguments, Map.of());
+    start(jvmOptions, mainClass, arguments, Map.of(), List.of());
   }
 
-  /** Also adds {@code environment} to the variables of this process. */
+  /**
+   * Also adds {@code environment} to the variables of this process, and confines it to any {@code
+   * cores}.
+   */
   void start(
       List<String> jvmOptions,
       String mainClass,
       List<String> arguments,
-      Map<String, String> environment)
+      Map<String, String> environment,
+      List<Integer> cores)
       throws IOException {
-    List<String> command = new ArrayList<>();
+    List<String> command = new ArrayList<>(CpuAffinity.getCommandPrefix(cores));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(getMarker());
     command.addAll(COMMON_JVM_OPTIONS);
     command.addAll(jvmOptions);
+    if (!cores.isEmpty()) {
+      command.add("-XX:ActiveProcessorCount=" + cores.size());
+    }
     command.add(mainClass);
     command.addAll(arguments);
     Files.createDirectories(directory);

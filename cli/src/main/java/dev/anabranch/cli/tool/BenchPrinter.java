@@ -1,0 +1,64 @@
+package dev.anabranch.cli.tool;
+
+import dev.anabranch.cli.TextTable;
+import dev.anabranch.tools.bench.BenchReport;
+import dev.anabranch.tools.client.LatencySummary;
+import java.io.PrintWriter;
+import java.util.Locale;
+
+/** Prints a benchmark report as text. */
+final class BenchPrinter {
+  private BenchPrinter() {}
+
+  static void printReport(BenchReport report, PrintWriter writer) {
+    for (BenchReport.Phase phase : report.phases()) {
+      long offeredRate = Math.round(phase.offeredStepsPerSecond());
+      writer.println();
+      TextTable table =
+          new TextTable(
+              "Load", offeredRate == 0 ? "closed loop" : offeredRate + " steps/s offered");
+      table.addRow("Throughput", Math.round(phase.stepsPerSecond()) + " steps/s");
+      if (phase.refusalsPerSecond() > 0) {
+        table.addRow(
+            "Refused starts and signals", (long) Math.ceil(phase.refusalsPerSecond()) + "/s");
+      }
+      addLatencyRow(table, "Step latency", phase.stepLatency());
+      addLatencyRow(table, "Start or signal latency", phase.callLatency());
+      addLatencyRow(table, "Replication lag", phase.replicationLag());
+      if (phase.workerCache().missRatio() > 0) {
+        table.addRow(
+            "Worker cache misses",
+            "%d%% of workflow tasks, %d events each"
+                .formatted(
+                    Math.round(100 * phase.workerCache().missRatio()),
+                    Math.round(phase.workerCache().meanEventCount())));
+      }
+      phase
+          .cpuMicrosPerStep()
+          .forEach((group, micros) -> table.addRow("CPU per step, " + group, micros + " us"));
+      BenchReport.Storage storage = phase.storagePerStep();
+      if (storage != null) {
+        table.addRow(
+            "Storage per step, active",
+            String.format(
+                Locale.ROOT,
+                "%.2f loads, %.2f disk reads, %.1f KB read, %.1f KB written",
+                storage.loadCount(),
+                storage.diskReadCount(),
+                storage.readBytes() / 1000,
+                storage.writtenBytes() / 1000));
+      }
+      table.print(writer);
+    }
+    writer.printf(
+        "%n%d workflow results checked, %d failures, %d steps repeated%n",
+        report.checkedWorkflowCount(), report.failureCount(), report.repeatedStepCount());
+    report.failures().forEach(failure -> writer.println("  " + failure));
+  }
+
+  private static void addLatencyRow(TextTable table, String label, LatencySummary latency) {
+    if (latency.count() > 0) {
+      table.addRow(label, latency.formatPercentiles());
+    }
+  }
+}
