@@ -97,7 +97,7 @@ public final class TimerIndex {
     if (newMillis != NO_ROW) {
       queue.putRow(new TimerRow(newMillis, key.workflowId()));
     }
-    entry.getHead().setTimerMillis(newMillis);
+    entry.getHeadBuilder().setTimerMillis(newMillis);
     changeHandler.accept(queue);
     return true;
   }

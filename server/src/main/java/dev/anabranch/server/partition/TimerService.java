@@ -207,7 +207,7 @@ final class TimerService {
     } else if (idleMillis >= SEAL_IDLE_MILLIS && !entry.isRebuilding()) {
       store.getWriter().sealHead(entry);
     } else {
-      store.getWriter().writeHead(entry);
+      store.getHeadWriter().writeHead(entry);
     }
   }
 

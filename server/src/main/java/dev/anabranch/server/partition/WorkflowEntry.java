@@ -3,6 +3,7 @@ package dev.anabranch.server.partition;
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.protocol.partition.WorkflowHead;
+import dev.anabranch.protocol.partition.WorkflowHeadOrBuilder;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.server.store.WorkflowKey;
@@ -57,7 +58,7 @@ public final class WorkflowEntry {
     return tree;
   }
 
-  public void setTree(HistoryTree tree) {
+  void setTree(HistoryTree tree) {
     this.tree = tree;
   }
 
@@ -89,11 +90,12 @@ public final class WorkflowEntry {
     return recentEvents;
   }
 
-  /**
-   * Returns the fields of the head row other than its segments and state. After a change, call
-   * {@link WorkflowWriter#writeHead}.
-   */
-  public WorkflowHead.Builder getHead() {
+  /** Returns the fields of the head row other than its segments and state. */
+  public WorkflowHeadOrBuilder getHead() {
+    return head;
+  }
+
+  WorkflowHead.Builder getHeadBuilder() {
     return head;
   }
 

@@ -60,7 +60,7 @@ public final class WorkflowLoader {
     } catch (RuntimeException e) {
       // The rebuild meets the same failure and quarantines the workflow.
       LOG.error("Cannot apply a stored transition of workflow {}", entry.getKey(), e);
-      entry.getHead().setRebuilding(true);
+      entry.getHeadBuilder().setRebuilding(true);
     }
     return true;
   }

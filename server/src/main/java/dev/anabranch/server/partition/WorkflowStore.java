@@ -25,7 +25,9 @@ public final class WorkflowStore implements Partition {
   private final BackgroundPacer pacer;
   private final WorkflowCache cache;
   private final WorkflowWaiters waiters;
+  private final HeadWriter headWriter;
   private final WorkflowWriter writer;
+  private final HeadOperations heads;
   private final OperationQueues queues;
   private final TransitionPipeline pipeline;
   private final TimerService timerService;
@@ -44,7 +46,9 @@ public final class WorkflowStore implements Partition {
     cache = new WorkflowCache(session, context);
     waiters = new WorkflowWaiters(session);
     TimerIndex timerIndex = new TimerIndex(session, context, timerWatermarks);
-    writer = new WorkflowWriter(session, context, cache, waiters, timerIndex);
+    headWriter = new HeadWriter(session);
+    writer = new WorkflowWriter(session, context, cache, waiters, timerIndex, headWriter);
+    heads = new HeadOperations(session, writer, headWriter);
     queues = new OperationQueues(session, context, cache, writer);
     pipeline = new TransitionPipeline(session, context, gate, queues, writer);
     timerService = new TimerService(this, timerIndex);
@@ -93,6 +97,14 @@ public final class WorkflowStore implements Partition {
 
   public WorkflowWriter getWriter() {
     return writer;
+  }
+
+  public HeadOperations getHeads() {
+    return heads;
+  }
+
+  HeadWriter getHeadWriter() {
+    return headWriter;
   }
 
   public OperationQueues getQueues() {

@@ -20,9 +20,7 @@ import dev.anabranch.server.replication.SerializedTransition;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 
 /**
@@ -45,7 +43,7 @@ public final class WorkflowWriter {
   private final WorkflowWaiters waiters;
   private final TimerIndex timers;
   private final List<StateListener> listeners = new ArrayList<>();
-  private final Map<WorkflowKey, WorkflowEntry> changedHeads = new LinkedHashMap<>();
+  private final HeadWriter heads;
   private BiConsumer<WorkflowKey, TransitionId> purgeRequestHandler = (_, _) -> {};
   private boolean notifying;
 
@@ -54,7 +52,9 @@ public final class WorkflowWriter {
       PartitionContext context,
       WorkflowCache cache,
       WorkflowWaiters waiters,
-      TimerIndex timers) {
+      TimerIndex timers,
+      HeadWriter heads) {
+    this.heads = heads;
     this.session = session;
     this.context = context;
     this.cache = cache;
@@ -103,7 +103,7 @@ public final class WorkflowWriter {
     if (timers.updateRow(entry)
         || startsSegment
         || entry.getBytesSinceHead() >= Math.max(MIN_HEAD_INTERVAL_BYTES, headIntervalBytes)) {
-      markHeadChanged(entry);
+      heads.writeHead(entry);
     }
     publishChange(
         entry,
@@ -113,42 +113,39 @@ public final class WorkflowWriter {
   /** Stages a transition of any branch without applying it. */
   public void storeTransition(WorkflowEntry entry, SerializedTransition transition) {
     writeTransition(entry, transition);
-    writeHead(entry);
+    heads.writeHead(entry);
   }
 
   /** Ends a rebuild: {@code state} must be the fold of the winning branch. */
-  public void replaceState(WorkflowEntry entry, WorkflowState state, List<RunChange> runChanges) {
+  void replaceState(WorkflowEntry entry, WorkflowState state, List<RunChange> runChanges) {
     WorkflowState before = entry.getState();
     entry.setState(state, RecentEvents.EMPTY);
-    entry.getHead().setRebuilding(false).clearQuarantineReason().clearIndexedBoundaryId();
+    entry.getHeadBuilder().setRebuilding(false).clearQuarantineReason().clearIndexedBoundaryId();
     timers.resetRow(entry);
-    markHeadChanged(entry);
+    heads.writeHead(entry);
     publishChange(entry, new StateChange(entry.getKey(), before, state, runChanges, Cause.REBUILD));
   }
 
-  /** Stages the head row, once per proposal. */
-  public void writeHead(WorkflowEntry entry) {
-    markHeadChanged(entry);
-    entry.setLastCommit(session.awaitCommit());
-  }
-
-  /** Like {@link #writeHead}, for a workflow that is probably not written again soon. */
+  /** Stages the head row of a workflow that is probably not written again soon. */
   void sealHead(WorkflowEntry entry) {
-    entry.getHead().setSealed(true);
-    writeHead(entry);
+    entry.getHeadBuilder().setSealed(true);
+    heads.writeHead(entry);
   }
 
   public void writeRunRecords(WorkflowEntry entry, List<RunRecord> records) {
     for (RunRecord record : records) {
       session.put(WorkflowRows.getRunKey(entry.getKey(), record), record.toByteArray());
+      entry.setLastCommit(session.awaitCommit());
       if (record.getFate() == RunFate.RUN_FATE_DELETED) {
         requestPurge(entry.getKey(), record.getTransitionId());
       }
     }
   }
 
-  public void writeCheckpoint(WorkflowKey key, WorkflowState state) {
-    session.put(WorkflowRows.getCheckpointKey(key, state.getTipId()), state.toByteArray());
+  public void writeCheckpoint(WorkflowEntry entry, WorkflowState state) {
+    session.put(
+        WorkflowRows.getCheckpointKey(entry.getKey(), state.getTipId()), state.toByteArray());
+    entry.setLastCommit(session.awaitCommit());
   }
 
   /** Returns whether {@code byteCount} bytes of transitions justify a checkpoint of a state. */
@@ -179,8 +176,8 @@ public final class WorkflowWriter {
     Transition transition = serialized.message();
     entry.setTree(entry.getTree().addTransition(transition.getId(), transition.getParentId()));
     if (entry.getHead().getSealed()) {
-      entry.getHead().setSealed(false);
-      markHeadChanged(entry);
+      entry.getHeadBuilder().setSealed(false);
+      heads.writeHead(entry);
     }
     writeTransitionRows(entry, serialized);
   }
@@ -191,7 +188,7 @@ public final class WorkflowWriter {
     session.put(
         WorkflowRows.getTransitionKey(entry.getKey(), transition.getId()), serialized.bytes());
     if (TransitionIds.isAfter(transition.getGcWatermarkId(), entry.getHead().getGcWatermarkId())) {
-      entry.getHead().setGcWatermarkId(transition.getGcWatermarkId());
+      entry.getHeadBuilder().setGcWatermarkId(transition.getGcWatermarkId());
     }
     if (!entry.isPinned()) {
       entry.getStagedInputs().removeCommittedRows();
@@ -216,8 +213,8 @@ public final class WorkflowWriter {
     session.put(
         WorkflowRows.getInputKey(entry.getKey(), inputId, occurrence), occurrence.toByteArray());
     if (!occurrence.getUniqueInVersion() && !entry.getHead().getHasRepeatableInputs()) {
-      entry.getHead().setHasRepeatableInputs(true);
-      markHeadChanged(entry);
+      entry.getHeadBuilder().setHasRepeatableInputs(true);
+      heads.writeHead(entry);
     }
     entry.getStagedInputs().addOccurrence(inputId, occurrence, session.awaitCommit());
   }
@@ -243,31 +240,10 @@ public final class WorkflowWriter {
 
   private void writeCheckpointIfDue(WorkflowEntry entry) {
     if (isCheckpointDue(entry.getHead().getBytesSinceCheckpoint(), entry.getState())) {
-      writeCheckpoint(entry.getKey(), entry.getState());
-      entry.getHead().clearBytesSinceCheckpoint();
-      markHeadChanged(entry);
+      writeCheckpoint(entry, entry.getState());
+      entry.getHeadBuilder().clearBytesSinceCheckpoint();
+      heads.writeHead(entry);
     }
-  }
-
-  private void markHeadChanged(WorkflowEntry entry) {
-    boolean isFirstChange = changedHeads.isEmpty();
-    changedHeads.put(entry.getKey(), entry);
-    if (isFirstChange) {
-      session.beforeProposal(this::writeChangedHeads);
-    }
-  }
-
-  private void writeChangedHeads() {
-    for (WorkflowEntry entry : changedHeads.values()) {
-      byte[] headKey = WorkflowRows.getHeadKey(entry.getKey());
-      if (entry.getTree().isEmpty() && !entry.getHead().getReconciling()) {
-        session.delete(headKey);
-      } else {
-        session.put(headKey, entry.buildHeadRow().toByteArray());
-      }
-      entry.resetBytesSinceHead();
-    }
-    changedHeads.clear();
   }
 
   private void publishChange(WorkflowEntry entry, StateChange change) {

@@ -8,7 +8,6 @@ import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.TransitionApplier;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.replication.BranchPage;
 import dev.anabranch.protocol.replication.BranchRequest;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -165,32 +164,21 @@ final class BranchRepair {
 
   /** If the tree has changed meanwhile, the rebuild repeats the repair. */
   private void moveBoundary(BranchPage firstPage) {
-    WorkflowHead.Builder head = entry.getHead();
-    if (!head.getPurgeBoundaryId().equals(oldBoundaryId)
+    if (!entry.getHead().getPurgeBoundaryId().equals(oldBoundaryId)
         || !entry.getTree().getWinningBranch().contains(firstRequest.getTipId())) {
       return;
     }
-    if (!head.hasIndexedBoundaryId()) {
-      head.setIndexedBoundaryId(oldBoundaryId);
-    }
-    if (!head.getOtherBoundaryIdsList().contains(oldBoundaryId)) {
-      head.addOtherBoundaryIds(oldBoundaryId);
-    }
+
     Transition first = firstPage.getTransitions(0);
-    boolean isBoundary = !firstPage.getBoundaryState().isEmpty();
-    // The source can have reclaimed a tombstone that this tree still starts with.
-    if (isBoundary || entry.getTree().startsBy(first.getGcWatermarkId())) {
-      head.setPurgeBoundaryId(first.getId());
-      WorkflowState state =
-          isBoundary
-              ? StoredRows.parseRow(
-                  WorkflowState.parser(), firstPage.getBoundaryState().toByteArray())
-              : TransitionApplier.apply(WorkflowState.getDefaultInstance(), first);
-      store.getWriter().writeCheckpoint(entry.getKey(), state);
-    } else {
-      head.clearPurgeBoundaryId();
+    WorkflowState state = WorkflowState.getDefaultInstance();
+    if (!firstPage.getBoundaryState().isEmpty()) {
+      state =
+          StoredRows.parseRow(WorkflowState.parser(), firstPage.getBoundaryState().toByteArray());
+    } else if (entry.getTree().startsBy(first.getGcWatermarkId())) {
+      // The source has reclaimed a tombstone that this tree still starts with.
+      state = TransitionApplier.apply(state, first);
     }
-    store.getWriter().writeHead(entry);
+    store.getHeads().adoptPurgeBoundary(entry, state);
     store.getWriter().requestPurge(entry.getKey(), firstRequest.getTipId());
   }
 }

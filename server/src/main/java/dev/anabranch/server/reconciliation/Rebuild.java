@@ -4,7 +4,7 @@ import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.RunRecord;
-import dev.anabranch.protocol.partition.WorkflowHead;
+import dev.anabranch.protocol.partition.WorkflowHeadOrBuilder;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * the derived indexes reflect, so the next leader repeats the rebuild with the same result.
  */
 final class Rebuild {
-  // Transitions can arrive faster than a slice and a commit take. So few are folded on the loop.
+  // Transitions can arrive faster than a slice and a commit take. Up to this many are
+  // therefore folded on the loop, so that the rebuild reaches the tip.
   private static final int MAX_BUFFERED_TRANSITIONS = 256;
   // Folding so short a history from the root costs less than a search for a checkpoint.
   private static final int MAX_BYTES_WITHOUT_CHECKPOINT = 8 << 10;
@@ -197,8 +198,10 @@ final class Rebuild {
       store.getPacer().chargeCost(cost);
       List<RunRecord> runs = new ArrayList<>(slice.storedRuns());
       runs.addAll(fold.getRunRecords());
-      entry.getHead().setBytesSinceCheckpoint(bytesSinceCheckpoint);
-      writer.replaceState(entry, fold.getState(), getRunChanges(runs, fold.getState()));
+      store
+          .getHeads()
+          .finishRebuild(
+              entry, fold.getState(), getRunChanges(runs, fold.getState()), bytesSinceCheckpoint);
       result.complete("");
     } else {
       continueAfterPause(cost);
@@ -209,14 +212,10 @@ final class Rebuild {
     state = fold.getState();
     bytesSinceCheckpoint += fold.getByteCount();
     store.getContext().getMetrics().rebuiltTransitions().increment(fold.getTransitionCount());
-    boolean isCheckpointDue = writer.isCheckpointDue(bytesSinceCheckpoint, fold.getState());
-    if (isCheckpointDue || !fold.getRunRecords().isEmpty()) {
-      // A later rebuild can start at a checkpoint, so the run rows before it commit no later.
-      writer.writeRunRecords(entry, fold.getRunRecords());
-      writer.writeHead(entry);
-    }
-    if (isCheckpointDue) {
-      writer.writeCheckpoint(entry.getKey(), fold.getState());
+    // A later rebuild can start at a checkpoint, so the run rows before it commit no later.
+    writer.writeRunRecords(entry, fold.getRunRecords());
+    if (writer.isCheckpointDue(bytesSinceCheckpoint, fold.getState())) {
+      writer.writeCheckpoint(entry, fold.getState());
       bytesSinceCheckpoint = 0;
     }
   }
@@ -233,7 +232,7 @@ final class Rebuild {
   }
 
   private List<RunChange> getRunChanges(List<RunRecord> records, WorkflowState newState) {
-    WorkflowHead.Builder head = entry.getHead();
+    WorkflowHeadOrBuilder head = entry.getHead();
     TransitionId oldBoundaryId =
         head.hasIndexedBoundaryId() ? head.getIndexedBoundaryId() : head.getPurgeBoundaryId();
     Map<String, RunState> oldRuns = getVisibleRuns(records, entry.getState(), oldBoundaryId);

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.protocol.reconciliation.DirtyFlag;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.InputLookup;
@@ -71,7 +70,7 @@ final class Reconciler {
 
   /** Blocks the workflow until its state is the fold of the winning branch again. */
   void requireRebuild(WorkflowEntry entry) {
-    entry.getHead().setRebuilding(true);
+    store.getHeads().beginRebuild(entry);
     setDirtyFlag(entry);
   }
 
@@ -84,7 +83,7 @@ final class Reconciler {
     LOG.atLevel(reason.equals(Rebuild.MISSING_HISTORY) ? Level.WARN : Level.ERROR)
         .log("Workflow {} is quarantined: {}", entry.getKey(), reason);
     store.getContext().getMetrics().quarantines().increment();
-    entry.getHead().setRebuilding(true).setQuarantineReason(reason);
+    store.getHeads().beginQuarantine(entry, reason);
     writeMark(entry);
     store.getQueues().resumeQueue(entry.getKey());
   }
@@ -202,23 +201,14 @@ final class Reconciler {
   }
 
   private void writeMark(WorkflowEntry entry) {
-    DirtyFlag mark =
-        DirtyFlag.newBuilder()
-            .setRebuilding(entry.isRebuilding())
-            .setQuarantineReason(entry.getHead().getQuarantineReason())
-            .build();
-    session.put(PartitionTable.RECONCILIATION.startKey(entry.getKey()).build(), mark.toByteArray());
+    store.getHeads().setDirtyFlag(entry);
     gauges.scheduleRecount();
-    entry.getHead().setReconciling(true);
-    store.getWriter().writeHead(entry);
   }
 
   private void deleteMark(WorkflowEntry entry) {
     if (entry.getHead().getReconciling()) {
-      session.delete(PartitionTable.RECONCILIATION.startKey(entry.getKey()).build());
+      store.getHeads().clearDirtyFlag(entry);
       pendingInputs.evictWorkflow(entry.getKey());
-      entry.getHead().setReconciling(false);
-      store.getWriter().writeHead(entry);
     }
   }
 }

@@ -248,20 +248,12 @@ final class ReplicatedTransitionStore implements TransitionSink {
     preparedReads.removeRead(entry, transition);
     TransitionId oldTipId = entry.getTree().getWinningTipId();
     mergeTree(entry, tree, purged);
-    if (!entry.getHead().hasIndexedBoundaryId()) {
-      entry.getHead().setIndexedBoundaryId(entry.getHead().getPurgeBoundaryId());
-    }
-    TransitionId oldBoundaryId = entry.getHead().getPurgeBoundaryId();
-    if (!tree.getBranch(id).contains(oldBoundaryId)
-        || (!tree.getWinningBranch().contains(id) && !TransitionIds.isNone(oldBoundaryId))) {
-      entry.getHead().addOtherBoundaryIds(oldBoundaryId);
-    }
-    entry.getHead().setPurgeBoundaryId(id);
+    store.getHeads().adoptPurgeBoundary(entry, purged.getState());
     purged
         .getInputsList()
         .forEach(
             input -> writer.writeInputOccurrence(entry, input.getInputId(), input.getOccurrence()));
-    writer.writeCheckpoint(entry.getKey(), purged.getState());
+
     writer.writeTransitionRows(
         entry,
         SerializedTransition.serializeMessage(transition.toBuilder().clearPurgedHistory().build()));
@@ -271,7 +263,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
   }
 
   private void mergeTree(WorkflowEntry entry, HistoryTree tree, PurgedHistory purged) {
-    entry.setTree(tree);
+    store.getHeads().extendTree(entry, tree);
     purged.getPendingInputsList().forEach(input -> pendingInputs.writeRow(entry, input));
   }
 
@@ -301,7 +293,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
     Transition transition = serialized.message();
     writer.writeTransitionRows(entry, serialized);
     if (!entry.getHead().getTreeInvalid()) {
-      entry.getHead().setTreeInvalid(true);
+      store.getHeads().invalidateTree(entry);
       reconciler.quarantineWorkflow(
           entry,
           "transition %s with parent %s does not continue the chain of its failover version"

@@ -161,17 +161,7 @@ final class HistoryPurge {
     WorkflowState boundaryState = fold.getState();
     TransitionId oldBoundaryId = entry.getHead().getPurgeBoundaryId();
     if (TransitionIds.isAfter(boundaryId, oldBoundaryId)) {
-      List<TransitionId> laterIds =
-          entry.getHead().getOtherBoundaryIdsList().stream()
-              .filter(id -> TransitionIds.isAfter(id, boundaryId))
-              .toList();
-      entry
-          .getHead()
-          .setPurgeBoundaryId(boundaryId)
-          .clearOtherBoundaryIds()
-          .addAllOtherBoundaryIds(laterIds);
-      store.getWriter().writeCheckpoint(key, boundaryState);
-      store.getWriter().writeHead(entry);
+      store.getHeads().advancePurgeBoundary(entry, boundaryState);
       if (boundaryState.getRun().getRunId().equals(entry.getState().getRun().getRunId())) {
         store.getWriter().removeStepsOfOtherRuns(entry);
       }

@@ -13,13 +13,11 @@ import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.RunRecord;
-import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.LateSignals;
 import dev.anabranch.server.partition.RunRecords;
-import dev.anabranch.server.partition.StateChange.RunChange;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.store.PartitionTable;
@@ -189,33 +187,8 @@ public final class TreeTruncation {
   }
 
   private void stageWrites(WorkflowStore store, WorkflowEntry entry) {
-    boolean removesState = !TransitionIds.isAfter(entry.getState().getTipId(), gcWatermarkId);
-    List<RunChange> runChanges =
-        removesState
-            ? getVisibleRuns(entry).stream().map(run -> new RunChange(run, null)).toList()
-            : List.of();
     writes.forEach(write -> write.accept(store.getSession()));
-    entry.setTree(entry.getTree().removeThrough(gcWatermarkId));
-    WorkflowHead.Builder head = entry.getHead().setGcWatermarkId(gcWatermarkId);
-    if (!TransitionIds.isAfter(head.getPurgeBoundaryId(), gcWatermarkId)) {
-      head.clearPurgeBoundaryId();
-    }
-    if (removesState) {
-      String quarantineReason = head.getQuarantineReason();
-      store.getWriter().replaceState(entry, WorkflowState.getDefaultInstance(), runChanges);
-      store.getWriter().removeStepsOfOtherRuns(entry);
-      if (remainder.isEmpty()) {
-        head.clearOtherBoundaryIds()
-            .clearTreeInvalid()
-            .clearSealed()
-            .clearHasRepeatableInputs()
-            .clearBytesSinceCheckpoint();
-      } else {
-        // Only a quarantined workflow has transitions that its state lacks.
-        head.setRebuilding(true).setQuarantineReason(quarantineReason);
-      }
-    }
-    store.getWriter().writeHead(entry);
+    store.getHeads().truncateTree(entry, gcWatermarkId, getVisibleRuns(entry));
   }
 
   private List<RunState> getVisibleRuns(WorkflowEntry entry) {
