@@ -45,6 +45,7 @@ public final class WorkflowWriter {
   private final List<StateListener> listeners = new ArrayList<>();
   private final HeadWriter heads;
   private BiConsumer<WorkflowKey, TransitionId> purgeRequestHandler = (_, _) -> {};
+  private BiConsumer<WorkflowKey, Transition> transitionListener = (_, _) -> {};
   private boolean notifying;
 
   WorkflowWriter(
@@ -68,6 +69,11 @@ public final class WorkflowWriter {
 
   public void setPurgeRequestHandler(BiConsumer<WorkflowKey, TransitionId> handler) {
     purgeRequestHandler = handler;
+  }
+
+  /** {@code listener} receives each transition of any branch when it is staged. */
+  public void setTransitionListener(BiConsumer<WorkflowKey, Transition> listener) {
+    transitionListener = listener;
   }
 
   /** Notes that rows of the workflow can be freed once no fork before {@code id} can arrive. */
@@ -196,6 +202,7 @@ public final class WorkflowWriter {
     for (WorkflowInput input : Transitions.getInputs(transition)) {
       writeInput(entry, transition, input);
     }
+    transitionListener.accept(entry.getKey(), transition);
   }
 
   private void writeInput(WorkflowEntry entry, Transition transition, WorkflowInput input) {

@@ -2,12 +2,16 @@ package dev.anabranch.server.replication;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
-/** When the recent entries of a log committed, to a resolution of a few milliseconds. */
+/**
+ * When the entries of a log committed that a peer has not acknowledged. The resolution is 10 ms, or
+ * about 1% of the time that they span if that is more.
+ */
 final class CommitTimes {
-  private static final long RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MIN_RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MAX_RANGE_COUNT = 256;
 
   private final Deque<Range> ranges = new ArrayDeque<>();
@@ -20,15 +24,15 @@ final class CommitTimes {
 
   /** Notes that the entries since the previous call, up to {@code sequence}, have committed. */
   void recordCommit(long sequence, long nowNanos) {
-    Range newest = ranges.peekLast();
-    if (newest != null && nowNanos - newest.firstCommitNanos() < RESOLUTION_NANOS) {
-      ranges.addLast(new Range(sequence, ranges.removeLast().firstCommitNanos()));
-      return;
+    addRange(new Range(sequence, nowNanos), MIN_RESOLUTION_NANOS);
+    if (ranges.size() > MAX_RANGE_COUNT) {
+      long spanNanos = nowNanos - ranges.getFirst().firstCommitNanos();
+      // Powers of two give nested intervals, so that repeated merges add no error.
+      long resolutionNanos = Long.highestOneBit(spanNanos / (MAX_RANGE_COUNT / 4));
+      List<Range> fineRanges = List.copyOf(ranges);
+      ranges.clear();
+      fineRanges.forEach(range -> addRange(range, resolutionNanos));
     }
-    if (ranges.size() == MAX_RANGE_COUNT) {
-      knownAfterSequence = ranges.removeFirst().lastSequence();
-    }
-    ranges.addLast(new Range(sequence, nowNanos));
   }
 
   /** Returns the time of the entry that follows the discarded ones, if {@code sequence} is it. */
@@ -41,6 +45,17 @@ final class CommitTimes {
   void discardThrough(long sequence) {
     while (!ranges.isEmpty() && ranges.getFirst().lastSequence() <= sequence) {
       knownAfterSequence = ranges.removeFirst().lastSequence();
+    }
+  }
+
+  private void addRange(Range range, long resolutionNanos) {
+    Range newest = ranges.peekLast();
+    if (newest != null
+        && Math.floorDiv(range.firstCommitNanos(), resolutionNanos)
+            == Math.floorDiv(newest.firstCommitNanos(), resolutionNanos)) {
+      ranges.addLast(new Range(range.lastSequence(), ranges.removeLast().firstCommitNanos()));
+    } else {
+      ranges.addLast(range);
     }
   }
 

@@ -7,9 +7,7 @@ import dev.anabranch.protocol.replication.ShipRequest;
 import dev.anabranch.protocol.replication.ShipResponse;
 import dev.anabranch.protocol.replication.Watermark;
 import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Sends one origin log to one peer site, as pipelined segments. The receiver answers each with its
@@ -34,7 +32,7 @@ final class LogShipper {
   private final OriginLog log;
   private final PeerSite peer;
   private final boolean isOrigin;
-  private final CommitTimes commitTimes;
+  private final LagTracker lagTracker;
   private Watermark acknowledged;
   private long sequenceAtLastExchange;
   private long peerSequenceAtLastExchange;
@@ -47,7 +45,7 @@ final class LogShipper {
     this.peer = peer;
     this.isOrigin = session.isLocalVersion(log.getVersion());
     this.acknowledged = Watermark.newBuilder().setFailoverVersion(log.getVersion()).build();
-    this.commitTimes = new CommitTimes(log.getCommitted().getSequence());
+    this.lagTracker = new LagTracker(session, log, peer.getSite());
     this.pipeline = new Pipeline();
   }
 
@@ -60,25 +58,13 @@ final class LogShipper {
     return acknowledged.getSequence() >= log.getCommitted().getSequence();
   }
 
-  /** Returns the age of the oldest committed entry that the peer lacks, or an upper bound. */
-  long getLagMillis() {
-    if (isCaughtUp()) {
-      return 0;
-    }
-    OptionalLong commitNanos = commitTimes.findCommitNanos(acknowledged.getSequence() + 1);
-    if (commitNanos.isPresent()) {
-      return TimeUnit.NANOSECONDS.toMillis(session.getMonotonicNanos() - commitNanos.getAsLong());
-    }
-    long sinceMillis =
-        Math.max(
-            acknowledged.getCompleteThroughMillis(),
-            log.getDescriptor().getActivation().getActivationTimeMillis());
-    return Math.max(0, session.getWallClockMillis() - sinceMillis);
+  LagTracker getLagTracker() {
+    return lagTracker;
   }
 
   void handleCommit() {
     if (!isCaughtUp()) {
-      commitTimes.recordCommit(log.getCommitted().getSequence(), session.getMonotonicNanos());
+      lagTracker.recordCommit();
     }
     shipEntries();
   }
@@ -93,6 +79,7 @@ final class LogShipper {
       pipeline = new Pipeline();
     }
     acknowledgePosition(position);
+    lagTracker.setPosition(acknowledged);
     boolean isPeerStalled =
         position.getSequence() < sequenceAtLastExchange
             && position.getSequence() <= peerSequenceAtLastExchange;
@@ -106,12 +93,11 @@ final class LogShipper {
     if (position.getSequence() <= acknowledged.getSequence()) {
       return;
     }
-    OptionalLong commitNanos = commitTimes.findCommitNanos(acknowledged.getSequence() + 1);
-    if (isOrigin && commitNanos.isPresent()) {
-      peer.recordLag(session.getMonotonicNanos() - commitNanos.getAsLong());
+    if (isOrigin) {
+      lagTracker.findLagNanos().ifPresent(peer::recordLag);
     }
     acknowledged = position;
-    commitTimes.discardThrough(position.getSequence());
+    lagTracker.setPosition(position);
   }
 
   /** Sends what the peer lacks without waiting for the origin to do so. */

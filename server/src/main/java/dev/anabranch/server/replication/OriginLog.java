@@ -5,6 +5,7 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.LogDescriptor;
 import dev.anabranch.protocol.replication.LogEntry;
 import dev.anabranch.protocol.replication.LogSegment;
+import dev.anabranch.protocol.replication.PeerProgress;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -132,6 +133,14 @@ final class OriginLog {
       storeDescriptor(
           descriptor.toBuilder().clearOverflowedSites().addAllOverflowedSites(sites).build());
     }
+  }
+
+  void setPeerProgress(PeerProgress progress) {
+    LogDescriptor.Builder updated = descriptor.toBuilder().clearPeerProgress();
+    descriptor.getPeerProgressList().stream()
+        .filter(other -> !other.getSite().equals(progress.getSite()))
+        .forEach(updated::addPeerProgress);
+    storeDescriptor(updated.addPeerProgress(progress).build());
   }
 
   /** Deletes the segments that end at or before {@code position}. */

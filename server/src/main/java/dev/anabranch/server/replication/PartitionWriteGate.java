@@ -7,6 +7,7 @@ import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.FailoverKind;
+import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.LogEntry;
@@ -117,16 +118,18 @@ final class PartitionWriteGate implements WriteGate {
   }
 
   @Override
-  public boolean hasOpenLagWindow(String namespaceId) {
+  public List<Long> listAwaitedVersions(String namespaceId) {
     NamespaceRecord namespace = session.context().directory().findById(namespaceId);
-    return namespace != null
-        && namespace.getFailoversList().stream()
-            .filter(failover -> failover.getState() == FailoverState.FAILOVER_STATE_COMPLETED)
-            .filter(failover -> failover.getKind() != FailoverKind.FAILOVER_KIND_GRACEFUL)
-            .anyMatch(
-                failover ->
-                    peers.mayHoldStrandedEntries(
-                        namespaceId, failover.getSourceSite(), failover.getSourceVersion()));
+    List<FailoverRecord> failovers = namespace == null ? List.of() : namespace.getFailoversList();
+    return failovers.stream()
+        .filter(failover -> failover.getState() == FailoverState.FAILOVER_STATE_COMPLETED)
+        .filter(failover -> failover.getKind() != FailoverKind.FAILOVER_KIND_GRACEFUL)
+        .filter(
+            failover ->
+                peers.mayHoldStrandedEntries(
+                    namespaceId, failover.getSourceSite(), failover.getSourceVersion()))
+        .map(FailoverRecord::getSourceVersion)
+        .toList();
   }
 
   @Override

@@ -212,13 +212,17 @@ final class PeerSite {
     metrics.setPendingMillis(session.leader().getGroupId(), 0);
   }
 
-  private long getPendingMillis() {
-    return logs.listNamespaceIds().stream()
-        .filter(namespaceId -> session.isStoredAt(namespaceId, site))
-        .flatMap(namespaceId -> logs.listLogs(namespaceId).stream())
-        .mapToLong(log -> getShipper(log).getLagMillis())
-        .max()
-        .orElse(0);
+  private void publishLag() {
+    List<LagTracker> trackers =
+        logs.listNamespaceIds().stream()
+            .filter(namespaceId -> session.isStoredAt(namespaceId, site))
+            .flatMap(namespaceId -> logs.listLogs(namespaceId).stream())
+            .map(log -> getShipper(log).getLagTracker())
+            .toList();
+    trackers.forEach(LagTracker::storeProgress);
+    metrics.setPendingMillis(
+        session.leader().getGroupId(),
+        trackers.stream().mapToLong(LagTracker::getLagMillis).max().orElse(0));
   }
 
   private void scheduleExchange(Duration delay) {
@@ -228,7 +232,7 @@ final class PeerSite {
   private void runScheduledExchange() {
     nextExchange = null;
     if (reachability != Reachability.UNKNOWN) {
-      metrics.setPendingMillis(session.leader().getGroupId(), getPendingMillis());
+      publishLag();
     }
     beginExchange();
   }

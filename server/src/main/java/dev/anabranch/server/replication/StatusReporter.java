@@ -11,7 +11,8 @@ record StatusReporter(
     PartitionStatus.Builder status =
         PartitionStatus.newBuilder()
             .setPartitionIndex(session.leader().getGroupId().index())
-            .setWritable(gate.isWritable(namespaceId));
+            .setWritable(gate.isWritable(namespaceId))
+            .addAllAwaitedVersions(gate.listAwaitedVersions(namespaceId));
     for (OriginLog log : logs.listLogs(namespaceId)) {
       if (log.getDescriptor().hasActivation()) {
         status
@@ -31,13 +32,13 @@ record StatusReporter(
             .setReachable(peer.getReachability() == PeerSite.Reachability.REACHABLE)
             .setSeeding(peer.isTransferringSnapshot(namespaceId));
     for (OriginLog log : logs.listLogs(namespaceId)) {
-      LogShipper shipper = peer.getShipper(log);
-      if (!shipper.isCaughtUp()) {
+      LagTracker tracker = peer.getShipper(log).getLagTracker();
+      if (tracker.isBehind()) {
         Watermark end = log.getCommitted();
-        Watermark acknowledged = shipper.getAcknowledged();
+        Watermark acknowledged = tracker.getPosition();
         lag.setEntryCount(lag.getEntryCount() + end.getSequence() - acknowledged.getSequence())
             .setEventCount(lag.getEventCount() + end.getEventCount() - acknowledged.getEventCount())
-            .setAgeMillis(Math.max(lag.getAgeMillis(), shipper.getLagMillis()));
+            .setAgeMillis(Math.max(lag.getAgeMillis(), tracker.getLagMillis()));
       }
     }
     return lag.build();

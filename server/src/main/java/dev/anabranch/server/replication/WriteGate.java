@@ -1,6 +1,7 @@
 package dev.anabranch.server.replication;
 
 import dev.anabranch.protocol.identifiers.TransitionId;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -48,7 +49,12 @@ public interface WriteGate {
    * window closes when the source site has seen a later version and its whole log is here, or when
    * that site is retired.
    */
-  boolean hasOpenLagWindow(String namespaceId);
+  default boolean hasOpenLagWindow(String namespaceId) {
+    return !listAwaitedVersions(namespaceId).isEmpty();
+  }
+
+  /** Returns the source version of each failover whose window is open in that sense. */
+  List<Long> listAwaitedVersions(String namespaceId);
 
   /**
    * Calls {@code listener} with the namespace ID, in a loop task of its own, each time a namespace

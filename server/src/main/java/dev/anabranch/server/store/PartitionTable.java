@@ -28,6 +28,8 @@ public enum PartitionTable {
   SALVAGEABLE_STEP(0x13),
   /** (namespace ID, workflow ID, input ID): a signal that some branch recorded as late. */
   LATE_SIGNAL(0x14),
+  /** (namespace ID, workflow ID, cause, day): a reason why a step can have run twice. */
+  REPETITION_RISK(0x17),
   /** (namespace ID, close time, workflow ID, run ID): a closed run that is not deleted. */
   RETENTION(0x18),
   /** (namespace ID, transition ID, workflow ID): a deletion whose history is still stored. */
