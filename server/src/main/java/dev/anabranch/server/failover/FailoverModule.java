@@ -33,6 +33,7 @@ public final class FailoverModule {
     authority = new LeaseAuthority(runtime, cache, localSite);
     GlobalMetadataLeader.hostService(context, initialNamespaces);
     SiteMetadataLeader.hostService(context);
+    FormatUpgrader.registerHandler(transport);
 
     LeaseVoter voter = new LeaseVoter(runtime, topology, cache, directoryClient);
     transport.register(

@@ -6,6 +6,7 @@ import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.CreateNamespaceCommand;
 import dev.anabranch.protocol.namespace.DirectoryCommand;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
@@ -44,6 +45,7 @@ final class GlobalMetadataLeader implements GroupLeader {
     failoverRequests =
         new FailoverRequests(
             context.runtime().getControlLoop(), writer, monitor, failoverEditor, probe);
+    loop.execute(new FormatUpgrader(context, loop, writer)::pollNodes);
     if (context.isMultiSite()) {
       loop.execute(new FailoverCoordinator(loop, writer, monitor, failoverEditor, probe)::runTick);
     }
@@ -78,6 +80,7 @@ final class GlobalMetadataLeader implements GroupLeader {
           if (change.getBase().getRevision() == 0) {
             // Nodes become ready at the first revision, also if no namespace is configured.
             change.putSite(change.getBase().getSite(context.getLocalSite()));
+            change.raiseFormatVersion(FormatVersions.CURRENT);
           }
           initialNamespaces.forEach(namespace -> createInitialNamespace(change, namespace));
         });

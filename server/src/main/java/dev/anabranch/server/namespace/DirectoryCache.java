@@ -48,6 +48,11 @@ public final class DirectoryCache implements NamespaceDirectory {
   }
 
   @Override
+  public int getFormatVersion() {
+    return snapshot.getFormatVersion();
+  }
+
+  @Override
   public @Nullable NamespaceRecord findByName(String name) {
     return snapshot.findByName(name);
   }

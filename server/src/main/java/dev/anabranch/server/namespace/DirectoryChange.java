@@ -13,9 +13,11 @@ public final class DirectoryChange {
   private final DirectorySnapshot base;
   private final Map<String, NamespaceRecord> changedNamespaces = new TreeMap<>();
   private final Map<String, SiteRecord> changedSites = new TreeMap<>();
+  private int formatVersion;
 
   public DirectoryChange(DirectorySnapshot base) {
     this.base = base;
+    this.formatVersion = base.getFormatVersion();
   }
 
   /** Returns the directory without this change. */
@@ -53,8 +55,14 @@ public final class DirectoryChange {
     changedSites.put(site.getName(), site);
   }
 
+  public void raiseFormatVersion(int version) {
+    formatVersion = Math.max(formatVersion, version);
+  }
+
   public boolean isEmpty() {
-    return changedNamespaces.isEmpty() && changedSites.isEmpty();
+    return changedNamespaces.isEmpty()
+        && changedSites.isEmpty()
+        && formatVersion == base.getFormatVersion();
   }
 
   public DirectoryDelta buildDelta() {
@@ -63,6 +71,7 @@ public final class DirectoryChange {
     return DirectoryDelta.newBuilder()
         .setBaseRevision(base.getRevision())
         .setRevision(getRevision())
+        .setFormatVersion(formatVersion)
         .addAllNamespaces(changedNamespaces.values())
         .addAllSites(sites.values())
         .build();

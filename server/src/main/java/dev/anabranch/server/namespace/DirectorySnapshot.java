@@ -4,6 +4,7 @@ import static com.google.common.collect.ImmutableMap.toImmutableMap;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SiteRecord;
@@ -16,16 +17,22 @@ import org.jspecify.annotations.Nullable;
 /** All namespace and site records at one revision of the global metadata group. Immutable. */
 public final class DirectorySnapshot {
   /** The directory before the first commit. */
-  public static final DirectorySnapshot EMPTY = new DirectorySnapshot(0, Map.of(), List.of());
+  public static final DirectorySnapshot EMPTY =
+      new DirectorySnapshot(0, FormatVersions.VERSION_1, Map.of(), List.of());
 
   private final long revision;
+  private final int formatVersion;
   private final ImmutableMap<String, NamespaceRecord> namespacesById;
   private final ImmutableMap<String, NamespaceRecord> namespacesByName;
   private final ImmutableList<SiteRecord> sites;
 
   private DirectorySnapshot(
-      long revision, Map<String, NamespaceRecord> namespacesById, List<SiteRecord> sites) {
+      long revision,
+      int formatVersion,
+      Map<String, NamespaceRecord> namespacesById,
+      List<SiteRecord> sites) {
     this.revision = revision;
+    this.formatVersion = formatVersion;
     this.namespacesById = ImmutableMap.copyOf(namespacesById);
     this.namespacesByName =
         namespacesById.values().stream()
@@ -36,6 +43,11 @@ public final class DirectorySnapshot {
 
   public long getRevision() {
     return revision;
+  }
+
+  /** See {@link NamespaceDirectory#getFormatVersion}. */
+  public int getFormatVersion() {
+    return formatVersion;
   }
 
   public @Nullable NamespaceRecord findById(String namespaceId) {
@@ -77,7 +89,7 @@ public final class DirectorySnapshot {
             .setBaseRevision(Math.min(baseRevision, revision))
             .setRevision(revision);
     if (baseRevision < revision) {
-      delta.addAllSites(sites);
+      delta.addAllSites(sites).setFormatVersion(formatVersion);
       namespacesById.values().stream()
           .filter(namespace -> namespace.getRevision() > baseRevision)
           .forEach(delta::addNamespaces);
@@ -92,6 +104,10 @@ public final class DirectorySnapshot {
     }
     Map<String, NamespaceRecord> merged = new TreeMap<>(namespacesById);
     delta.getNamespacesList().forEach(namespace -> merged.put(namespace.getId(), namespace));
-    return new DirectorySnapshot(delta.getRevision(), merged, delta.getSitesList());
+    return new DirectorySnapshot(
+        delta.getRevision(),
+        Math.max(formatVersion, delta.getFormatVersion()),
+        merged,
+        delta.getSitesList());
   }
 }

@@ -18,6 +18,14 @@ public interface NamespaceDirectory {
   /** Returns whether the first copy has arrived. Until then no namespace is found. */
   boolean isLoaded();
 
+  /**
+   * Returns the deployment's format version: every node of every site that is not retired supports
+   * it. It never decreases, and is 1 until the directory has loaded. Write a record kind that
+   * crosses sites only if this is at least the version that introduced it. Read every kind
+   * regardless, because the writer's directory can be newer than this copy.
+   */
+  int getFormatVersion();
+
   /** Returns the namespace named {@code name}, unless it is unknown or deleted. */
   @Nullable NamespaceRecord findByName(String name);
 
