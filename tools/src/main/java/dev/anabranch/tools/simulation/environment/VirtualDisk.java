@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.environment;
 
+import dev.anabranch.cluster.storage.BufferedStore;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueStore;
@@ -33,6 +34,7 @@ public final class VirtualDisk {
   private boolean isFull;
   private boolean isSyncFailing;
   private Runnable replacementListener = () -> {};
+  private Runnable bufferDrain = () -> {};
   private boolean isStoreCorrupt;
   private boolean isCorruptionReported;
 
@@ -94,6 +96,7 @@ public final class VirtualDisk {
 
   /** Returns the current rows, for inspection by a test. Later writes do not change them. */
   public KeyValueReader getRows() {
+    bufferDrain.run();
     return rowVersions.getLast();
   }
 
@@ -131,7 +134,14 @@ public final class VirtualDisk {
   }
 
   KeyValueStore openStore(VirtualProcess process) {
-    return new VirtualStore(this, process);
+    BufferedStore store = new BufferedStore(new VirtualStore(this, process));
+    bufferDrain =
+        () -> {
+          if (process.isAlive() && !isStoreCorrupt) {
+            store.openSnapshot().close();
+          }
+        };
+    return new ObservedStore(store, process, puts -> putListener.accept(puts));
   }
 
   FileTable getFileTable(VirtualProcess process) {
@@ -148,13 +158,12 @@ public final class VirtualDisk {
     return rowVersions.getLast();
   }
 
-  void writeRows(VirtualProcess process, RowTree rows, List<Map.Entry<byte[], byte[]>> puts) {
+  void writeRows(VirtualProcess process, RowTree rows) {
     process.requireAlive();
     if (rowVersions.size() > MAX_UNFLUSHED_BATCH_COUNT) {
       rowVersions.subList(0, MAX_UNFLUSHED_BATCH_COUNT / 2).clear();
     }
     rowVersions.add(rows);
-    putListener.accept(puts);
   }
 
   void flushRows(VirtualProcess process) {

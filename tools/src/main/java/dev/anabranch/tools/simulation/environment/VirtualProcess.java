@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One boot of a {@link VirtualMachine}. After it ends, none of its tasks run or have effects. */
 public final class VirtualProcess implements NodeRuntime {
@@ -34,6 +35,7 @@ public final class VirtualProcess implements NodeRuntime {
   private final List<Runnable> terminationListeners = new ArrayList<>();
   private final TaskQueue controlLoop;
   private final TaskQueue networkThread;
+  private @Nullable KeyValueStore store;
   private boolean isAlive = true;
   private boolean isPaused;
   private long blockedUntilNanos;
@@ -60,8 +62,17 @@ public final class VirtualProcess implements NodeRuntime {
     return machine.getDisk().openDisk(this);
   }
 
+  /** Returns the counterpart of RocksDB. */
+  KeyValueStore getBaseStore() {
+    return new VirtualStore(machine.getDisk(), this);
+  }
+
+  /** Returns the store with the layers that a real node has. */
   public KeyValueStore getStore() {
-    return machine.getDisk().openStore(this);
+    if (store == null) {
+      store = machine.getDisk().openStore(this);
+    }
+    return store;
   }
 
   public PeerNetwork getPeerNetwork() {

@@ -6,10 +6,7 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.storage.KeyValueWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +39,7 @@ final class VirtualStore implements KeyValueStore {
   public void write(Consumer<KeyValueWriter> batch) {
     Batch writer = new Batch(disk.readRows(process));
     batch.accept(writer);
-    disk.writeRows(process, writer.rows, writer.puts);
+    disk.writeRows(process, writer.rows);
   }
 
   @Override
@@ -63,7 +60,7 @@ final class VirtualStore implements KeyValueStore {
   }
 
   private static final class Batch implements KeyValueWriter {
-    private final List<Map.Entry<byte[], byte[]>> puts = new ArrayList<>();
+
     private RowTree rows;
 
     Batch(RowTree rows) {
@@ -73,7 +70,6 @@ final class VirtualStore implements KeyValueStore {
     @Override
     public void put(byte[] key, byte[] value) {
       rows = rows.put(key, value);
-      puts.add(Map.entry(key, value));
     }
 
     @Override

@@ -69,7 +69,7 @@ final class VirtualEnvironmentTest {
     Set<Integer> recoveredValues = new TreeSet<>();
     byte[] key = {1};
     for (int attempt = 0; attempt < 100; attempt++) {
-      KeyValueStore store = machine.startProcess().getStore();
+      KeyValueStore store = machine.startProcess().getBaseStore();
       store.write(writer -> writer.put(key, new byte[] {1}));
       store.write(writer -> writer.put(key, new byte[] {2}));
       store.flush();
