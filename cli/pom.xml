@@ -11,6 +11,11 @@
   <artifactId>anabranch-cli</artifactId>
   <description>The anabranch command and the distribution</description>
 
+  <properties>
+    <!-- The jars in lib/tools, which are not on the class path of a server. -->
+    <tool.artifacts>anabranch-tools,anabranch-examples,temporal-sdk,nexus-sdk,bcpkix-jdk18on,bcprov-jdk18on,bcutil-jdk18on</tool.artifacts>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.anabranch</groupId>
@@ -57,13 +62,27 @@
         <version>3.8.1</version>
         <executions>
           <execution>
+            <id>server-libraries</id>
             <phase>prepare-package</phase>
             <goals>
               <goal>copy-dependencies</goal>
             </goals>
             <configuration>
               <includeScope>runtime</includeScope>
+              <excludeArtifactIds>${tool.artifacts}</excludeArtifactIds>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+          <execution>
+            <id>tool-libraries</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <includeArtifactIds>${tool.artifacts}</includeArtifactIds>
+              <outputDirectory>${project.build.directory}/lib/tools</outputDirectory>
             </configuration>
           </execution>
         </executions>

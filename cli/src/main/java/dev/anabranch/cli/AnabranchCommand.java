@@ -14,7 +14,9 @@ import dev.anabranch.cli.tool.ClusterCommand;
 import dev.anabranch.cli.tool.DemoCommand;
 import dev.anabranch.cli.tool.TimeOperationsCommand;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import picocli.AutoComplete.GenerateCompletion;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -31,24 +33,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     sortOptions = false,
     usageHelpAutoWidth = true,
-    synopsisSubcommandLabel = "COMMAND",
-    subcommands = {
-      DemoCommand.class,
-      DevCommand.class,
-      ServerCommand.class,
-      NodeCommand.class,
-      SecurityCommand.class,
-      BackupCommand.class,
-      NamespaceCommand.class,
-      RollbackCommand.class,
-      WorkflowCommand.class,
-      ClusterCommand.class,
-      BenchCommand.class,
-      TimeOperationsCommand.class,
-      CheckCommand.class,
-      SimulateCommand.class,
-      HelpCommand.class,
-    })
+    synopsisSubcommandLabel = "COMMAND")
 public final class AnabranchCommand {
   private static final String[] EXAMPLES = {
     "",
@@ -62,12 +47,39 @@ public final class AnabranchCommand {
   private AnabranchCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    // The class path of these two commands lacks the classes that the others refer to.
+    boolean runsNode = arguments.length > 0 && Set.of("server", "dev").contains(arguments[0]);
+    CommandLine commandLine =
+        runsNode
+            ? createCommandLine(List.of(DevCommand.class, ServerCommand.class))
+            : createCommandLine();
+    System.exit(commandLine.execute(arguments));
   }
 
   /** Returns the parser with all subcommands, converters and error handlers. */
   public static CommandLine createCommandLine() {
+    return createCommandLine(
+        List.of(
+            DemoCommand.class,
+            DevCommand.class,
+            ServerCommand.class,
+            NodeCommand.class,
+            SecurityCommand.class,
+            BackupCommand.class,
+            NamespaceCommand.class,
+            RollbackCommand.class,
+            WorkflowCommand.class,
+            ClusterCommand.class,
+            BenchCommand.class,
+            TimeOperationsCommand.class,
+            CheckCommand.class,
+            SimulateCommand.class,
+            HelpCommand.class));
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> subcommands) {
     CommandLine commandLine = new CommandLine(new AnabranchCommand());
+    subcommands.forEach(commandLine::addSubcommand);
     CommandLine completion = new CommandLine(new GenerateCompletion());
     completion
         .getCommandSpec()
