@@ -41,7 +41,7 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "Histories at {{ $labels.site }} have switched branches"
-          description: "Run `anabranch rollback list` to see the steps that can have run twice."
+          description: "Run `anabranch rollback steps` to see the steps that can have run twice."
       - alert: AnabranchInputsPending
         expr: sum by (site) (anabranch_reconciliation_inputs_pending) > 0
         for: 10m
@@ -54,7 +54,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Re-injected signals at {{ $labels.site }} found no open run"
-          description: "List them, and deliver those that matter; see `anabranch workflow --help`."
+          description: "Run `anabranch rollback late-signals`, and deliver those that matter."
+      - alert: AnabranchInputsDropped
+        expr: sum by (site) (increase(anabranch_reconciliation_inputs_dropped_total[30m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Acknowledged updates, cancellations or terminations have no effect at {{ $labels.site }}"
+          description: "Run `anabranch rollback dropped-inputs`, and tell their senders."
       - alert: AnabranchRebuildBacklog
         expr: sum by (site) (anabranch_reconciliation_backlog) > 0
         for: 10m

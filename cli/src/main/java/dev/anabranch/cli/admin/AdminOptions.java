@@ -28,6 +28,10 @@ final class AdminOptions {
     printResult(openStub(stub -> call.apply(stub.withDeadlineAfter(CALL_TIMEOUT))), textPrinter);
   }
 
+  boolean isJson() {
+    return output.isJson();
+  }
+
   <T> void printResult(T result, BiConsumer<T, PrintWriter> textPrinter) {
     output.print(result, writer -> textPrinter.accept(result, writer));
   }

@@ -135,11 +135,12 @@ final class NamespacePrinter {
     printField(
         output,
         "Reconciliation",
-        "%d rebuilds, %d pending inputs, %d late signals, %d quarantined workflows"
+        "%d rebuilds, %d pending inputs, %d late signals, %d dropped inputs, %d quarantined workflows"
             .formatted(
                 status.getRebuildingCount(),
                 status.getPendingInputCount(),
                 status.getLateSignalCount(),
+status.getDroppedInputCount(),
                 status.getQuarantinedCount()));
     for (QuarantinedWorkflow workflow : status.getQuarantinedWorkflowsList()) {
       printField(output, "  Quarantined", workflow.getWorkflowId() + ": " + workflow.getReason());
@@ -179,7 +180,7 @@ final class NamespacePrinter {
                 .formatted(
                     window.hasStartTime()
                         ? formatTime(window.getStartTime())
-                        : "the start of version " + window.getSourceVersion(),
+                        : "the start of version " + window.getFirstVersion(),
                     formatTime(window.getEndTime()));
     return "%s; %d stranded events have arrived%s"
         .formatted(

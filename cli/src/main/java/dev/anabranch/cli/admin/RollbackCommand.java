@@ -20,14 +20,27 @@ import picocli.CommandLine.Parameters;
 /** The {@code rollback} commands. */
 @Command(
     name = "rollback",
-    description = "Show what failovers rolled back, and deliver late signals.",
+    description = "Show what failovers rolled back or repeated, and deliver late signals.",
     subcommands = {
       RollbackCommand.ListCommand.class,
+      RepeatedStepsCommand.class,
       RollbackCommand.LateSignalsCommand.class,
+      RollbackCommand.DroppedInputsCommand.class,
       RollbackCommand.DeliverSignalCommand.class,
     })
 public final class RollbackCommand {
   private RollbackCommand() {}
+
+  private static ListLateSignalsResponse.Builder readUndeliveredInputs(AdminServiceBlockingStub stub, String namespace) {
+    ListLateSignalsRequest.Builder request = ListLateSignalsRequest.newBuilder().setNamespace(namespace);
+    ListLateSignalsResponse.Builder allPages = ListLateSignalsResponse.newBuilder();
+    do {
+      ListLateSignalsResponse page = stub.withDeadlineAfter(CALL_TIMEOUT).listLateSignals(request.build());
+      allPages.mergeFrom(page);
+      request.setPageToken(page.getNextPageToken());
+    } while (!request.getPageToken().isEmpty());
+    return allPages.clearNextPageToken();
+  }
 
   @Command(
       name = "list",
@@ -71,6 +84,7 @@ public final class RollbackCommand {
               .setWorkflowId(workflowId)
               .setCursor(ByteString.copyFrom(Base64.getDecoder().decode(cursor)));
       ListRollbacksResponse.Builder allPages = ListRollbacksResponse.newBuilder();
+      int printedGapCount = 0;
       while (true) {
         ListRollbacksResponse page =
             stub.withDeadlineAfter(CALL_TIMEOUT).listRollbacks(request.build());
@@ -78,10 +92,11 @@ public final class RollbackCommand {
         if (!follow) {
           allPages.addAllRollbacks(page.getRollbacksList()).setCursor(page.getCursor());
           if (!page.getHasMore()) {
-            return allPages.build();
+            return allPages.addAllGaps(page.getGapsList()).build();
           }
-        } else if (page.getRollbacksCount() > 0) {
-          admin.printResult(page, RollbackPrinter::printRollbacks);
+        } else if (page.getRollbacksCount() > 0 || page.getGapsCount() != printedGapCount) {
+          printedGapCount = page.getGapsCount();
+          admin.printResult(page, RollbackPrinter::printUpdate);
         } else if (!page.getHasMore()) {
           Uninterruptibles.sleepUninterruptibly(FOLLOW_INTERVAL);
         }
@@ -98,20 +113,22 @@ public final class RollbackCommand {
 
     @Override
     public void run() {
-      admin.printResult(admin.openStub(this::readPages), RollbackPrinter::printLateSignals);
+      ListLateSignalsResponse.Builder inputs = admin.openStub(stub -> readUndeliveredInputs(stub, namespace.getName()));
+      admin.printResult(inputs.clearDroppedInputs().build(), RollbackPrinter::printLateSignals);
     }
+  }
 
-    private ListLateSignalsResponse readPages(AdminServiceBlockingStub stub) {
-      ListLateSignalsRequest.Builder request =
-          ListLateSignalsRequest.newBuilder().setNamespace(namespace.getName());
-      ListLateSignalsResponse.Builder allPages = ListLateSignalsResponse.newBuilder();
-      do {
-        ListLateSignalsResponse page =
-            stub.withDeadlineAfter(CALL_TIMEOUT).listLateSignals(request.build());
-        allPages.addAllSignals(page.getSignalsList());
-        request.setPageToken(page.getNextPageToken());
-      } while (!request.getPageToken().isEmpty());
-      return allPages.build();
+  @Command(
+      name = "dropped-inputs",
+      description = "List the acknowledged updates, cancellations and terminations that rolled back for good.")
+  static final class DroppedInputsCommand implements Runnable {
+    @Mixin private NamespaceOption namespace;
+    @Mixin private AdminOptions admin;
+
+    @Override
+    public void run() {
+      ListLateSignalsResponse.Builder inputs = admin.openStub(stub -> readUndeliveredInputs(stub, namespace.getName()));
+      admin.printResult(inputs.clearSignals().build(), RollbackPrinter::printDroppedInputs);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.anabranch.cli.admin;
 
+import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.protocol.reconciliation.DroppedInput;
 import static dev.anabranch.cli.admin.TextFormats.formatEnum;
 import static dev.anabranch.cli.admin.TextFormats.formatTime;
 import static dev.anabranch.cli.admin.TextFormats.formatTransitionId;
@@ -20,16 +22,41 @@ final class RollbackPrinter {
 
   static void printRollbacks(ListRollbacksResponse response, PrintWriter output) {
     if (response.getRollbacksCount() == 0) {
-      output.println("No rollbacks.");
+      GapPrinter.printAbsence("rollbacks", response.getGapsCount() == 0, output);
     }
     response.getRollbacksList().forEach(rollback -> printRollback(rollback, output));
+    GapPrinter.printGaps(response.getGapsList(), output);
+    output.println("A step can also run twice without a rollback: see `anabranch rollback steps`.");
+  }
+
+  /** Prints a page that has new records, or whose gaps have changed. */
+  static void printUpdate(ListRollbacksResponse page, PrintWriter output) {
+    page.getRollbacksList().forEach(rollback -> printRollback(rollback, output));
+    GapPrinter.printGaps(page.getGapsList(), output);
+    if (page.getRollbacksCount() == 0 && page.getGapsCount() == 0) {
+      output.println("The missing writes have arrived.");
+    }
+  }
+
+  static void printDroppedInputs(ListLateSignalsResponse response, PrintWriter output) {
+    TextTable table = new TextTable("WORKFLOW ID", "INPUT ID", "EVENT", "ACCEPTED IN");
+    for (DroppedInput dropped : response.getDroppedInputsList()) {
+      WorkflowInput input = dropped.getInput();
+      table.addRow(
+          dropped.getWorkflowId(),
+          input.getReceipt().getInputId(),
+          formatEnum(input.getEvent().getEventType()),
+          formatTransitionId(input.getReceipt().getOriginId()));
+    }
+    if (response.getDroppedInputsCount() == 0) {
+      GapPrinter.printAbsence("dropped inputs", response.getGapsCount() == 0, output);
+    } else {
+      table.print(output);
+    }
+    GapPrinter.printGaps(response.getGapsList(), output);
   }
 
   static void printLateSignals(ListLateSignalsResponse response, PrintWriter output) {
-    if (response.getSignalsCount() == 0) {
-      output.println("No late signals.");
-      return;
-    }
     TextTable table = new TextTable("WORKFLOW ID", "INPUT ID", "SIGNAL", "TIME");
     for (LateSignal signal : response.getSignalsList()) {
       HistoryEvent event = signal.getInput().getEvent();
@@ -39,7 +66,12 @@ final class RollbackPrinter {
           event.getWorkflowExecutionSignaledEventAttributes().getSignalName(),
           formatTime(event.getEventTime()));
     }
-    table.print(output);
+    if (response.getSignalsCount() == 0) {
+      GapPrinter.printAbsence("late signals", response.getGapsCount() == 0, output);
+    } else {
+      table.print(output);
+    }
+    GapPrinter.printGaps(response.getGapsList(), output);
   }
 
   private static void printRollback(RollbackRecord rollback, PrintWriter output) {
@@ -55,6 +87,11 @@ final class RollbackPrinter {
     for (RolledBackStep step : rollback.getStepsList()) {
       output.printf(
           "  step   %s (activity ID %s): %s%n",
+          step.getActivityType(), step.getActivityId(), formatEnum(step.getOutcome()));
+    }
+    for (RolledBackStep step : rollback.getUnfinishedStepsList()) {
+      output.printf(
+          "  step   %s (activity ID %s, only started): %s%n",
           step.getActivityType(), step.getActivityId(), formatEnum(step.getOutcome()));
     }
     for (RolledBackInput input : rollback.getInputsList()) {

@@ -80,13 +80,21 @@ class AdminCommandsIT {
       cluster.holdReplication("east");
       getWorkflow(east, "open").signal("departed");
       getWorkflow(east, "closed").signal("delayed");
+      getWorkflow(east, "closed").cancel();
 
       runAt("west", "namespace", "failover", "freight", "--to", "west", "--force").requireOutput();
       getWorkflow(west, "open").signal("cleared");
       getWorkflow(west, "closed").terminate("test");
+      assertThat(runAt("west", "rollback", "list", "-n", "freight").requireOutput())
+          .contains("INCOMPLETE: this site still awaits what east wrote")
+          .doesNotContain("No rollbacks.");
+      CommandResult csv = runAt("west", "rollback", "steps", "-n", "freight", "--csv");
+      assertThat(csv.requireOutput()).startsWith("workflow_id,").hasLineCount(1);
+      assertThat(csv.errorOutput()).startsWith("INCOMPLETE");
       cluster.heal();
     }
 
+    awaitOutput("cancel-requested", "west", "rollback", "dropped-inputs", "-n", "freight");
     awaitOutput("delayed", "west", "rollback", "late-signals", "-n", "freight");
     awaitOutput(
         ": reinjected", "west", "rollback", "list", "-n", "freight", "--workflow-id", "open");
@@ -106,8 +114,8 @@ class AdminCommandsIT {
     assertThat(runAt("west", "namespace", "describe", "freight", "--partitions").requireOutput())
         .contains(
             "Failover from east to west: forced, completed",
-            "2 stranded events have arrived",
-            "1 late signals");
+            "3 stranded events have arrived",
+            "1 late signals, 1 dropped inputs");
     assertThat(
             runAt("west", "workflow", "retry-steps", "-n", "freight", "--started-at", "east")
                 .requireOutput())

@@ -1,5 +1,6 @@
 package dev.anabranch.engine.state;
 
+import io.temporal.api.history.v1.ActivityTaskScheduledEventAttributes;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.temporal.api.common.v1.Payload;
@@ -16,6 +17,12 @@ public final class Fingerprints {
 
   public static Hasher putString(Hasher hasher, String value) {
     return hasher.putInt(value.length()).putUnencodedChars(value);
+  }
+
+  /** Returns a hash of an activity's type and input, which does not depend on earlier steps. */
+  public static long getInputKey(ActivityTaskScheduledEventAttributes activity) {
+    Hasher hasher = putString(createHasher(), activity.getActivityType().getName());
+    return putPayloads(hasher, activity.getInput()).hash().asLong();
   }
 
   /** Adds the data of each payload. Metadata is left out, as SDKs send it in varying order. */

@@ -1,28 +1,38 @@
 package dev.anabranch.engine.state;
 
+import java.util.stream.Stream;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.InputReceipt;
 
 /** The permanent IDs of inputs (R7). A prefix keeps the kinds of input apart. */
 public final class InputIds {
+  private static final String CANCEL_PREFIX = "cancel/";
+  private static final String TERMINATION_PREFIX = "terminate/";
+  private static final String UPDATE_PREFIX = "update/";
+
   private InputIds() {}
+
+  /** Returns whether {@code inputId} names a client's update, cancellation or termination. */
+  public static boolean isChainRequest(String inputId) {
+    return Stream.of(UPDATE_PREFIX, CANCEL_PREFIX, TERMINATION_PREFIX).anyMatch(inputId::startsWith);
+  }
 
   public static String forSignal(String requestId) {
     return "signal/" + requestId;
   }
 
   public static String forCancel(String requestId) {
-    return "cancel/" + requestId;
+    return CANCEL_PREFIX + requestId;
   }
 
   /** A run is terminated at most once, and the request has no ID of its own. */
   public static String forTermination(String runId) {
-    return "terminate/" + runId;
+    return TERMINATION_PREFIX + runId;
   }
 
   /** Update IDs are unique within a chain of runs, which {@code originRunId} identifies. */
   public static String forUpdate(String originRunId, String updateId) {
-    return "update/" + originRunId + "/" + updateId;
+    return UPDATE_PREFIX + originRunId + "/" + updateId;
   }
 
   /** The ID of a message between workflows, at its target. */

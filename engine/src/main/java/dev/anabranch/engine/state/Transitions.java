@@ -113,7 +113,8 @@ public final class Transitions {
     return record.hasEvent() || record.hasInheritedEvent();
   }
 
-  private static HistoryEvent getEvent(TransitionRecord record) {
+  /** Returns the event of a record whose kind has one. */
+  public static HistoryEvent getEvent(TransitionRecord record) {
     return switch (record.getKindCase()) {
       case EVENT -> record.getEvent();
       case BUFFERED_EVENT -> record.getBufferedEvent();

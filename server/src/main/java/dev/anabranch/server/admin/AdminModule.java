@@ -39,13 +39,14 @@ public final class AdminModule {
     ReconciliationControl reconciliation = new ReconciliationControl(router, topology);
     reporter =
         new NamespaceReporter(
+runtime.getClock(),
             topology,
             failover.getAuthority(),
             failoverClient,
             new ReplicationControl(router),
             reconciliation);
     reconciliationCalls =
-        new ReconciliationCalls(topology, failover.getDirectory(), reconciliation);
+        new ReconciliationCalls(topology, failover.getDirectory(), reconciliation, reporter);
   }
 
   public void registerCalls(ApiDispatcher api) {

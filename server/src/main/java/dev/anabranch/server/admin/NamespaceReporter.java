@@ -1,5 +1,7 @@
 package dev.anabranch.server.admin;
 
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.protocol.reconciliation.ReportGap;
 import com.google.common.collect.Iterables;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.Futures;
@@ -26,6 +28,7 @@ final class NamespaceReporter {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_QUARANTINED_WORKFLOW_COUNT = 100;
 
+  private final NodeClock clock;
   private final Topology topology;
   private final NamespaceAuthority authority;
   private final FailoverClient failoverClient;
@@ -33,11 +36,13 @@ final class NamespaceReporter {
   private final ReconciliationControl reconciliation;
 
   NamespaceReporter(
+      NodeClock clock,
       Topology topology,
       NamespaceAuthority authority,
       FailoverClient failoverClient,
       ReplicationControl replication,
       ReconciliationControl reconciliation) {
+    this.clock = clock;
     this.topology = topology;
     this.authority = authority;
     this.failoverClient = failoverClient;
@@ -59,12 +64,7 @@ final class NamespaceReporter {
         namespace.getReplicated()
             ? ignoreFailure(failoverClient.getLeaseStatus(CALL_TIMEOUT))
             : CompletableFuture.completedFuture(Optional.empty());
-    List<CompletableFuture<Optional<PartitionStatus>>> statuses =
-        IntStream.range(0, partitionCount)
-            .mapToObj(index -> replication.getStatus(site, index, namespace.getId(), CALL_TIMEOUT))
-            .map(NamespaceReporter::ignoreFailure)
-            .toList();
-    return Futures.collectAll(statuses)
+    return readPartitions(namespace)
         .thenCombine(
             lease,
             (partitions, leaseStatus) -> {
@@ -78,6 +78,25 @@ final class NamespaceReporter {
               status.ifPresent(description::setReconciliation);
               return description.build();
             });
+  }
+
+  /** Returns why a report that is read afterwards can be incomplete. */
+  CompletableFuture<List<ReportGap>> listReportGaps(NamespaceRecord namespace) {
+    return readPartitions(namespace)
+        .thenApply(statuses -> summarizeStatuses(namespace, statuses).listGaps(getRole(namespace), clock.getWallClockMillis()));
+  }
+
+  private CompletableFuture<List<Optional<PartitionStatus>>> readPartitions(NamespaceRecord namespace) {
+    String site = topology.getLocalNode().site();
+    return Futures.collectAll(
+        IntStream.range(0, topology.getPartitionCount())
+            .mapToObj(index -> replication.getStatus(site, index, namespace.getId(), CALL_TIMEOUT))
+            .map(NamespaceReporter::ignoreFailure)
+            .toList());
+  }
+
+  private static ReplicationSummary summarizeStatuses(NamespaceRecord namespace, List<Optional<PartitionStatus>> statuses) {
+    return new ReplicationSummary(namespace, statuses.stream().flatMap(Optional::stream).toList(), statuses.size());
   }
 
   private CompletableFuture<ReconciliationStatus> getReconciliationStatus(
@@ -102,6 +121,7 @@ final class NamespaceReporter {
         .setRebuildingCount(total.getRebuildingCount() + part.getRebuildingCount())
         .setPendingInputCount(total.getPendingInputCount() + part.getPendingInputCount())
         .setLateSignalCount(total.getLateSignalCount() + part.getLateSignalCount())
+        .setDroppedInputCount(total.getDroppedInputCount() + part.getDroppedInputCount())
         .setQuarantinedCount(total.getQuarantinedCount() + part.getQuarantinedCount())
         .addAllQuarantinedWorkflows(
             Iterables.limit(
@@ -115,9 +135,8 @@ final class NamespaceReporter {
     IntStream.range(0, statuses.size())
         .filter(index -> statuses.get(index).isEmpty())
         .forEach(response::addUnavailablePartitions);
-    List<PartitionStatus> partitions = statuses.stream().flatMap(Optional::stream).toList();
-    ReplicationSummary summary =
-        new ReplicationSummary(response.getNamespace(), partitions, statuses.size());
+    ReplicationSummary summary = summarizeStatuses(response.getNamespace(), statuses);
+    List<PartitionStatus> partitions = summary.partitions();
     response
         .addAllPartitions(partitions)
         .setWritablePartitionCount(

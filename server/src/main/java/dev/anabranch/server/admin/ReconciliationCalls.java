@@ -1,6 +1,11 @@
 package dev.anabranch.server.admin;
 
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
+import dev.anabranch.protocol.reconciliation.ReportGap;
 import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.admin.ListRollbacksRequest;
+import dev.anabranch.protocol.admin.ListRollbacksResponse;
+import dev.anabranch.protocol.admin.ListRepeatedStepsRequest;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
@@ -30,27 +35,51 @@ final class ReconciliationCalls {
   private final Topology topology;
   private final NamespaceDirectory directory;
   private final ReconciliationControl control;
+  private final NamespaceReporter reporter;
+  private final PartitionPageTokens tokens;
   private final String localSite;
 
   ReconciliationCalls(
-      Topology topology, NamespaceDirectory directory, ReconciliationControl control) {
+      Topology topology, NamespaceDirectory directory, ReconciliationControl control, NamespaceReporter reporter) {
     this.topology = topology;
     this.directory = directory;
     this.control = control;
+    this.reporter = reporter;
+    this.tokens = new PartitionPageTokens(topology);
     this.localSite = topology.getLocalNode().site();
   }
 
   void registerCalls(ApiDispatcher api) {
-    RollbackLister rollbackLister = new RollbackLister(topology, control);
-    api.register(
-        AdminServiceGrpc.getListRollbacksMethod(),
-        (request, context) ->
-            rollbackLister.listRollbacks(getNamespaceId(request.getNamespace()), request, context));
+    api.register(AdminServiceGrpc.getListRollbacksMethod(), this::listRollbacks);
+    api.register(AdminServiceGrpc.getListRepeatedStepsMethod(), this::listRepeatedSteps);
     api.register(AdminServiceGrpc.getDescribeBranchesMethod(), this::describeBranches);
     api.register(AdminServiceGrpc.getReadBranchMethod(), this::readBranch);
     api.register(AdminServiceGrpc.getListLateSignalsMethod(), this::listLateSignals);
     api.register(AdminServiceGrpc.getDeliverLateSignalMethod(), this::deliverLateSignal);
     api.register(AdminServiceGrpc.getRetryStepsMethod(), this::retrySteps);
+  }
+
+  private CompletableFuture<ListRollbacksResponse> listRollbacks(ListRollbacksRequest request, CallContext context) {
+    NamespaceRecord namespace = directory.getByName(request.getNamespace());
+    return reporter
+        .listReportGaps(namespace)
+        .thenCompose(
+            gaps ->
+                new RollbackLister(topology, control)
+                    .listRollbacks(namespace.getId(), request, context)
+                    .thenApply(page -> page.toBuilder().addAllGaps(gaps).build()));
+  }
+
+  private CompletableFuture<ListRepeatedStepsResponse> listRepeatedSteps(ListRepeatedStepsRequest request, CallContext context) {
+    String namespaceId = getNamespaceId(request.getNamespace());
+    RepeatedStepLister lister = new RepeatedStepLister(topology, control, namespaceId, request, context);
+    return listGapsOfPage(request.getNamespace(), request.getPageToken()).thenCompose(lister::readPage);
+  }
+
+  private CompletableFuture<List<ReportGap>> listGapsOfPage(String namespace, ByteString pageToken) {
+    return pageToken.isEmpty()
+        ? reporter.listReportGaps(directory.getByName(namespace))
+        : CompletableFuture.completedFuture(List.of());
   }
 
   private CompletableFuture<DescribeBranchesResponse> describeBranches(
@@ -81,19 +110,20 @@ final class ReconciliationCalls {
 
   private CompletableFuture<ListLateSignalsResponse> listLateSignals(
       ListLateSignalsRequest request, CallContext context) {
-    PartitionPageToken token = parseToken(request.getPageToken());
+    PartitionPageToken token = tokens.parseToken(request.getPageToken());
     var partitionRequest =
         dev.anabranch.protocol.reconciliation.ListLateSignalsRequest.newBuilder()
             .setNamespaceId(getNamespaceId(request.getNamespace()))
             .setPageToken(token.getPageToken())
             .build();
-    return control
+    CompletableFuture<List<ReportGap>> gapsRead = listGapsOfPage(request.getNamespace(), request.getPageToken());
+    return gapsRead.thenCompose(_ -> control
         .listLateSignals(
-            localSite, token.getPartitionIndex(), partitionRequest, context.getReplyTime())
-        .thenApply(
-            page ->
-                page.toBuilder()
-                    .setNextPageToken(advanceToken(token, page.getNextPageToken()))
+            localSite, token.getPartitionIndex(), partitionRequest, context.getReplyTime()))
+        .thenCombine(gapsRead,
+            (page, gaps) ->
+                page.toBuilder().addAllGaps(gaps)
+                    .setNextPageToken(tokens.advanceToken(token, page.getNextPageToken()))
                     .build());
   }
 
@@ -112,7 +142,7 @@ final class ReconciliationCalls {
   private CompletableFuture<RetryStepsResponse> retrySteps(
       RetryStepsRequest request, CallContext context) {
     NamespaceRecord namespace = directory.getByName(request.getNamespace());
-    PartitionPageToken token = parseToken(request.getPageToken());
+    PartitionPageToken token = tokens.parseToken(request.getPageToken());
     var partitionRequest =
         dev.anabranch.protocol.reconciliation.RetryStepsRequest.newBuilder()
             .setNamespaceId(namespace.getId())
@@ -126,7 +156,7 @@ final class ReconciliationCalls {
         .thenApply(
             page ->
                 page.toBuilder()
-                    .setNextPageToken(advanceToken(token, page.getNextPageToken()))
+                    .setNextPageToken(tokens.advanceToken(token, page.getNextPageToken()))
                     .build());
   }
 
@@ -143,30 +173,6 @@ final class ReconciliationCalls {
           "Namespace %s has no failover away from site '%s'.", namespace.getName(), site);
     }
     return versions;
-  }
-
-  private PartitionPageToken parseToken(ByteString bytes) {
-    PartitionPageToken token = PageTokens.parseToken(PartitionPageToken.parser(), bytes);
-    if (token.getPartitionIndex() < 0
-        || token.getPartitionIndex() >= topology.getPartitionCount()) {
-      throw PageTokens.createTokenError();
-    }
-    return token;
-  }
-
-  /**
-   * Returns the token for the partition's next page, for the next partition, or empty at the end.
-   */
-  private ByteString advanceToken(PartitionPageToken token, ByteString partitionToken) {
-    int partitionIndex = token.getPartitionIndex() + (partitionToken.isEmpty() ? 1 : 0);
-    if (partitionIndex == topology.getPartitionCount()) {
-      return ByteString.EMPTY;
-    }
-    return PartitionPageToken.newBuilder()
-        .setPartitionIndex(partitionIndex)
-        .setPageToken(partitionToken)
-        .build()
-        .toByteString();
   }
 
   private String getNamespaceId(String name) {

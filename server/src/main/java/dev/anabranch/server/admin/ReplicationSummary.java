@@ -1,5 +1,15 @@
 package dev.anabranch.server.admin;
 
+import java.util.stream.Stream;
+import dev.anabranch.protocol.admin.SiteRole;
+import java.util.ArrayList;
+import dev.anabranch.protocol.reconciliation.ReportGap;
+import java.util.Set;
+import dev.anabranch.engine.state.Fields;
+import java.util.Optional;
+import java.util.HashSet;
+import java.time.Duration;
+import dev.anabranch.protocol.reconciliation.ReportGapKind;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.admin.LagWindow;
 import dev.anabranch.protocol.namespace.FailoverRecord;
@@ -19,6 +29,9 @@ import java.util.Map;
 record ReplicationSummary(
     NamespaceRecord namespace, List<PartitionStatus> partitions, int partitionCount) {
 
+  /** Five intervals of the heartbeat on an idle log. */
+  private static final Duration MAX_CURRENT_AGE = Duration.ofSeconds(10);
+
   List<PeerLag> listLags() {
     Map<String, PeerLag> lagsBySite = new LinkedHashMap<>();
     for (PartitionStatus partition : partitions) {
@@ -30,54 +43,102 @@ record ReplicationSummary(
   }
 
   List<LagWindow> listWindows() {
+    List<FailoverRecord> failovers = listCompletedFailovers();
+    List<Map<Long, PartitionWindow>> windowsByPartition =
+        partitions.stream().map(partition -> PartitionWindow.mapByVersion(partition, failovers)).toList();
+    List<LagWindow> windows = new ArrayList<>();
+    for (FailoverRecord failover : failovers) {
+      List<PartitionWindow> parts =
+          windowsByPartition.stream()
+              .flatMap(byVersion -> Stream.ofNullable(byVersion.get(failover.getTargetVersion())))
+              .toList();
+      windows.add(createWindow(failover, parts));
+    }
+    return windows;
+  }
+
+  /** Returns why the reports of the serving site, which has {@code role}, can be incomplete. */
+  List<ReportGap> listGaps(SiteRole role, long nowMillis) {
+    Set<Long> awaitedVersions = new HashSet<>();
+    partitions.forEach(partition -> awaitedVersions.addAll(partition.getAwaitedVersionsList()));
+    List<ReportGap> gaps = new ArrayList<>();
+    List<FailoverRecord> failovers = listCompletedFailovers();
+    List<LagWindow> windows = listWindows();
+    for (int index = 0; index < windows.size(); index++) {
+      LagWindow window = windows.get(index);
+      if (window.getLost() || awaitedVersions.contains(window.getSourceVersion())) {
+        gaps.add(createGap(failovers.get(index).getSourceSite(), window));
+      }
+    }
+    if (namespace.getReplicated()) {
+      findReplicationGap(role, nowMillis).ifPresent(gaps::add);
+    }
+    return gaps;
+  }
+
+  private Optional<ReportGap> findReplicationGap(SiteRole role, long nowMillis) {
+    LongSummaryStatistics completeMillis =
+        partitions.stream()
+            .flatMap(partition -> partition.getLogsList().stream().map(LogStatus::getWatermark))
+            .filter(watermark -> watermark.getFailoverVersion() == namespace.getFailoverVersion())
+            .mapToLong(Watermark::getCompleteThroughMillis)
+            .summaryStatistics();
+    boolean hasAllLogs = completeMillis.getCount() == partitionCount;
+    boolean isCurrent =
+        role == SiteRole.SITE_ROLE_STANDBY
+            ? completeMillis.getMin() >= nowMillis - MAX_CURRENT_AGE.toMillis()
+            : role == SiteRole.SITE_ROLE_ACTIVE;
+    if (hasAllLogs && isCurrent) {
+      return Optional.empty();
+    }
+    ReportGap.Builder gap =
+        ReportGap.newBuilder()
+            .setKind(ReportGapKind.REPORT_GAP_KIND_SITE_BEHIND)
+            .setSite(namespace.getActiveSite())
+            .setFailoverVersion(namespace.getFailoverVersion());
+    if (hasAllLogs) {
+      gap.setStartTime(Timestamps.fromMillis(completeMillis.getMin()));
+    }
+    return Optional.of(gap.build());
+  }
+
+  private static ReportGap createGap(String sourceSite, LagWindow window) {
+    ReportGap.Builder gap =
+        ReportGap.newBuilder()
+            .setKind(window.getLost() ? ReportGapKind.REPORT_GAP_KIND_WINDOW_LOST : ReportGapKind.REPORT_GAP_KIND_WINDOW_OPEN)
+            .setSite(sourceSite)
+            .setFailoverVersion(window.getSourceVersion());
+    Fields.copyIfSet(window.getStartTime(), gap::setStartTime);
+    Fields.copyIfSet(window.getEndTime(), gap::setEndTime);
+    return gap.build();
+  }
+
+  private List<FailoverRecord> listCompletedFailovers() {
     return namespace.getFailoversList().stream()
         .filter(failover -> failover.getState() == FailoverState.FAILOVER_STATE_COMPLETED)
-        .map(this::createWindow)
         .toList();
   }
 
-  private LagWindow createWindow(FailoverRecord failover) {
-    LongSummaryStatistics startMillis = new LongSummaryStatistics();
-    LongSummaryStatistics endMillis = new LongSummaryStatistics();
-    long strandedEventCount = 0;
-    for (PartitionStatus partition : partitions) {
-      LogStatus targetLog = getLog(partition, failover.getTargetVersion());
-      if (targetLog.hasActivation()) {
-        Watermark bound = getBound(targetLog.getActivation(), failover.getSourceVersion());
-        Watermark stored = getLog(partition, failover.getSourceVersion()).getWatermark();
-        startMillis.accept(bound.getCompleteThroughMillis());
-        endMillis.accept(targetLog.getActivation().getActivationTimeMillis());
-        strandedEventCount += Math.max(0, stored.getEventCount() - bound.getEventCount());
-      }
-    }
+  private LagWindow createWindow(FailoverRecord failover, List<PartitionWindow> parts) {
     LagWindow.Builder window =
         LagWindow.newBuilder()
             .setSourceVersion(failover.getSourceVersion())
+            .setFirstVersion(failover.getSourceVersion())
             .setTargetVersion(failover.getTargetVersion())
-            .setOpenPartitionCount(partitionCount - Math.toIntExact(endMillis.getCount()))
-            .setStrandedEventCount(strandedEventCount)
+            .setOpenPartitionCount(partitionCount - parts.size())
             .setLost(failover.getSourceLost());
+    if (parts.isEmpty()) {
+      return window.build();
+    }
+    PartitionWindow total = parts.stream().reduce(PartitionWindow::mergeWindow).orElseThrow();
+    window.setFirstVersion(total.firstVersion()).setStrandedEventCount(total.strandedEventCount());
     if (window.getOpenPartitionCount() == 0) {
-      window.setEndTime(Timestamps.fromMillis(endMillis.getMax()));
-      if (startMillis.getMin() > 0) {
-        window.setStartTime(Timestamps.fromMillis(startMillis.getMin()));
+      window.setEndTime(Timestamps.fromMillis(total.endMillis()));
+      if (total.startMillis() > 0) {
+        window.setStartTime(Timestamps.fromMillis(total.startMillis()));
       }
     }
     return window.build();
-  }
-
-  private static LogStatus getLog(PartitionStatus partition, long version) {
-    return partition.getLogsList().stream()
-        .filter(log -> log.getWatermark().getFailoverVersion() == version)
-        .findFirst()
-        .orElse(LogStatus.getDefaultInstance());
-  }
-
-  private static Watermark getBound(Activation activation, long version) {
-    return activation.getWatermarksList().stream()
-        .filter(watermark -> watermark.getFailoverVersion() == version)
-        .findFirst()
-        .orElse(Watermark.getDefaultInstance());
   }
 
   private static PeerLag addLags(PeerLag first, PeerLag second) {

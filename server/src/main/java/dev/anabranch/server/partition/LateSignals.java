@@ -23,8 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists and delivers the signals that no run received. A row counts while the last record of its
- * input on the winning branch says that it is late.
+ * Lists and delivers the signals that no run received, and lists dropped inputs. A row counts while the last record of its
+ * input on the winning branch says that it is undelivered.
  */
 public final class LateSignals {
   private static final int PAGE_SIZE = 256;
@@ -41,9 +41,10 @@ public final class LateSignals {
                 PAGE_SIZE,
                 (key, value) -> {
                   WorkflowInput input = StoredRows.parseRow(WorkflowInput.parser(), value);
-                  if (isLate(new WorkflowRows(reader, key), input)) {
-                    response.addSignals(
-                        LateSignal.newBuilder().setWorkflowId(key.workflowId()).setInput(input));
+                  switch (readDisposition(new WorkflowRows(reader, key), input)) {
+                    case INPUT_DISPOSITION_LATE -> response.addSignalsBuilder().setWorkflowId(key.workflowId()).setInput(input);
+                    case INPUT_DISPOSITION_REFUSED -> response.addDroppedInputsBuilder().setWorkflowId(key.workflowId()).setInput(input);
+                    case null, default -> {}
                   }
                 });
     return response.setNextPageToken(nextPageToken).build();
@@ -100,10 +101,16 @@ public final class LateSignals {
   }
 
   public static boolean isLate(WorkflowRows rows, WorkflowInput input) {
-    return isLate(
+    return readDisposition(rows, input) == InputDisposition.INPUT_DISPOSITION_LATE;
+  }
+
+  /** Returns the disposition of the winning branch's last record of {@code input}, if any. */
+  public static @Nullable InputDisposition readDisposition(WorkflowRows rows, WorkflowInput input) {
+    InputOccurrence occurrence =
         InputLookup.selectOccurrence(
             rows.readInputOccurrences(input.getReceipt().getInputId()),
-            rows.readTree().getWinningBranch()));
+            rows.readTree().getWinningBranch());
+    return occurrence == null ? null : occurrence.getDisposition();
   }
 
   private static boolean isLate(@Nullable InputOccurrence occurrence) {

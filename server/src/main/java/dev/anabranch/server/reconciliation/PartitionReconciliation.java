@@ -1,5 +1,7 @@
 package dev.anabranch.server.reconciliation;
 
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsRequest;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalRequest;
@@ -31,17 +33,20 @@ public final class PartitionReconciliation {
   private final Reconciler reconciler;
   private final TransitionSink transitionSink;
   private final StatusCache statusCache;
+  private final boolean hadRollbacks;
 
   /** {@code lastRollbackSequence} is the result of {@link #readLastRollbackSequence}. */
   public PartitionReconciliation(
       WorkflowStore store, PeerBranches peers, long lastRollbackSequence) {
     this.store = store;
+    this.hadRollbacks = lastRollbackSequence > 0;
     this.reconciler = new Reconciler(store, peers);
     this.statusCache =
         new StatusCache(store.getContext().getRuntime().getClock(), StatusReport::readStatus);
     this.transitionSink =
         new ReplicatedTransitionStore(
             store, reconciler, new RollbackLog(store, lastRollbackSequence));
+    store.getWriter().setTransitionListener(new ReportIndexer(store)::indexTransition);
   }
 
   public static long readLastRollbackSequence(KeyValueReader reader) {
@@ -51,6 +56,9 @@ public final class PartitionReconciliation {
   /** Resumes the work that earlier sessions left unfinished. */
   public void start() {
     reconciler.start();
+    if (hadRollbacks) {
+ new RiskBackfill(store).start();
+}
   }
 
   public void close() {
@@ -62,7 +70,11 @@ public final class PartitionReconciliation {
   }
 
   public CompletableFuture<ListRollbacksResponse> listRollbacks(ListRollbacksRequest request) {
-    return readReport(reader -> new RollbackReport(reader, request).readPage());
+    return readLongReport(reader -> new RollbackReport(reader, request).readPage());
+  }
+
+  public CompletableFuture<ListRepeatedStepsResponse> listRepeatedSteps(ListRepeatedStepsRequest request) {
+    return readLongReport(reader -> new RepeatedStepReport(reader, request).readPage());
   }
 
   public CompletableFuture<DescribeBranchesResponse> describeBranches(
@@ -78,13 +90,7 @@ public final class PartitionReconciliation {
   }
 
   public CompletableFuture<ReconciliationStatus> getStatus(ReconciliationStatusRequest request) {
-    LeaderSession session = store.getSession();
-    return session
-        .confirmLeadership()
-        .thenCompose(
-            _ ->
-                session.readBulk(
-                    reader -> statusCache.readStatus(reader, request.getNamespaceId())));
+    return readLongReport(reader -> statusCache.readStatus(reader, request.getNamespaceId()));
   }
 
   public CompletableFuture<ListLateSignalsResponse> listLateSignals(
@@ -99,6 +105,10 @@ public final class PartitionReconciliation {
 
   public CompletableFuture<RetryStepsResponse> retrySteps(RetryStepsRequest request) {
     return new StepRetries(store, request).retryPage();
+  }
+
+  private <T> CompletableFuture<T> readLongReport(Function<KeyValueReader, T> query) {
+    return store.getSession().confirmLeadership().thenCompose(_ -> store.getSession().readBulk(query));
   }
 
   private <T> CompletableFuture<T> readReport(Function<KeyValueReader, T> query) {

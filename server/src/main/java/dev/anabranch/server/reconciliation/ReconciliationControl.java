@@ -1,7 +1,9 @@
 package dev.anabranch.server.reconciliation;
 
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsRequest;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.membership.GroupRouter;
@@ -32,6 +34,8 @@ import java.util.function.Function;
 public final class ReconciliationControl {
   private static final PeerMethod<ListRollbacksRequest, ListRollbacksResponse> LIST_ROLLBACKS =
       createMethod("listRollbacks", ListRollbacksRequest.parser(), ListRollbacksResponse.parser());
+  private static final PeerMethod<ListRepeatedStepsRequest, ListRepeatedStepsResponse> LIST_REPEATED_STEPS =
+      createMethod("listRepeatedSteps", ListRepeatedStepsRequest.parser(), ListRepeatedStepsResponse.parser());
   private static final PeerMethod<DescribeBranchesRequest, DescribeBranchesResponse>
       DESCRIBE_BRANCHES =
           createMethod(
@@ -72,6 +76,7 @@ public final class ReconciliationControl {
         LIST_ROLLBACKS, (leader, request) -> accessor.apply(leader).listRollbacks(request));
     endpoint.register(
         DESCRIBE_BRANCHES, (leader, request) -> accessor.apply(leader).describeBranches(request));
+    endpoint.register(LIST_REPEATED_STEPS, (leader, request) -> accessor.apply(leader).listRepeatedSteps(request));
     endpoint.register(READ_BRANCH, (leader, request) -> accessor.apply(leader).readBranch(request));
     endpoint.register(GET_STATUS, (leader, request) -> accessor.apply(leader).getStatus(request));
     endpoint.register(
@@ -87,6 +92,13 @@ public final class ReconciliationControl {
       String site, int partitionIndex, ListRollbacksRequest request, Duration timeout) {
     GroupId group = GroupId.forPartition(partitionIndex);
     return router.callLeader(site, group, LIST_ROLLBACKS, request, timeout);
+  }
+
+  /** Returns one page of the steps of a partition that ran, or may have run, more than once. */
+  public CompletableFuture<ListRepeatedStepsResponse> listRepeatedSteps(
+      String site, int partitionIndex, ListRepeatedStepsRequest request, Duration timeout) {
+    GroupId group = GroupId.forPartition(partitionIndex);
+    return router.callLeader(site, group, LIST_REPEATED_STEPS, request, timeout);
   }
 
   /** Returns the history tree of a workflow ID. */

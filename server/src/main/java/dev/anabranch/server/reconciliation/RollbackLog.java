@@ -1,7 +1,9 @@
 package dev.anabranch.server.reconciliation;
 
+import dev.anabranch.server.store.RepetitionRisk;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.util.Timestamps;
+import dev.anabranch.protocol.reconciliation.RollbackRecordOrBuilder;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.engine.history.Branch;
@@ -102,7 +104,8 @@ final class RollbackLog {
             .addAllLostRanges(summary.getRanges())
             .setTransitionCount(summary.getTransitionCount())
             .setEventCount(summary.getEventCount())
-            .addAllRuns(summary.getRuns());
+            .setAttemptCount(work.getAttemptCount())
+.addAllRuns(summary.getRuns());
     TransitionId forkId = winner.findForkPoint(tree.getBranch(tipId));
     if (!TransitionIds.isNone(forkId)) {
       record.setForkId(forkId);
@@ -111,6 +114,14 @@ final class RollbackLog {
     work.getInputs().forEach(input -> record.addInputs(describeInput(input)));
     session.put(getRecordKey(key.namespaceId(), lastSequence), record.build().toByteArray());
     session.put(getLastSequenceKey(), Longs.toByteArray(lastSequence));
+    if (canHaveExecutions(record)) {
+      new RepetitionRisk(key, RepetitionRisk.Cause.ROLLBACK, store.getContext().getWallClockMillis()).writeRow(session);
+    }
+  }
+
+  /** Returns false if the lost transitions are known to have started and completed no step. */
+  static boolean canHaveExecutions(RollbackRecordOrBuilder record) {
+    return record.getStepsCount() > 0 || record.getAttemptCount() > 0 || !record.hasAttemptCount();
   }
 
   private static RolledBackStep describeStep(CompletedStep step) {

@@ -1,5 +1,13 @@
 package dev.anabranch.server.reconciliation;
 
+import dev.anabranch.protocol.identifiers.TransitionId;
+import java.util.List;
+import dev.anabranch.engine.reconciliation.TrackedStep;
+import dev.anabranch.protocol.reconciliation.StepExecution;
+import dev.anabranch.engine.history.TransitionRange;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.protocol.reconciliation.ExecutionStatus;
+import dev.anabranch.protocol.reconciliation.RollbackRecordOrBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
@@ -33,6 +41,7 @@ final class RollbackReport {
   private final ListRollbacksRequest request;
   private final int pageSize;
   private final ListRollbacksResponse.Builder response = ListRollbacksResponse.newBuilder();
+  private final Map<String, List<TrackedStep>> stepsByWorkflowId = new HashMap<>();
   private int byteCount;
   private int readRowCount;
 
@@ -65,8 +74,9 @@ final class RollbackReport {
     response.setLastSequence(record.getSequence());
     if (request.getWorkflowId().isEmpty()
         || request.getWorkflowId().equals(record.getWorkflowId())) {
-      response.addRollbacks(addOutcomes(record));
-      byteCount += record.getSerializedSize();
+      RollbackRecord report = addOutcomes(record);
+      response.addRollbacks(report);
+      byteCount += report.getSerializedSize();
     }
     return true;
   }
@@ -81,55 +91,69 @@ final class RollbackReport {
       InputOccurrence occurrence =
           InputLookup.selectOccurrence(rows.readInputOccurrences(input.getInputId()), winner);
       if (occurrence != null) {
-        input.setOutcome(getInputOutcome(occurrence));
+        input.setOutcome(getInputOutcome(input.getInputId(), occurrence));
       } else if (!PendingInputs.hasRow(
           reader, rows.getKey(), input.getOriginId(), input.getInputId())) {
         input.setOutcome(InputOutcome.INPUT_OUTCOME_EXPIRED);
       }
     }
-    if (record.getStepsCount() > 0) {
-      addStepOutcomes(rows, winner, report);
+    if (RollbackLog.canHaveExecutions(record)) {
+      addStepOutcomes(rows, report);
     }
     return report.build();
   }
 
-  private void addStepOutcomes(WorkflowRows rows, Branch winner, RollbackRecord.Builder report) {
-    Map<Long, RolledBackStep.Builder> openSteps = new HashMap<>();
-    report.getStepsBuilderList().forEach(step -> openSteps.put(step.getStepKey(), step));
-    rows.scanTransitions(
-        winner.getRangesAfter(report.getForkId()),
-        transition -> {
-          readRowCount++;
-          long version = transition.getId().getFailoverVersion();
-          boolean hasWonAgain =
-              report.getLostRangesList().stream()
-                  .anyMatch(range -> range.getFailoverVersion() == version);
-          for (CompletedStep completed : Transitions.getCompletedSteps(transition)) {
-            RolledBackStep.Builder step = openSteps.remove(completed.getReceipt().getStepKey());
-            if (step != null) {
-              step.setOutcome(
-                  hasWonAgain || completed.getReceipt().getSalvaged()
-                      ? StepOutcome.STEP_OUTCOME_SALVAGED
-                      : StepOutcome.STEP_OUTCOME_REPEATED);
-            }
-          }
-          return !openSteps.isEmpty();
-        });
+  private void addStepOutcomes(WorkflowRows rows, RollbackRecord.Builder report) {
+    List<TrackedStep> steps = stepsByWorkflowId.computeIfAbsent(report.getWorkflowId(), _ -> readSteps(rows));
+    Map<Long, StepOutcome> outcomesByStepKey = new HashMap<>();
+    for (TrackedStep step : steps) {
+      step.getStepKeys().forEach(stepKey -> outcomesByStepKey.put(stepKey, step.getOutcome()));
+      step.listExecutions().stream()
+          .filter(execution -> isLost(report, execution.getStartId()))
+          .reduce((_, later) -> later)
+          .filter(execution -> execution.getStatus() != ExecutionStatus.EXECUTION_STATUS_COMPLETED)
+          .ifPresent(execution -> report.addUnfinishedSteps(describeStep(step, execution)));
+    }
     WorkflowHead head = rows.findHead();
-    if (head != null
-        && TransitionIds.ORDER.compare(head.getPurgeBoundaryId(), report.getForkId()) > 0) {
-      openSteps.values().forEach(step -> step.setOutcome(StepOutcome.STEP_OUTCOME_EXPIRED));
+    boolean isPurged = head == null || TransitionIds.isAfter(head.getPurgeBoundaryId(), report.getForkId());
+    for (RolledBackStep.Builder step : report.getStepsBuilderList()) {
+      StepOutcome outcome = outcomesByStepKey.getOrDefault(step.getStepKey(), StepOutcome.STEP_OUTCOME_EXPIRED);
+      boolean claimsOneExecution = outcome == StepOutcome.STEP_OUTCOME_ROLLED_BACK || outcome == StepOutcome.STEP_OUTCOME_SALVAGED;
+      step.setOutcome(isPurged && claimsOneExecution ? StepOutcome.STEP_OUTCOME_EXPIRED : outcome);
     }
   }
 
-  private static InputOutcome getInputOutcome(InputOccurrence occurrence) {
+  private List<TrackedStep> readSteps(WorkflowRows rows) {
+    StepHistory history = StepHistory.readForkedSteps(rows);
+    readRowCount += history.readCost();
+    return history.steps();
+  }
+
+  private static boolean isLost(RollbackRecordOrBuilder record, TransitionId id) {
+    return record.getLostRangesList().stream()
+        .map(lost -> new TransitionRange(lost.getFailoverVersion(), lost.getFirstSequence(), lost.getLastSequence()))
+        .anyMatch(range -> range.contains(id));
+  }
+
+  private static RolledBackStep describeStep(TrackedStep step, StepExecution execution) {
+    return RolledBackStep.newBuilder()
+        .setRunId(execution.getRunId())
+        .setScheduledEventId(execution.getScheduledEventId())
+        .setActivityId(execution.getActivityId())
+        .setActivityType(step.getActivityType())
+        .setOutcome(step.getOutcome())
+        .build();
+  }
+
+  private static InputOutcome getInputOutcome(String inputId, InputOccurrence occurrence) {
     return switch (occurrence.getDisposition()) {
       case INPUT_DISPOSITION_DELIVERED ->
           occurrence.getReinjected()
               ? InputOutcome.INPUT_OUTCOME_REINJECTED
               : InputOutcome.INPUT_OUTCOME_ACCEPTED;
       case INPUT_DISPOSITION_LATE -> InputOutcome.INPUT_OUTCOME_LATE;
-      case INPUT_DISPOSITION_REFUSED, UNRECOGNIZED -> InputOutcome.INPUT_OUTCOME_REFUSED;
+      case INPUT_DISPOSITION_REFUSED, UNRECOGNIZED ->
+          InputIds.isChainRequest(inputId) ? InputOutcome.INPUT_OUTCOME_DROPPED : InputOutcome.INPUT_OUTCOME_REFUSED;
     };
   }
 }

@@ -1,5 +1,7 @@
 package dev.anabranch.server.reconciliation;
 
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.engine.reconciliation.StepTracker;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.transition.CompletedStep;
@@ -17,6 +19,7 @@ final class RolledBackRecords {
   private final List<WorkflowInput> inputs = new ArrayList<>();
   private final List<CompletedStep> steps = new ArrayList<>();
   private final List<RunRecord> runs = new ArrayList<>();
+  private int attemptCount;
 
   /** Adds the next transition. Returns true, so that a scan continues. */
   boolean addTransition(Transition transition) {
@@ -24,7 +27,16 @@ final class RolledBackRecords {
     inputs.addAll(Transitions.getInputs(transition));
     steps.addAll(Transitions.getCompletedSteps(transition));
     runs.addAll(LostRuns.createRecords(transition));
+    for (TransitionRecord record : transition.getRecordsList()) {
+      if (record.hasActivityAttemptStarted() || StepTracker.isLocalActivity(record)) {
+        attemptCount++;
+      }
+    }
     return true;
+  }
+
+  int getAttemptCount() {
+    return attemptCount;
   }
 
   ChainSummary getSummary() {

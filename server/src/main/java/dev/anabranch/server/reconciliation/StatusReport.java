@@ -29,8 +29,10 @@ final class StatusReport {
         .scanAll(
             (key, value) -> {
               WorkflowInput input = StoredRows.parseRow(WorkflowInput.parser(), value);
-              if (LateSignals.isLate(new WorkflowRows(reader, key), input)) {
-                status.setLateSignalCount(status.getLateSignalCount() + 1);
+              switch (LateSignals.readDisposition(new WorkflowRows(reader, key), input)) {
+                case INPUT_DISPOSITION_LATE -> status.setLateSignalCount(status.getLateSignalCount() + 1);
+                case INPUT_DISPOSITION_REFUSED -> status.setDroppedInputCount(status.getDroppedInputCount() + 1);
+                case null, default -> {}
               }
             });
     return status.build();

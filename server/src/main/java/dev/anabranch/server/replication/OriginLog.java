@@ -135,6 +135,12 @@ final class OriginLog {
     }
   }
 
+  void addDrainedSite(String site) {
+    if (!descriptor.getDrainedSitesList().contains(site)) {
+      storeDescriptor(descriptor.toBuilder().addDrainedSites(site).build());
+    }
+  }
+
   void setPeerProgress(PeerProgress progress) {
     LogDescriptor.Builder updated = descriptor.toBuilder().clearPeerProgress();
     descriptor.getPeerProgressList().stream()

@@ -298,8 +298,17 @@ final class PeerSite {
             .handleExchange(
                 Watermarks.getOrStart(watermarks, log.getVersion()),
                 sequencesBeforeCall.getOrDefault(log, 0L));
+        recordDrain(log);
         notifyProgress(log);
       }
+    }
+  }
+
+  /** Keeps a closed lag window closed for a later leader that cannot reach the peer. */
+  private void recordDrain(OriginLog log) {
+    if (log.getDescriptor().getActivation().getWatermarksCount() > 0
+        && hasSentWholeLog(log.getNamespaceId(), log.getVersion() - 1)) {
+      log.addDrainedSite(site);
     }
   }
 

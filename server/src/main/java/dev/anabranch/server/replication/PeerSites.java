@@ -110,7 +110,12 @@ final class PeerSites {
   /** Returns whether {@code site} can have entries of {@code version} that this site lacks. */
   boolean mayHoldStrandedEntries(String namespaceId, String site, long version) {
     PeerSite peer = peersBySite.get(site);
+    boolean wasDrained =
+        logs.listLogs(namespaceId).stream()
+            .filter(log -> log.getVersion() > version)
+            .anyMatch(log -> log.getDescriptor().getDrainedSitesList().contains(site));
     return peer != null
+        && !wasDrained
         && session.isStoredAt(namespaceId, site)
         && !peer.hasSentWholeLog(namespaceId, version);
   }

@@ -1,5 +1,11 @@
 package dev.anabranch.server.retention;
 
+import dev.anabranch.server.store.RepetitionRisk;
+import java.util.ArrayList;
+import java.util.function.Function;
+import dev.anabranch.server.partition.NamespaceScan;
+import com.google.protobuf.ByteString;
+import java.util.List;
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.storage.KeyBuilder;
@@ -16,10 +22,11 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Deletes the rollback records that are older than both 30 days and their namespace's retention.
+ * Deletes the rollback records and repetition risks that are older than both 30 days and their namespace's retention.
  */
 final class RollbackExpiry {
   private static final long MIN_AGE_MILLIS = Duration.ofDays(30).toMillis();
+  private static final int PAGE_SIZE = 1024;
   private static final long SWEEP_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();
 
   private final WorkflowStore store;
@@ -47,6 +54,27 @@ final class RollbackExpiry {
           }
         },
         failure -> Failures.reportFailure(PartitionTable.ROLLBACK, failure));
+    deleteRisks(namespace.getId(), limitMillis, ByteString.EMPTY);
+  }
+
+  private void deleteRisks(String namespaceId, long limitMillis, ByteString pageToken) {
+    List<RepetitionRisk> risks = new ArrayList<>();
+    Function<KeyValueReader, ByteString> pageReader =
+        reader ->
+            new NamespaceScan(reader, PartitionTable.REPETITION_RISK, namespaceId)
+                .scanPage(pageToken, PAGE_SIZE, (key, value) -> risks.add(RepetitionRisk.parseRow(key, value)));
+    Continuations.handleOrHalt(
+        store.getContext().getRuntime(),
+        store.getSession().readBulk(pageReader),
+        nextPageToken -> {
+          risks.stream()
+              .filter(risk -> risk.timeMillis() < limitMillis)
+              .forEach(risk -> store.getSession().delete(risk.getRowKey()));
+          if (!nextPageToken.isEmpty()) {
+            deleteRisks(namespaceId, limitMillis, nextPageToken);
+          }
+        },
+        failure -> Failures.reportFailure(PartitionTable.REPETITION_RISK, failure));
   }
 
   /** Returns an empty key if the first record has not expired. */

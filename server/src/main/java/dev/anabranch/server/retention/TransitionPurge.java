@@ -104,7 +104,7 @@ record TransitionPurge(
                 key, inputId, InputLookup.createOccurrence(transition, input)));
       }
       if (isWinning
-          && input.getReceipt().getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE) {
+          && input.getReceipt().getDisposition() != InputDisposition.INPUT_DISPOSITION_DELIVERED) {
         rowKeys.add(WorkflowRows.getLateSignalKey(key, inputId));
       }
     }

@@ -1,5 +1,7 @@
 package dev.anabranch.tools.client;
 
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
+import dev.anabranch.protocol.admin.ListRepeatedStepsRequest;
 import dev.anabranch.protocol.admin.DescribeNamespaceRequest;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.admin.ListLateSignalsRequest;
@@ -115,6 +117,14 @@ public record DeploymentReports(
       }
       request.setCursor(page.getCursor());
     }
+  }
+
+  /** Returns all pages of the site's report of repeated steps as one. */
+  public ListRepeatedStepsResponse listRepeatedSteps(String site) {
+    SiteClient client = clientOfSite.apply(site);
+    return ReportPages.readRepeatedSteps(
+        ListRepeatedStepsRequest.newBuilder().setNamespace(client.getNamespace()).build(),
+        request -> callWithRetries(() -> client.getAdminService().listRepeatedSteps(request)));
   }
 
   public List<LateSignal> listLateSignals(String site) {

@@ -1,7 +1,10 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
+import dev.anabranch.tools.client.ReportPages;
 import com.google.protobuf.Message;
 import com.google.rpc.Code;
+import dev.anabranch.protocol.admin.ListRepeatedStepsRequest;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DescribeNamespaceRequest;
@@ -152,6 +155,13 @@ public final class ScenarioClient {
       }
       request.setCursor(page.getCursor());
     }
+  }
+
+  /** Returns all pages of the report as one. */
+  public ListRepeatedStepsResponse listRepeatedSteps() {
+    return ReportPages.readRepeatedSteps(
+        ListRepeatedStepsRequest.newBuilder().setNamespace(requests.getNamespace()).build(),
+        request -> call(AdminServiceGrpc.getListRepeatedStepsMethod(), request));
   }
 
   /** Returns the site's role, lag and windows, with the status of each partition. */

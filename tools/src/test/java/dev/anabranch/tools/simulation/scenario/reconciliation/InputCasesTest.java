@@ -1,5 +1,7 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.protocol.reconciliation.DroppedInput;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDULED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
@@ -291,7 +293,7 @@ class InputCasesTest extends ThreeSiteFixture {
         .startsWith(
             isSameChain
                 ? InputOutcome.INPUT_OUTCOME_REINJECTED
-                : InputOutcome.INPUT_OUTCOME_REFUSED);
+                : InputOutcome.INPUT_OUTCOME_DROPPED);
   }
 
   @Test
@@ -309,6 +311,31 @@ class InputCasesTest extends ThreeSiteFixture {
     finishScenario();
 
     assertThat(getEvents(east, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).hasSize(1);
+  }
+
+  @Test
+  void acknowledgedUpdateThatFindsItsRunClosedIsCountedAndListed() {
+    startReplicatedWithWorker(AWAIT_RELEASE);
+    east.holdReplication();
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
+            scenario.getRequests().createUpdate(WORKFLOW_ID, "reroute"));
+    forkAt(central);
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    finishScenario();
+
+    assertThat(listInputOutcomes(east)).containsExactly(InputOutcome.INPUT_OUTCOME_DROPPED);
+    assertThat(getStatus(west).getDroppedInputCount()).isOne();
+    assertThat(getStatus(west).getLateSignalCount()).isZero();
+    assertThat(central.getCounterTotal("anabranch.reconciliation.inputs.dropped")).isOne();
+    var request = ListLateSignalsRequest.newBuilder().setNamespace(Scenario.NAMESPACE).build();
+    assertThat(west.getClient().call(AdminServiceGrpc.getListLateSignalsMethod(), request).getDroppedInputsList())
+        .map(DroppedInput::getWorkflowId)
+        .containsExactly(WORKFLOW_ID);
+
+    deleteRun(central, getCurrentRunId(central));
+    scenario.waitUntil("the purge", () -> countRows(west, PartitionTable.LATE_SIGNAL) == 0);
   }
 
   /** Fails over to {@code site} and writes a signal there, whose payload it returns. */

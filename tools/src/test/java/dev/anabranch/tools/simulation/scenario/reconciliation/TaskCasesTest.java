@@ -42,7 +42,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No task of a losing branch is dispatched (R4), and saved steps are not repeated. */
-class TaskCasesTest extends ThreeSiteFixture {
+class TaskCasesTest extends PaymentFixture {
   private static final Step SIGNAL_DEPENDENT_ACTIVITY =
       new Step.RunActivities(1, Duration.ofMillis(10), 0, true);
 
@@ -205,8 +205,8 @@ class TaskCasesTest extends ThreeSiteFixture {
     assertThat(listStepOutcomes(east))
         .containsExactly(
             StepOutcome.STEP_OUTCOME_SALVAGED,
-            StepOutcome.STEP_OUTCOME_ROLLED_BACK,
-            StepOutcome.STEP_OUTCOME_ROLLED_BACK);
+            StepOutcome.STEP_OUTCOME_POSSIBLY_REPEATED,
+            StepOutcome.STEP_OUTCOME_POSSIBLY_REPEATED);
   }
 
   @Test
@@ -409,13 +409,6 @@ class TaskCasesTest extends ThreeSiteFixture {
             event ->
                 TextPayloads.decodeText(
                     event.getActivityTaskCompletedEventAttributes().getResult()))
-        .toList();
-  }
-
-  private static List<StepOutcome> listStepOutcomes(SimulatedSite site) {
-    return listRollbacks(site).stream()
-        .flatMap(rollback -> rollback.getStepsList().stream())
-        .map(RolledBackStep::getOutcome)
         .toList();
   }
 }

@@ -1,0 +1,40 @@
+package dev.anabranch.cli.admin;
+
+import java.util.List;
+import dev.anabranch.protocol.reconciliation.ReportGap;
+import java.io.PrintWriter;
+import static dev.anabranch.cli.admin.TextFormats.formatTime;
+
+/** Says why a report is incomplete. */
+final class GapPrinter {
+  private GapPrinter() {}
+
+  static void printAbsence(String itemsName, boolean isComplete, PrintWriter output) {
+    output.println("No " + itemsName + (isComplete ? "." : " in the history that this site has."));
+  }
+
+  static void printGaps(List<ReportGap> gaps, PrintWriter output) {
+    printReasons(gaps.stream().map(GapPrinter::describeGap).toList(), output);
+  }
+
+  static void printReasons(List<String> reasons, PrintWriter output) {
+    reasons.forEach(reason -> output.println("INCOMPLETE: " + reason + "."));
+  }
+
+  static String describeGap(ReportGap gap) {
+    String writes =
+        "what %s wrote from %s to %s"
+            .formatted(
+                gap.getSite(),
+                gap.hasStartTime() ? formatTime(gap.getStartTime()) : "the start of version " + gap.getFailoverVersion(),
+                gap.hasEndTime() ? formatTime(gap.getEndTime()) : "the failover");
+    return switch (gap.getKind()) {
+      case REPORT_GAP_KIND_WINDOW_OPEN -> "this site still awaits " + writes;
+      case REPORT_GAP_KIND_WINDOW_LOST -> writes + " can have been lost with its disks";
+      case REPORT_GAP_KIND_SITE_BEHIND ->
+          "this site cannot confirm that it has the active site's writes"
+              + (gap.hasStartTime() ? " since " + formatTime(gap.getStartTime()) : "");
+      case REPORT_GAP_KIND_UNSPECIFIED, UNRECOGNIZED -> "the server reports the unknown gap kind " + gap.getKindValue();
+    };
+  }
+}

@@ -1,0 +1,77 @@
+package dev.anabranch.cli.admin;
+
+import picocli.CommandLine.Spec;
+import dev.anabranch.protocol.admin.AdminServiceGrpc.AdminServiceBlockingStub;
+import dev.anabranch.tools.client.ReportPages;
+import dev.anabranch.protocol.reconciliation.RepeatedStep;
+import com.google.protobuf.util.Timestamps;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
+import picocli.CommandLine.Mixin;
+import static com.google.common.base.Preconditions.checkArgument;
+import dev.anabranch.protocol.admin.ListRepeatedStepsRequest;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "steps",
+    description = "List the steps that ran, or may have run, more than once.",
+    footer = {
+      "",
+      "Examples:",
+      "  anabranch rollback steps --since 2h",
+      "  anabranch rollback steps --activity-type ChargeCard --csv > charges.csv"
+    })
+final class RepeatedStepsCommand implements Runnable {
+  @Option(names = "--workflow-id", paramLabel = "ID", description = "Only this workflow.")
+  private String workflowId = "";
+
+  @Option(names = "--activity-type", paramLabel = "TYPE", description = "Only steps of this type.")
+  private String activityType = "";
+
+  @Option(
+      names = "--since",
+      paramLabel = "DURATION",
+      description = "Only workflows that had a rollback or an activity timeout within this time.")
+  private @Nullable Duration maxAge;
+
+  @Option(names = "--csv", description = "Print CSV. Reasons why it is incomplete go to standard error.")
+  private boolean csv;
+
+  @Mixin private NamespaceOption namespace;
+  @Mixin private AdminOptions admin;
+  @Spec private CommandSpec command;
+
+  @Override
+  public void run() {
+    checkArgument(!(csv && admin.isJson()), "--csv and --json are mutually exclusive");
+    ListRepeatedStepsResponse report = admin.openStub(this::readReport);
+    if (!csv) {
+      admin.printResult(report, RepeatedStepsPrinter::printTable);
+      return;
+    }
+    admin.printResult(report, RepeatedStepsPrinter::printCsv);
+    GapPrinter.printReasons(RepeatedStepsPrinter.listOmissions(report), command.commandLine().getErr());
+  }
+
+  private ListRepeatedStepsResponse readReport(AdminServiceBlockingStub stub) {
+    ListRepeatedStepsRequest.Builder firstRequest =
+        ListRepeatedStepsRequest.newBuilder().setNamespace(namespace.getName()).setWorkflowId(workflowId);
+    if (maxAge != null) {
+      firstRequest.setSinceTime(Timestamps.fromMillis(Math.max(0, System.currentTimeMillis() - maxAge.toMillis())));
+    }
+    ListRepeatedStepsResponse report =
+        ReportPages.readRepeatedSteps(
+            firstRequest.build(), request -> stub.withDeadlineAfter(AdminOptions.CALL_TIMEOUT).listRepeatedSteps(request));
+    List<RepeatedStep> steps =
+        report.getStepsList().stream()
+            .filter(step -> activityType.isEmpty() || activityType.equals(step.getActivityType()))
+            .sorted(Comparator.comparing(step -> step.getExecutions(0).getStartTime(), Timestamps.comparator()))
+            .toList();
+    return report.toBuilder().clearSteps().addAllSteps(steps).build();
+  }
+}

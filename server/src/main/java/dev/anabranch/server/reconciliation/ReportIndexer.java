@@ -1,0 +1,49 @@
+package dev.anabranch.server.reconciliation;
+
+import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.store.RepetitionRisk;
+import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.server.store.WorkflowRows;
+import dev.anabranch.engine.state.InputIds;
+/** Maintains the rows through which reports find repeated steps and dropped inputs. */
+final class ReportIndexer {
+  private final WorkflowStore store;
+  private final LeaderSession session;
+
+  ReportIndexer(WorkflowStore store) {
+    this.store = store;
+    this.session = store.getSession();
+  }
+
+  /** Call it for each transition of any branch, in the loop task that stages it. */
+  void indexTransition(WorkflowKey key, Transition transition) {
+    boolean hasRefusal = false;
+    for (TransitionRecord record : transition.getRecordsList()) {
+      hasRefusal |= record.hasUndeliveredEvent();
+      if (record.hasActivityAttemptFailed() && record.getActivityAttemptFailed().getFailure().hasTimeoutFailureInfo()) {
+        new RepetitionRisk(key, RepetitionRisk.Cause.TIMEOUT, store.getContext().getWallClockMillis()).writeRow(session);
+      }
+    }
+    if (hasRefusal) {
+      Transitions.getInputs(transition).forEach(input -> indexInput(key, input));
+    }
+  }
+
+  private void indexInput(WorkflowKey key, WorkflowInput input) {
+    InputReceipt receipt = input.getReceipt();
+    if (receipt.getDisposition() == InputDisposition.INPUT_DISPOSITION_REFUSED
+        && InputIds.isChainRequest(receipt.getInputId())) {
+      session.put(WorkflowRows.getLateSignalKey(key, receipt.getInputId()), input.toByteArray());
+      if (store.getWriteGate().isWritable(key.namespaceId())) {
+        store.getContext().getMetrics().droppedInputs().increment();
+      }
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package dev.anabranch.server.reconciliation;
+
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.server.partition.BackgroundPacer;
+import java.util.List;
+import dev.anabranch.engine.history.TransitionRange;
+import dev.anabranch.engine.reconciliation.TrackedStep;
+import dev.anabranch.protocol.state.PendingActivity;
+import dev.anabranch.server.store.WorkflowRows;
+import dev.anabranch.engine.reconciliation.StepTracker;
+/**
+ * The steps of one workflow ID that a report needs, from all its stored branches.
+ *
+ * @param readCost the work of reading them, as {@link BackgroundPacer} counts it
+ */
+record StepHistory(HistoryTree tree, List<TrackedStep> steps, int lostLocalActivityCount, int readCost) {
+  /** Reads all stored transitions. Blocking. */
+  static StepHistory readAllSteps(WorkflowRows rows) {
+    return readSteps(rows, rows.readTree(), WorkflowState.getDefaultInstance());
+  }
+
+  /** Like {@link #readAllSteps}, but can omit the steps that ended before the first fork. */
+  static StepHistory readForkedSteps(WorkflowRows rows) {
+    HistoryTree tree = rows.readTree();
+    WorkflowState checkpoint = rows.readLatestCheckpoint(tree.getBranch(StepTracker.getFirstForkId(tree)));
+    boolean omitsAttempts =
+        checkpoint.getRun().getActivitiesList().stream().anyMatch(PendingActivity::hasLastFailure);
+    return readSteps(rows, tree, omitsAttempts ? WorkflowState.getDefaultInstance() : checkpoint);
+  }
+
+  private static StepHistory readSteps(WorkflowRows rows, HistoryTree tree, WorkflowState baseState) {
+    StepTracker tracker = new StepTracker(tree, baseState);
+    List<TransitionRange> ranges =
+        tree.removeThrough(baseState.getTipId()).getSegments().stream()
+            .map(segment -> new TransitionRange(segment.getFailoverVersion(), segment.getFirstSequence(), segment.getLastSequence()))
+            .toList();
+    int[] readCost = {1};
+    rows.scanTransitions(
+        ranges,
+        transition -> {
+          tracker.addTransition(transition);
+          readCost[0] += BackgroundPacer.getCost(1, transition.getSerializedSize());
+          return true;
+        });
+    return new StepHistory(tree, tracker.listSteps(), tracker.getLostLocalActivityCount(), readCost[0]);
+  }
+}

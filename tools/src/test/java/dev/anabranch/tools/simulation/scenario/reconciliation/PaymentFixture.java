@@ -1,0 +1,113 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import io.temporal.api.failure.v1.Failure;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.protocol.reconciliation.RolledBackStep;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.protocol.reconciliation.StepOutcome;
+import io.temporal.api.failure.v1.ApplicationFailureInfo;
+import io.temporal.api.common.v1.ActivityType;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.protocol.reconciliation.RepeatedStep;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import java.time.Duration;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.api.enums.v1.CommandType;
+import java.util.List;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
+import com.google.protobuf.util.Durations;
+
+/** Runs the payment steps of one workflow a call at a time, in place of a worker. */
+abstract class PaymentFixture extends ThreeSiteFixture {
+  static final String ACTIVITY_TYPE = "charge";
+  static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(45);
+
+  private int activityCount;
+
+  PaymentFixture() {}
+
+  PaymentFixture(ScenarioOptions options) {
+    super(options);
+  }
+
+  /** Sends a signal, and schedules a charge for each input in the workflow task that follows. */
+  void scheduleCharges(SimulatedSite site, String... inputs) {
+    sendSignal(site, "invoice");
+    var completion =
+        RespondWorkflowTaskCompletedRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskToken(pollWorkflowTask(site).getTaskToken());
+    for (String input : inputs) {
+      completion
+          .addCommandsBuilder()
+          .setCommandType(CommandType.COMMAND_TYPE_SCHEDULE_ACTIVITY_TASK)
+          .getScheduleActivityTaskCommandAttributesBuilder()
+          .setActivityId(Integer.toString(++activityCount))
+          .setActivityType(ActivityType.newBuilder().setName(ACTIVITY_TYPE))
+          .setInput(TextPayloads.encodeText(input))
+          .setTaskQueue(RequestFactory.TASK_QUEUE)
+          .setStartToCloseTimeout(Durations.fromMillis(ATTEMPT_TIMEOUT.toMillis()));
+    }
+    site.getClient()
+        .call(WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(), completion.build());
+  }
+
+  void runCharge(SimulatedSite site, String input) {
+    scheduleCharges(site, input);
+    completeCharge(site, startCharge(site));
+  }
+
+  static PollActivityTaskQueueResponse startCharge(SimulatedSite site) {
+    return site.getClient()
+        .callOnce(
+            WorkflowServiceGrpc.getPollActivityTaskQueueMethod(),
+            PollActivityTaskQueueRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskQueue(RequestFactory.TASK_QUEUE)
+                .setIdentity(site.getName() + "-worker")
+                .build());
+  }
+
+  /** The result is the input, "@" and the site. */
+  static void completeCharge(SimulatedSite site, PollActivityTaskQueueResponse task) {
+    String result = TextPayloads.decodeText(task.getInput()) + "@" + site.getName();
+    site.getClient()
+        .call(
+            WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(),
+            RespondActivityTaskCompletedRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskToken(task.getTaskToken())
+                .setResult(TextPayloads.encodeText(result))
+                .build());
+  }
+
+  static void failCharge(SimulatedSite site, PollActivityTaskQueueResponse task) {
+    site.getClient()
+        .call(
+            WorkflowServiceGrpc.getRespondActivityTaskFailedMethod(),
+            RespondActivityTaskFailedRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskToken(task.getTaskToken())
+                .setFailure(
+                    Failure.newBuilder()
+                        .setMessage("declined")
+                        .setApplicationFailureInfo(ApplicationFailureInfo.getDefaultInstance()))
+                .build());
+  }
+
+  static List<StepOutcome> listStepOutcomes(SimulatedSite site) {
+    return listRollbacks(site).stream()
+        .flatMap(rollback -> rollback.getStepsList().stream())
+        .map(RolledBackStep::getOutcome)
+        .toList();
+  }
+
+  static List<RepeatedStep> listRepeatedSteps(SimulatedSite site) {
+    return site.getClient().listRepeatedSteps().getStepsList();
+  }
+}
