@@ -1,9 +1,10 @@
 package dev.anabranch.cli.admin;
 
-import java.util.List;
+import static dev.anabranch.cli.admin.TextFormats.formatTime;
+
 import dev.anabranch.protocol.reconciliation.ReportGap;
 import java.io.PrintWriter;
-import static dev.anabranch.cli.admin.TextFormats.formatTime;
+import java.util.List;
 
 /** Says why a report is incomplete. */
 final class GapPrinter {
@@ -26,7 +27,9 @@ final class GapPrinter {
         "what %s wrote from %s to %s"
             .formatted(
                 gap.getSite(),
-                gap.hasStartTime() ? formatTime(gap.getStartTime()) : "the start of version " + gap.getFailoverVersion(),
+                gap.hasStartTime()
+                    ? formatTime(gap.getStartTime())
+                    : "the start of version " + gap.getFailoverVersion(),
                 gap.hasEndTime() ? formatTime(gap.getEndTime()) : "the failover");
     return switch (gap.getKind()) {
       case REPORT_GAP_KIND_WINDOW_OPEN -> "this site still awaits " + writes;
@@ -34,7 +37,8 @@ final class GapPrinter {
       case REPORT_GAP_KIND_SITE_BEHIND ->
           "this site cannot confirm that it has the active site's writes"
               + (gap.hasStartTime() ? " since " + formatTime(gap.getStartTime()) : "");
-      case REPORT_GAP_KIND_UNSPECIFIED, UNRECOGNIZED -> "the server reports the unknown gap kind " + gap.getKindValue();
+      case REPORT_GAP_KIND_UNSPECIFIED, UNRECOGNIZED ->
+          "the server reports the unknown gap kind " + gap.getKindValue();
     };
   }
 }

@@ -140,7 +140,7 @@ final class NamespacePrinter {
                 status.getRebuildingCount(),
                 status.getPendingInputCount(),
                 status.getLateSignalCount(),
-status.getDroppedInputCount(),
+                status.getDroppedInputCount(),
                 status.getQuarantinedCount()));
     for (QuarantinedWorkflow workflow : status.getQuarantinedWorkflowsList()) {
       printField(output, "  Quarantined", workflow.getWorkflowId() + ": " + workflow.getReason());

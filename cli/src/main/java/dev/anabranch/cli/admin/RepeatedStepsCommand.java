@@ -1,21 +1,22 @@
 package dev.anabranch.cli.admin;
 
-import picocli.CommandLine.Spec;
-import dev.anabranch.protocol.admin.AdminServiceGrpc.AdminServiceBlockingStub;
-import dev.anabranch.tools.client.ReportPages;
-import dev.anabranch.protocol.reconciliation.RepeatedStep;
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.util.Timestamps;
-import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
+import dev.anabranch.protocol.admin.AdminServiceGrpc.AdminServiceBlockingStub;
+import dev.anabranch.protocol.admin.ListRepeatedStepsRequest;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
+import dev.anabranch.protocol.reconciliation.RepeatedStep;
+import dev.anabranch.tools.client.ReportPages;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
-import picocli.CommandLine.Mixin;
-import static com.google.common.base.Preconditions.checkArgument;
-import dev.anabranch.protocol.admin.ListRepeatedStepsRequest;
-import picocli.CommandLine.Command;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "steps",
@@ -39,7 +40,9 @@ final class RepeatedStepsCommand implements Runnable {
       description = "Only workflows that had a rollback or an activity timeout within this time.")
   private @Nullable Duration maxAge;
 
-  @Option(names = "--csv", description = "Print CSV. Reasons why it is incomplete go to standard error.")
+  @Option(
+      names = "--csv",
+      description = "Print CSV. Reasons why it is incomplete go to standard error.")
   private boolean csv;
 
   @Mixin private NamespaceOption namespace;
@@ -55,22 +58,30 @@ final class RepeatedStepsCommand implements Runnable {
       return;
     }
     admin.printResult(report, RepeatedStepsPrinter::printCsv);
-    GapPrinter.printReasons(RepeatedStepsPrinter.listOmissions(report), command.commandLine().getErr());
+    GapPrinter.printReasons(
+        RepeatedStepsPrinter.listOmissions(report), command.commandLine().getErr());
   }
 
   private ListRepeatedStepsResponse readReport(AdminServiceBlockingStub stub) {
     ListRepeatedStepsRequest.Builder firstRequest =
-        ListRepeatedStepsRequest.newBuilder().setNamespace(namespace.getName()).setWorkflowId(workflowId);
+        ListRepeatedStepsRequest.newBuilder()
+            .setNamespace(namespace.getName())
+            .setWorkflowId(workflowId);
     if (maxAge != null) {
-      firstRequest.setSinceTime(Timestamps.fromMillis(Math.max(0, System.currentTimeMillis() - maxAge.toMillis())));
+      firstRequest.setSinceTime(
+          Timestamps.fromMillis(Math.max(0, System.currentTimeMillis() - maxAge.toMillis())));
     }
     ListRepeatedStepsResponse report =
         ReportPages.readRepeatedSteps(
-            firstRequest.build(), request -> stub.withDeadlineAfter(AdminOptions.CALL_TIMEOUT).listRepeatedSteps(request));
+            firstRequest.build(),
+            request ->
+                stub.withDeadlineAfter(AdminOptions.CALL_TIMEOUT).listRepeatedSteps(request));
     List<RepeatedStep> steps =
         report.getStepsList().stream()
             .filter(step -> activityType.isEmpty() || activityType.equals(step.getActivityType()))
-            .sorted(Comparator.comparing(step -> step.getExecutions(0).getStartTime(), Timestamps.comparator()))
+            .sorted(
+                Comparator.comparing(
+                    step -> step.getExecutions(0).getStartTime(), Timestamps.comparator()))
             .toList();
     return report.toBuilder().clearSteps().addAllSteps(steps).build();
   }

@@ -1,26 +1,27 @@
 package dev.anabranch.cli.admin;
 
-import java.util.ArrayList;
-import java.util.Base64;
-import dev.anabranch.protocol.reconciliation.RepeatedStep;
-import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
-import java.util.Collections;
-import com.google.common.base.CharMatcher;
-import java.io.UncheckedIOException;
-import java.util.regex.Pattern;
-import dev.anabranch.cli.TextTable;
-import com.google.common.collect.ImmutableList;
-import java.io.PrintWriter;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import dev.anabranch.protocol.reconciliation.StepExecution;
-import io.temporal.api.common.v1.Payloads;
-import java.util.List;
-import io.temporal.api.common.v1.Payload;
-import java.util.stream.Collectors;
-import static dev.anabranch.cli.admin.TextFormats.formatTime;
 import static dev.anabranch.cli.admin.TextFormats.formatEnum;
+import static dev.anabranch.cli.admin.TextFormats.formatTime;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.dataformat.csv.CsvMapper;
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.ImmutableList;
+import dev.anabranch.cli.TextTable;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
+import dev.anabranch.protocol.reconciliation.RepeatedStep;
+import dev.anabranch.protocol.reconciliation.StepExecution;
+import io.temporal.api.common.v1.Payload;
+import io.temporal.api.common.v1.Payloads;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Prints the report of repeated steps as a table or as CSV. */
 final class RepeatedStepsPrinter {
@@ -29,7 +30,17 @@ final class RepeatedStepsPrinter {
   private static final ImmutableList<String> STEP_COLUMNS =
       ImmutableList.of("workflow_id", "activity_type", "outcome", "input", "execution_count");
   private static final ImmutableList<String> EXECUTION_COLUMNS =
-      ImmutableList.of("site", "worker", "run_id", "activity_id", "start_time", "end_time", "status", "input", "result", "truncated");
+      ImmutableList.of(
+          "site",
+          "worker",
+          "run_id",
+          "activity_id",
+          "start_time",
+          "end_time",
+          "status",
+          "input",
+          "result",
+          "truncated");
 
   /** Text that a spreadsheet would evaluate, other than a signed number. */
   private static final Pattern FORMULA = Pattern.compile("(?![+-][0-9.]+\\z)[=+@\\t\\r-]");
@@ -38,7 +49,17 @@ final class RepeatedStepsPrinter {
 
   /** Prints a row per step, which continues on a further line for each further execution. */
   static void printTable(ListRepeatedStepsResponse report, PrintWriter output) {
-    TextTable table = new TextTable("WORKFLOW ID", "STEP", "OUTCOME", "INPUT", "SITE", "WORKER", "STARTED", "STATUS", "RESULT");
+    TextTable table =
+        new TextTable(
+            "WORKFLOW ID",
+            "STEP",
+            "OUTCOME",
+            "INPUT",
+            "SITE",
+            "WORKER",
+            "STARTED",
+            "STATUS",
+            "RESULT");
     for (RepeatedStep step : report.getStepsList()) {
       for (int index = 0; index < step.getExecutionsCount(); index++) {
         StepExecution execution = step.getExecutions(index);
@@ -66,7 +87,11 @@ final class RepeatedStepsPrinter {
 
   /** Prints a row per step, with a numbered group of columns for each execution. */
   static void printCsv(ListRepeatedStepsResponse report, PrintWriter output) {
-    int groupCount = report.getStepsList().stream().mapToInt(RepeatedStep::getExecutionsCount).max().orElse(MIN_CSV_EXECUTION_COUNT);
+    int groupCount =
+        report.getStepsList().stream()
+            .mapToInt(RepeatedStep::getExecutionsCount)
+            .max()
+            .orElse(MIN_CSV_EXECUTION_COUNT);
     List<String> header = new ArrayList<>(STEP_COLUMNS);
     for (int number = 1; number <= groupCount; number++) {
       for (String column : EXECUTION_COLUMNS) {
@@ -92,10 +117,14 @@ final class RepeatedStepsPrinter {
     List<String> omissions = new ArrayList<>();
     report.getGapsList().forEach(gap -> omissions.add(GapPrinter.describeGap(gap)));
     if (report.getDeletedWorkflowCount() > 0) {
-      omissions.add("runs of %d affected workflows have been deleted".formatted(report.getDeletedWorkflowCount()));
+      omissions.add(
+          "runs of %d affected workflows have been deleted"
+              .formatted(report.getDeletedWorkflowCount()));
     }
     if (report.getLostLocalActivityCount() > 0) {
-      omissions.add("%d local activities rolled back, and can have run again".formatted(report.getLostLocalActivityCount()));
+      omissions.add(
+          "%d local activities rolled back, and can have run again"
+              .formatted(report.getLostLocalActivityCount()));
     }
     return omissions;
   }
@@ -133,7 +162,11 @@ final class RepeatedStepsPrinter {
   private static String formatPayloads(Payloads payloads) {
     return payloads.getPayloadsList().stream()
         .map(Payload::getData)
-        .map(data -> data.isValidUtf8() ? data.toStringUtf8() : "base64:" + Base64.getEncoder().encodeToString(data.toByteArray()))
+        .map(
+            data ->
+                data.isValidUtf8()
+                    ? data.toStringUtf8()
+                    : "base64:" + Base64.getEncoder().encodeToString(data.toByteArray()))
         .collect(Collectors.joining(", "));
   }
 

@@ -31,11 +31,14 @@ import picocli.CommandLine.Parameters;
 public final class RollbackCommand {
   private RollbackCommand() {}
 
-  private static ListLateSignalsResponse.Builder readUndeliveredInputs(AdminServiceBlockingStub stub, String namespace) {
-    ListLateSignalsRequest.Builder request = ListLateSignalsRequest.newBuilder().setNamespace(namespace);
+  private static ListLateSignalsResponse.Builder readUndeliveredInputs(
+      AdminServiceBlockingStub stub, String namespace) {
+    ListLateSignalsRequest.Builder request =
+        ListLateSignalsRequest.newBuilder().setNamespace(namespace);
     ListLateSignalsResponse.Builder allPages = ListLateSignalsResponse.newBuilder();
     do {
-      ListLateSignalsResponse page = stub.withDeadlineAfter(CALL_TIMEOUT).listLateSignals(request.build());
+      ListLateSignalsResponse page =
+          stub.withDeadlineAfter(CALL_TIMEOUT).listLateSignals(request.build());
       allPages.mergeFrom(page);
       request.setPageToken(page.getNextPageToken());
     } while (!request.getPageToken().isEmpty());
@@ -113,21 +116,24 @@ public final class RollbackCommand {
 
     @Override
     public void run() {
-      ListLateSignalsResponse.Builder inputs = admin.openStub(stub -> readUndeliveredInputs(stub, namespace.getName()));
+      ListLateSignalsResponse.Builder inputs =
+          admin.openStub(stub -> readUndeliveredInputs(stub, namespace.getName()));
       admin.printResult(inputs.clearDroppedInputs().build(), RollbackPrinter::printLateSignals);
     }
   }
 
   @Command(
       name = "dropped-inputs",
-      description = "List the acknowledged updates, cancellations and terminations that rolled back for good.")
+      description =
+          "List the acknowledged updates, cancellations and terminations that rolled back for good.")
   static final class DroppedInputsCommand implements Runnable {
     @Mixin private NamespaceOption namespace;
     @Mixin private AdminOptions admin;
 
     @Override
     public void run() {
-      ListLateSignalsResponse.Builder inputs = admin.openStub(stub -> readUndeliveredInputs(stub, namespace.getName()));
+      ListLateSignalsResponse.Builder inputs =
+          admin.openStub(stub -> readUndeliveredInputs(stub, namespace.getName()));
       admin.printResult(inputs.clearSignals().build(), RollbackPrinter::printDroppedInputs);
     }
   }

@@ -1,18 +1,18 @@
 package dev.anabranch.cli.admin;
 
-import dev.anabranch.protocol.transition.WorkflowInput;
-import dev.anabranch.protocol.reconciliation.DroppedInput;
 import static dev.anabranch.cli.admin.TextFormats.formatEnum;
 import static dev.anabranch.cli.admin.TextFormats.formatTime;
 import static dev.anabranch.cli.admin.TextFormats.formatTransitionId;
 
 import dev.anabranch.cli.TextTable;
 import dev.anabranch.protocol.admin.ListRollbacksResponse;
+import dev.anabranch.protocol.reconciliation.DroppedInput;
 import dev.anabranch.protocol.reconciliation.LateSignal;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.protocol.reconciliation.RolledBackStep;
+import dev.anabranch.protocol.transition.WorkflowInput;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.io.PrintWriter;
 

@@ -12,6 +12,7 @@ import dev.anabranch.tools.check.scenario.FailoverScenario;
 import dev.anabranch.tools.check.scenario.NodeFault;
 import dev.anabranch.tools.check.scenario.NodeFaultScenario;
 import dev.anabranch.tools.check.scenario.OverloadScenario;
+import dev.anabranch.tools.check.scenario.PaymentScenario;
 import dev.anabranch.tools.check.scenario.ResizeScenario;
 import dev.anabranch.tools.check.scenario.SoakScenario;
 import dev.anabranch.tools.check.scenario.StrandedStormScenario;
@@ -54,6 +55,7 @@ public final class CheckCommand implements Callable<Integer> {
   enum ScenarioName {
     FAILOVER,
     STRANDED_STORM,
+    PAYMENTS,
     NODE_FAULTS,
     SINGLE_SITE,
     RESIZE,
@@ -98,7 +100,8 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(
       names = "--nodes",
       paramLabel = "N",
-      description = "failover, stranded-storm: nodes per site. Default: ${DEFAULT-VALUE}.")
+      description =
+          "failover, stranded-storm, payments: nodes per site. Default: ${DEFAULT-VALUE}.")
   private int nodesPerSite = DEFAULT_NODES_PER_SITE;
 
   @Mixin private NodeOptions nodeOptions;
@@ -109,6 +112,12 @@ public final class CheckCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description = "node-faults, single-site: only these of ${COMPLETION-CANDIDATES}.")
   private List<NodeFault> nodeFaults = new ArrayList<>();
+
+  @Option(
+      names = "--kills",
+      paramLabel = "N",
+      description = "payments: the number of site kills. Default: ${DEFAULT-VALUE}.")
+  private int killCount = 20;
 
   @Option(
       names = "--scale",
@@ -156,8 +165,9 @@ public final class CheckCommand implements Callable<Integer> {
     checkArgument(
         nodesPerSite == DEFAULT_NODES_PER_SITE
             || scenario == ScenarioName.FAILOVER
+            || scenario == ScenarioName.PAYMENTS
             || scenario == ScenarioName.STRANDED_STORM,
-        "--nodes applies only to the scenarios failover and stranded-storm");
+        "--nodes applies only to the scenarios failover, stranded-storm and payments");
     WorkDirectory workDirectory = WorkDirectory.create(directory, "check");
     CheckReport report =
         runScenario(
@@ -177,6 +187,7 @@ public final class CheckCommand implements Callable<Integer> {
     return switch (scenario) {
       case FAILOVER -> checkLocally(checker, new FailoverScenario());
       case STRANDED_STORM -> checkLocally(checker, new StrandedStormScenario(scale));
+      case PAYMENTS -> checkLocally(checker, new PaymentScenario(killCount, checker.directory()));
       case NODE_FAULTS -> checkLocally(checker, new NodeFaultScenario(3, faults));
       case SINGLE_SITE -> checkLocally(checker, new NodeFaultScenario(1, faults));
       case RESIZE -> checkLocally(checker, new ResizeScenario());

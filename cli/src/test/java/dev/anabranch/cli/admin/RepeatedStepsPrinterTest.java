@@ -1,20 +1,21 @@
 package dev.anabranch.cli.admin;
 
-import dev.anabranch.protocol.reconciliation.StepExecution;
-import dev.anabranch.protocol.reconciliation.ReportGapKind;
-import dev.anabranch.protocol.reconciliation.RepeatedStep;
-import dev.anabranch.protocol.reconciliation.StepOutcome;
-import java.io.StringWriter;
-import java.io.IOException;
-import java.util.Map;
-import dev.anabranch.protocol.reconciliation.ExecutionStatus;
-import java.io.PrintWriter;
-import org.junit.jupiter.api.Test;
-import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
-import dev.anabranch.tools.simulation.client.TextPayloads;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.dataformat.csv.CsvMapper;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import dev.anabranch.protocol.reconciliation.ExecutionStatus;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
+import dev.anabranch.protocol.reconciliation.RepeatedStep;
+import dev.anabranch.protocol.reconciliation.ReportGapKind;
+import dev.anabranch.protocol.reconciliation.StepExecution;
+import dev.anabranch.protocol.reconciliation.StepOutcome;
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 class RepeatedStepsPrinterTest {
   private static final String INPUT = "{\"order\": 17,\n\"cents\": 950}";
@@ -37,7 +38,10 @@ class RepeatedStepsPrinterTest {
     RepeatedStepsPrinter.printCsv(REPORT, new PrintWriter(output));
 
     Map<String, String> row =
-        new CsvMapper().readerForMapOf(String.class).with(CsvSchema.emptySchema().withHeader()).readValue(output.toString());
+        new CsvMapper()
+            .readerForMapOf(String.class)
+            .with(CsvSchema.emptySchema().withHeader())
+            .readValue(output.toString());
     assertThat(row)
         .containsEntry("workflow_id", "'=1+1")
         .containsEntry("input", INPUT)
@@ -49,18 +53,22 @@ class RepeatedStepsPrinterTest {
   void tableHasOneLinePerExecution() {
     RepeatedStepsPrinter.printTable(REPORT, new PrintWriter(output));
 
-    assertThat(output.toString()).hasLineCount(3).containsSubsequence("ChargeCard", "repeated x2", "east", "west", "receipt");
+    assertThat(output.toString())
+        .hasLineCount(3)
+        .containsSubsequence("ChargeCard", "repeated x2", "east", "west", "receipt");
   }
 
   @Test
   void emptyReportWithAGapDoesNotClaimThatNothingWasRepeated() {
-    ListRepeatedStepsResponse.Builder report = ListRepeatedStepsResponse.newBuilder().setLostLocalActivityCount(3);
+    ListRepeatedStepsResponse.Builder report =
+        ListRepeatedStepsResponse.newBuilder().setLostLocalActivityCount(3);
     report.addGapsBuilder().setKind(ReportGapKind.REPORT_GAP_KIND_WINDOW_OPEN).setSite("east");
 
     RepeatedStepsPrinter.printTable(report.build(), new PrintWriter(output));
 
     assertThat(output.toString())
-        .contains("INCOMPLETE: this site still awaits what east wrote", "INCOMPLETE: 3 local activities")
+        .contains(
+            "INCOMPLETE: this site still awaits what east wrote", "INCOMPLETE: 3 local activities")
         .doesNotContain("No repeated steps.");
   }
 

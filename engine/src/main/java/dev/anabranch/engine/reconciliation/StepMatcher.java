@@ -1,16 +1,16 @@
 package dev.anabranch.engine.reconciliation;
 
-import dev.anabranch.engine.state.Fingerprints;
-import java.util.LinkedHashSet;
-import com.google.common.collect.ListMultimap;
-import java.util.Optional;
-import java.util.SequencedSet;
-import dev.anabranch.engine.history.Branch;
-import io.temporal.api.history.v1.ActivityTaskScheduledEventAttributes;
-import java.util.List;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.state.Fingerprints;
+import io.temporal.api.history.v1.ActivityTaskScheduledEventAttributes;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedSet;
 
 /**
  * Decides which steps of different branches are the same step. Activity IDs, event IDs and run IDs
@@ -35,7 +35,9 @@ final class StepMatcher {
    * @param isLastVersion whether no further branch is visited after this one
    */
   TrackedStep matchStep(
-      ActivityTaskScheduledEventAttributes activity, Multiset<Long> seenInputKeys, boolean isLastVersion) {
+      ActivityTaskScheduledEventAttributes activity,
+      Multiset<Long> seenInputKeys,
+      boolean isLastVersion) {
     long inputKey = Fingerprints.getInputKey(activity);
     List<TrackedStep> candidates = stepsByInputKey.get(inputKey);
     int ordinal = seenInputKeys.count(inputKey);

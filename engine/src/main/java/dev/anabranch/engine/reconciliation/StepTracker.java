@@ -1,48 +1,48 @@
 package dev.anabranch.engine.reconciliation;
 
-import dev.anabranch.engine.state.Times;
-import dev.anabranch.engine.history.HistoryTree;
-import dev.anabranch.protocol.identifiers.TransitionId;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDULED;
-import dev.anabranch.protocol.transition.Transition;
-import dev.anabranch.engine.history.Branch;
-import java.util.HashMap;
-import dev.anabranch.protocol.transition.TransitionRecord;
-import com.google.common.collect.ImmutableSet;
-import io.temporal.api.history.v1.HistoryEvent;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_FAILED;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_CANCELED;
-import dev.anabranch.engine.activity.Activities;
-import dev.anabranch.protocol.transition.ActivityAttemptFailed;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.anabranch.protocol.reconciliation.StepExecution;
-import io.temporal.api.history.v1.ActivityTaskScheduledEventAttributes;
-import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.state.WorkflowState;
-import dev.anabranch.engine.task.EventReferences;
-import dev.anabranch.protocol.state.PendingActivity;
-import io.temporal.api.failure.v1.Failure;
-import dev.anabranch.protocol.reconciliation.ExecutionStatus;
-import java.util.List;
-import io.temporal.api.history.v1.ActivityTaskCompletedEventAttributes;
-import dev.anabranch.engine.history.TransitionIds;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_TIMED_OUT;
-import dev.anabranch.engine.state.Transitions;
-import dev.anabranch.protocol.reconciliation.StepExecutionOrBuilder;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_CANCELED;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_COMPLETED;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_FAILED;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_RELEASED;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_TIMED_OUT;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_CANCELED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_FAILED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDULED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_TIMED_OUT;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Multiset;
+import dev.anabranch.engine.activity.Activities;
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.Times;
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.engine.task.EventReferences;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.reconciliation.ExecutionStatus;
+import dev.anabranch.protocol.reconciliation.StepExecution;
+import dev.anabranch.protocol.reconciliation.StepExecutionOrBuilder;
+import dev.anabranch.protocol.state.PendingActivity;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.ActivityAttemptFailed;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import io.temporal.api.failure.v1.Failure;
+import io.temporal.api.history.v1.ActivityTaskCompletedEventAttributes;
+import io.temporal.api.history.v1.ActivityTaskScheduledEventAttributes;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the executions of each step from all branches of one history tree. Every execution has
- * a record, because dispatch is a transition (R4).
+ * Collects the executions of each step from all branches of one history tree. Every execution has a
+ * record, because dispatch is a transition (R4).
  */
 public final class StepTracker {
   /** The marker names of the Java and Go SDKs, and of the SDKs on Temporal's Core library. */
@@ -76,14 +76,16 @@ public final class StepTracker {
   }
 
   /**
-   * @param baseState a state at or before the first fork, whose activities are in their first attempt
+   * @param baseState a state at or before the first fork, whose activities are in their first
+   *     attempt
    */
   public StepTracker(HistoryTree tree, WorkflowState baseState) {
     this.tree = tree;
     this.winner = tree.getWinningBranch();
     this.firstForkId = getFirstForkId(tree);
     this.transition = Transition.newBuilder().setId(baseState.getTipId()).build();
-    tree.getSegments().forEach(segment -> statesByForkId.put(segment.getParentId(), new PathState()));
+    tree.getSegments()
+        .forEach(segment -> statesByForkId.put(segment.getParentId(), new PathState()));
     RunState run = baseState.getRun();
     for (PendingActivity activity : run.getActivitiesList()) {
       scheduleActivity(activity.getScheduledEventId(), activity.getAttributes());
@@ -109,7 +111,8 @@ public final class StepTracker {
   }
 
   public static boolean isLocalActivity(TransitionRecord record) {
-    return LOCAL_ACTIVITY_MARKERS.contains(record.getEvent().getMarkerRecordedEventAttributes().getMarkerName());
+    return LOCAL_ACTIVITY_MARKERS.contains(
+        record.getEvent().getMarkerRecordedEventAttributes().getMarkerName());
   }
 
   /** Adds the stored transition with the next higher ID, whatever its branch. */
@@ -151,7 +154,9 @@ public final class StepTracker {
                   .setWorkerIdentity(record.getActivityAttemptStarted().getIdentity())
                   .setStartTime(Times.toTimestamp(transition.getTimestampMillis())));
       case ACTIVITY_ATTEMPT_RELEASED ->
-          endAttempt(record.getActivityAttemptReleased().getScheduledEventId(), createEnd(EXECUTION_STATUS_RELEASED));
+          endAttempt(
+              record.getActivityAttemptReleased().getScheduledEventId(),
+              createEnd(EXECUTION_STATUS_RELEASED));
       case ACTIVITY_ATTEMPT_FAILED -> {
         ActivityAttemptFailed failed = record.getActivityAttemptFailed();
         endAttempt(failed.getScheduledEventId(), createFailedEnd(failed.getFailure()));
@@ -167,10 +172,13 @@ public final class StepTracker {
       case EVENT_TYPE_ACTIVITY_TASK_COMPLETED ->
           completeActivity(event.getActivityTaskCompletedEventAttributes(), record);
       case EVENT_TYPE_ACTIVITY_TASK_FAILED ->
-          closeActivity(event, createFailedEnd(event.getActivityTaskFailedEventAttributes().getFailure()));
+          closeActivity(
+              event, createFailedEnd(event.getActivityTaskFailedEventAttributes().getFailure()));
       case EVENT_TYPE_ACTIVITY_TASK_TIMED_OUT ->
-          closeActivity(event, createFailedEnd(event.getActivityTaskTimedOutEventAttributes().getFailure()));
-      case EVENT_TYPE_ACTIVITY_TASK_CANCELED -> closeActivity(event, createEnd(EXECUTION_STATUS_CANCELED));
+          closeActivity(
+              event, createFailedEnd(event.getActivityTaskTimedOutEventAttributes().getFailure()));
+      case EVENT_TYPE_ACTIVITY_TASK_CANCELED ->
+          closeActivity(event, createEnd(EXECUTION_STATUS_CANCELED));
       default -> {}
     }
   }
@@ -193,7 +201,9 @@ public final class StepTracker {
       matcher.retainStep(step);
     }
     path.activities()
-        .put(start.getScheduledEventId(), new OpenActivity(activity.attributes(), activity.attempt(), step, execution));
+        .put(
+            start.getScheduledEventId(),
+            new OpenActivity(activity.attributes(), activity.attempt(), step, execution));
   }
 
   private void endAttempt(long scheduledEventId, StepExecutionOrBuilder end) {
@@ -202,11 +212,14 @@ public final class StepTracker {
       activity.running().recordEnd(end, isOnWinner());
       int nextAttempt = activity.attempt() + (end.getStatus() == EXECUTION_STATUS_RELEASED ? 0 : 1);
       path.activities()
-          .put(scheduledEventId, new OpenActivity(activity.attributes(), nextAttempt, activity.step(), null));
+          .put(
+              scheduledEventId,
+              new OpenActivity(activity.attributes(), nextAttempt, activity.step(), null));
     }
   }
 
-  private void completeActivity(ActivityTaskCompletedEventAttributes completion, TransitionRecord record) {
+  private void completeActivity(
+      ActivityTaskCompletedEventAttributes completion, TransitionRecord record) {
     long scheduledEventId = completion.getScheduledEventId();
     OpenActivity activity = path.activities().get(scheduledEventId);
     if (activity != null && record.hasStep()) {
@@ -216,7 +229,9 @@ public final class StepTracker {
         matcher.retainStep(step);
       }
       if (!record.getStep().getSalvaged()) {
-        endAttempt(scheduledEventId, createEnd(EXECUTION_STATUS_COMPLETED).setResult(completion.getResult()));
+        endAttempt(
+            scheduledEventId,
+            createEnd(EXECUTION_STATUS_COMPLETED).setResult(completion.getResult()));
       }
     }
     path.activities().remove(scheduledEventId);
@@ -241,12 +256,15 @@ public final class StepTracker {
   }
 
   private StepExecution.Builder createFailedEnd(Failure failure) {
-    return createEnd(failure.hasTimeoutFailureInfo() ? EXECUTION_STATUS_TIMED_OUT : EXECUTION_STATUS_FAILED)
+    return createEnd(
+            failure.hasTimeoutFailureInfo() ? EXECUTION_STATUS_TIMED_OUT : EXECUTION_STATUS_FAILED)
         .setFailureMessage(failure.getMessage());
   }
 
   private StepExecution.Builder createEnd(ExecutionStatus status) {
-    return StepExecution.newBuilder().setStatus(status).setEndTime(Times.toTimestamp(transition.getTimestampMillis()));
+    return StepExecution.newBuilder()
+        .setStatus(status)
+        .setEndTime(Times.toTimestamp(transition.getTimestampMillis()));
   }
 
   private boolean isOnWinner() {

@@ -1,14 +1,15 @@
 package dev.anabranch.engine.reconciliation;
 
-import io.temporal.api.common.v1.Payload;
-import dev.anabranch.engine.state.Fingerprints;
+import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_FAILED;
+
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.protocol.reconciliation.StepExecution;
+import dev.anabranch.protocol.reconciliation.StepExecutionOrBuilder;
+import io.temporal.api.common.v1.Payload;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.history.v1.ActivityTaskScheduledEventAttributes;
-import com.google.protobuf.ByteString;
-import dev.anabranch.protocol.reconciliation.StepExecutionOrBuilder;
-import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_FAILED;
 
 /** One attempt of an activity. Each branch that continues its start can record another end. */
 final class TrackedExecution {
@@ -50,7 +51,8 @@ final class TrackedExecution {
           .setStatus(end.getStatus())
           .setEndTime(end.getEndTime())
           .setResult(truncatePayloads(end.getResult()))
-          .setFailureMessage(truncateBytes(end.getFailureMessageBytes(), MAX_MESSAGE_BYTES).toStringUtf8());
+          .setFailureMessage(
+              truncateBytes(end.getFailureMessageBytes(), MAX_MESSAGE_BYTES).toStringUtf8());
     }
   }
 
@@ -72,6 +74,7 @@ final class TrackedExecution {
 
   /** Copies, so that the result does not keep a large array alive. */
   private static ByteString truncateBytes(ByteString bytes, int maxLength) {
-    return ByteString.copyFrom(bytes.substring(0, Math.min(bytes.size(), maxLength)).asReadOnlyByteBuffer());
+    return ByteString.copyFrom(
+        bytes.substring(0, Math.min(bytes.size(), maxLength)).asReadOnlyByteBuffer());
   }
 }

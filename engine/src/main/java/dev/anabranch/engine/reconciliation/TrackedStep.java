@@ -1,16 +1,17 @@
 package dev.anabranch.engine.reconciliation;
 
-import dev.anabranch.engine.history.TransitionIds;
-import java.util.ArrayList;
-import java.util.Set;
-import dev.anabranch.protocol.reconciliation.StepOutcome;
-import dev.anabranch.protocol.reconciliation.StepExecution;
-import dev.anabranch.protocol.reconciliation.RepeatedStep;
-import java.util.Comparator;
-import dev.anabranch.engine.history.Branch;
-import java.util.List;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_COMPLETED;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_RELEASED;
+
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.reconciliation.RepeatedStep;
+import dev.anabranch.protocol.reconciliation.StepExecution;
+import dev.anabranch.protocol.reconciliation.StepOutcome;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
 
 /** One step of a workflow ID, with its executions on all branches. */
 public final class TrackedStep {
@@ -50,15 +51,21 @@ public final class TrackedStep {
       return false;
     }
     return !dispatched.getLast().getReport().getWinning()
-        || !dispatched.subList(0, dispatched.size() - 1).stream().allMatch(TrackedExecution::hasFailedOnWinner);
+        || !dispatched.subList(0, dispatched.size() - 1).stream()
+            .allMatch(TrackedExecution::hasFailedOnWinner);
   }
 
   public StepOutcome getOutcome() {
     if (!isRepeated()) {
-      return hasResultOnWinner ? StepOutcome.STEP_OUTCOME_SALVAGED : StepOutcome.STEP_OUTCOME_ROLLED_BACK;
+      return hasResultOnWinner
+          ? StepOutcome.STEP_OUTCOME_SALVAGED
+          : StepOutcome.STEP_OUTCOME_ROLLED_BACK;
     }
     List<Long> completedInputKeys =
-        executions.stream().filter(TrackedStep::isCompleted).map(TrackedExecution::getInputKey).toList();
+        executions.stream()
+            .filter(TrackedStep::isCompleted)
+            .map(TrackedExecution::getInputKey)
+            .toList();
     return Set.copyOf(completedInputKeys).size() < completedInputKeys.size()
         ? StepOutcome.STEP_OUTCOME_REPEATED
         : StepOutcome.STEP_OUTCOME_POSSIBLY_REPEATED;
@@ -118,7 +125,9 @@ public final class TrackedStep {
   private List<TrackedExecution> listDispatched() {
     return executions.stream()
         .filter(execution -> execution.getReport().getStatus() != EXECUTION_STATUS_RELEASED)
-        .sorted(Comparator.comparing(execution -> execution.getReport().getStartId(), TransitionIds.ORDER))
+        .sorted(
+            Comparator.comparing(
+                execution -> execution.getReport().getStartId(), TransitionIds.ORDER))
         .toList();
   }
 

@@ -1,10 +1,10 @@
 package dev.anabranch.engine.state;
 
-import io.temporal.api.history.v1.ActivityTaskScheduledEventAttributes;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.temporal.api.common.v1.Payload;
 import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.history.v1.ActivityTaskScheduledEventAttributes;
 
 /** Hashes that are equal on every branch on which a workflow issues the same command. */
 public final class Fingerprints {

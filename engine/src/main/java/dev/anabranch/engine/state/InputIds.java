@@ -1,8 +1,8 @@
 package dev.anabranch.engine.state;
 
-import java.util.stream.Stream;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.InputReceipt;
+import java.util.stream.Stream;
 
 /** The permanent IDs of inputs (R7). A prefix keeps the kinds of input apart. */
 public final class InputIds {
@@ -14,7 +14,8 @@ public final class InputIds {
 
   /** Returns whether {@code inputId} names a client's update, cancellation or termination. */
   public static boolean isChainRequest(String inputId) {
-    return Stream.of(UPDATE_PREFIX, CANCEL_PREFIX, TERMINATION_PREFIX).anyMatch(inputId::startsWith);
+    return Stream.of(UPDATE_PREFIX, CANCEL_PREFIX, TERMINATION_PREFIX)
+        .anyMatch(inputId::startsWith);
   }
 
   public static String forSignal(String requestId) {

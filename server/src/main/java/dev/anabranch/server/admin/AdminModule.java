@@ -39,7 +39,7 @@ public final class AdminModule {
     ReconciliationControl reconciliation = new ReconciliationControl(router, topology);
     reporter =
         new NamespaceReporter(
-runtime.getClock(),
+            runtime.getClock(),
             topology,
             failover.getAuthority(),
             failoverClient,

@@ -1,16 +1,16 @@
 package dev.anabranch.server.admin;
 
-import dev.anabranch.cluster.runtime.NodeClock;
-import dev.anabranch.protocol.reconciliation.ReportGap;
 import com.google.common.collect.Iterables;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.admin.SiteRole;
 import dev.anabranch.protocol.lease.LeaseStatus;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatusRequest;
+import dev.anabranch.protocol.reconciliation.ReportGap;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.server.failover.FailoverClient;
 import dev.anabranch.server.namespace.Authority;
@@ -83,10 +83,14 @@ final class NamespaceReporter {
   /** Returns why a report that is read afterwards can be incomplete. */
   CompletableFuture<List<ReportGap>> listReportGaps(NamespaceRecord namespace) {
     return readPartitions(namespace)
-        .thenApply(statuses -> summarizeStatuses(namespace, statuses).listGaps(getRole(namespace), clock.getWallClockMillis()));
+        .thenApply(
+            statuses ->
+                summarizeStatuses(namespace, statuses)
+                    .listGaps(getRole(namespace), clock.getWallClockMillis()));
   }
 
-  private CompletableFuture<List<Optional<PartitionStatus>>> readPartitions(NamespaceRecord namespace) {
+  private CompletableFuture<List<Optional<PartitionStatus>>> readPartitions(
+      NamespaceRecord namespace) {
     String site = topology.getLocalNode().site();
     return Futures.collectAll(
         IntStream.range(0, topology.getPartitionCount())
@@ -95,8 +99,10 @@ final class NamespaceReporter {
             .toList());
   }
 
-  private static ReplicationSummary summarizeStatuses(NamespaceRecord namespace, List<Optional<PartitionStatus>> statuses) {
-    return new ReplicationSummary(namespace, statuses.stream().flatMap(Optional::stream).toList(), statuses.size());
+  private static ReplicationSummary summarizeStatuses(
+      NamespaceRecord namespace, List<Optional<PartitionStatus>> statuses) {
+    return new ReplicationSummary(
+        namespace, statuses.stream().flatMap(Optional::stream).toList(), statuses.size());
   }
 
   private CompletableFuture<ReconciliationStatus> getReconciliationStatus(

@@ -1,9 +1,10 @@
 package dev.anabranch.server.admin;
 
-import dev.anabranch.server.frontend.PageTokens;
 import com.google.protobuf.ByteString;
-import dev.anabranch.protocol.admin.PartitionPageToken;
 import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.protocol.admin.PartitionPageToken;
+import dev.anabranch.server.frontend.PageTokens;
+
 /** The page tokens of the calls that visit the partitions one after another. */
 record PartitionPageTokens(Topology topology) {
   PartitionPageToken parseToken(ByteString bytes) {

@@ -1,41 +1,46 @@
 package dev.anabranch.server.admin;
 
-import java.util.TreeMap;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Lists;
-import java.util.ArrayList;
-import dev.anabranch.protocol.replication.PartitionStatus;
-import dev.anabranch.protocol.replication.Activation;
-import java.util.List;
-import java.util.Optional;
-import java.util.Map;
-import dev.anabranch.protocol.replication.LogStatus;
-import dev.anabranch.protocol.replication.Watermark;
-import java.util.SortedMap;
+import com.google.common.collect.Maps;
 import dev.anabranch.protocol.namespace.FailoverRecord;
-import java.util.NavigableMap;
+import dev.anabranch.protocol.replication.Activation;
+import dev.anabranch.protocol.replication.LogStatus;
+import dev.anabranch.protocol.replication.PartitionStatus;
+import dev.anabranch.protocol.replication.Watermark;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
 /**
  * What one activation of one partition could roll back: the entries of every earlier version that
  * it lacked, except those that the window of an activation in between already covers.
  *
  * @param startMillis 0 if the partition had nothing of {@code firstVersion}
  */
-record PartitionWindow(long firstVersion, long startMillis, long endMillis, long strandedEventCount) {
+record PartitionWindow(
+    long firstVersion, long startMillis, long endMillis, long strandedEventCount) {
   private static final Watermark UNKNOWN_END =
       Watermark.newBuilder().setSequence(Long.MAX_VALUE).setEventCount(Long.MAX_VALUE).build();
 
   /** Returns the window of each activation that {@code partition} stores, by its version. */
-  static Map<Long, PartitionWindow> mapByVersion(PartitionStatus partition, List<FailoverRecord> failovers) {
+  static Map<Long, PartitionWindow> mapByVersion(
+      PartitionStatus partition, List<FailoverRecord> failovers) {
     // For each version, the last position that every later activation so far has had.
     NavigableMap<Long, Watermark> survivingEnds = new TreeMap<>();
     failovers.forEach(failover -> survivingEnds.put(failover.getSourceVersion(), UNKNOWN_END));
-    Map<Long, Watermark> storedEnds = indexByVersion(Lists.transform(partition.getLogsList(), LogStatus::getWatermark));
+    Map<Long, Watermark> storedEnds =
+        indexByVersion(Lists.transform(partition.getLogsList(), LogStatus::getWatermark));
     Map<Long, PartitionWindow> windows = new HashMap<>();
     for (LogStatus log : partition.getLogsList()) {
       long version = log.getWatermark().getFailoverVersion();
       SortedMap<Long, Watermark> earlierEnds = survivingEnds.headMap(version);
-      createWindow(log.getActivation(), earlierEnds, storedEnds).ifPresent(window -> windows.put(version, window));
+      createWindow(log.getActivation(), earlierEnds, storedEnds)
+          .ifPresent(window -> windows.put(version, window));
     }
     return windows;
   }
@@ -50,7 +55,9 @@ record PartitionWindow(long firstVersion, long startMillis, long endMillis, long
 
   /** Also lowers {@code survivingEnds} to the watermarks of {@code activation}. */
   private static Optional<PartitionWindow> createWindow(
-      Activation activation, SortedMap<Long, Watermark> survivingEnds, Map<Long, Watermark> storedEnds) {
+      Activation activation,
+      SortedMap<Long, Watermark> survivingEnds,
+      Map<Long, Watermark> storedEnds) {
     Map<Long, Watermark> bounds = indexByVersion(activation.getWatermarksList());
     List<Watermark> lackingBounds = new ArrayList<>();
     long strandedEventCount = 0;
@@ -74,7 +81,10 @@ record PartitionWindow(long firstVersion, long startMillis, long endMillis, long
     return Optional.of(
         new PartitionWindow(
             lackingBounds.getFirst().getFailoverVersion(),
-            lackingBounds.stream().mapToLong(Watermark::getCompleteThroughMillis).min().orElseThrow(),
+            lackingBounds.stream()
+                .mapToLong(Watermark::getCompleteThroughMillis)
+                .min()
+                .orElseThrow(),
             activation.getActivationTimeMillis(),
             strandedEventCount));
   }

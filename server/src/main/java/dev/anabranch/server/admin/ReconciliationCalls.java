@@ -1,17 +1,15 @@
 package dev.anabranch.server.admin;
 
-import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
-import dev.anabranch.protocol.reconciliation.ReportGap;
 import com.google.protobuf.ByteString;
-import dev.anabranch.protocol.admin.ListRollbacksRequest;
-import dev.anabranch.protocol.admin.ListRollbacksResponse;
-import dev.anabranch.protocol.admin.ListRepeatedStepsRequest;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DeliverLateSignalRequest;
 import dev.anabranch.protocol.admin.DescribeBranchesRequest;
 import dev.anabranch.protocol.admin.ListLateSignalsRequest;
+import dev.anabranch.protocol.admin.ListRepeatedStepsRequest;
+import dev.anabranch.protocol.admin.ListRollbacksRequest;
+import dev.anabranch.protocol.admin.ListRollbacksResponse;
 import dev.anabranch.protocol.admin.PartitionPageToken;
 import dev.anabranch.protocol.admin.ReadBranchRequest;
 import dev.anabranch.protocol.admin.RetryStepsRequest;
@@ -20,11 +18,12 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalResponse;
 import dev.anabranch.protocol.reconciliation.DescribeBranchesResponse;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
 import dev.anabranch.protocol.reconciliation.ReadBranchResponse;
+import dev.anabranch.protocol.reconciliation.ReportGap;
 import dev.anabranch.protocol.reconciliation.RetryStepsResponse;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
-import dev.anabranch.server.frontend.PageTokens;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.reconciliation.ReconciliationControl;
 import java.util.List;
@@ -40,7 +39,10 @@ final class ReconciliationCalls {
   private final String localSite;
 
   ReconciliationCalls(
-      Topology topology, NamespaceDirectory directory, ReconciliationControl control, NamespaceReporter reporter) {
+      Topology topology,
+      NamespaceDirectory directory,
+      ReconciliationControl control,
+      NamespaceReporter reporter) {
     this.topology = topology;
     this.directory = directory;
     this.control = control;
@@ -59,7 +61,8 @@ final class ReconciliationCalls {
     api.register(AdminServiceGrpc.getRetryStepsMethod(), this::retrySteps);
   }
 
-  private CompletableFuture<ListRollbacksResponse> listRollbacks(ListRollbacksRequest request, CallContext context) {
+  private CompletableFuture<ListRollbacksResponse> listRollbacks(
+      ListRollbacksRequest request, CallContext context) {
     NamespaceRecord namespace = directory.getByName(request.getNamespace());
     return reporter
         .listReportGaps(namespace)
@@ -70,13 +73,17 @@ final class ReconciliationCalls {
                     .thenApply(page -> page.toBuilder().addAllGaps(gaps).build()));
   }
 
-  private CompletableFuture<ListRepeatedStepsResponse> listRepeatedSteps(ListRepeatedStepsRequest request, CallContext context) {
+  private CompletableFuture<ListRepeatedStepsResponse> listRepeatedSteps(
+      ListRepeatedStepsRequest request, CallContext context) {
     String namespaceId = getNamespaceId(request.getNamespace());
-    RepeatedStepLister lister = new RepeatedStepLister(topology, control, namespaceId, request, context);
-    return listGapsOfPage(request.getNamespace(), request.getPageToken()).thenCompose(lister::readPage);
+    RepeatedStepLister lister =
+        new RepeatedStepLister(topology, control, namespaceId, request, context);
+    return listGapsOfPage(request.getNamespace(), request.getPageToken())
+        .thenCompose(lister::readPage);
   }
 
-  private CompletableFuture<List<ReportGap>> listGapsOfPage(String namespace, ByteString pageToken) {
+  private CompletableFuture<List<ReportGap>> listGapsOfPage(
+      String namespace, ByteString pageToken) {
     return pageToken.isEmpty()
         ? reporter.listReportGaps(directory.getByName(namespace))
         : CompletableFuture.completedFuture(List.of());
@@ -116,13 +123,18 @@ final class ReconciliationCalls {
             .setNamespaceId(getNamespaceId(request.getNamespace()))
             .setPageToken(token.getPageToken())
             .build();
-    CompletableFuture<List<ReportGap>> gapsRead = listGapsOfPage(request.getNamespace(), request.getPageToken());
-    return gapsRead.thenCompose(_ -> control
-        .listLateSignals(
-            localSite, token.getPartitionIndex(), partitionRequest, context.getReplyTime()))
-        .thenCombine(gapsRead,
+    CompletableFuture<List<ReportGap>> gapsRead =
+        listGapsOfPage(request.getNamespace(), request.getPageToken());
+    return gapsRead
+        .thenCompose(
+            _ ->
+                control.listLateSignals(
+                    localSite, token.getPartitionIndex(), partitionRequest, context.getReplyTime()))
+        .thenCombine(
+            gapsRead,
             (page, gaps) ->
-                page.toBuilder().addAllGaps(gaps)
+                page.toBuilder()
+                    .addAllGaps(gaps)
                     .setNextPageToken(tokens.advanceToken(token, page.getNextPageToken()))
                     .build());
   }

@@ -1,25 +1,25 @@
 package dev.anabranch.server.admin;
 
-import dev.anabranch.protocol.reconciliation.ReportGap;
-import com.google.protobuf.util.Timestamps;
-import dev.anabranch.server.reconciliation.ReconciliationControl;
-import dev.anabranch.server.frontend.PageTokens;
-import dev.anabranch.protocol.admin.PartitionPageToken;
-import dev.anabranch.server.store.WorkflowKey;
-import dev.anabranch.protocol.reconciliation.StepExecution;
-import java.time.Duration;
-import dev.anabranch.engine.state.Errors;
-import dev.anabranch.server.namespace.FailoverVersions;
-import dev.anabranch.protocol.reconciliation.ReportGapKind;
-import dev.anabranch.protocol.reconciliation.RepeatedStepPageToken;
-import dev.anabranch.server.frontend.CallContext;
 import com.google.protobuf.ByteString;
-import java.util.List;
-import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
-import java.util.concurrent.CompletableFuture;
-import dev.anabranch.protocol.reconciliation.RepeatedStep;
+import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.admin.ListRepeatedStepsRequest;
+import dev.anabranch.protocol.admin.PartitionPageToken;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
+import dev.anabranch.protocol.reconciliation.RepeatedStep;
+import dev.anabranch.protocol.reconciliation.RepeatedStepPageToken;
+import dev.anabranch.protocol.reconciliation.ReportGap;
+import dev.anabranch.protocol.reconciliation.ReportGapKind;
+import dev.anabranch.protocol.reconciliation.StepExecution;
+import dev.anabranch.server.frontend.CallContext;
+import dev.anabranch.server.frontend.PageTokens;
+import dev.anabranch.server.namespace.FailoverVersions;
+import dev.anabranch.server.reconciliation.ReconciliationControl;
+import dev.anabranch.server.store.WorkflowKey;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Fills one page of repeated steps from consecutive partitions of the local site. */
 final class RepeatedStepLister {
@@ -37,7 +37,11 @@ final class RepeatedStepLister {
   private int byteCount;
 
   RepeatedStepLister(
-      Topology topology, ReconciliationControl control, String namespaceId, ListRepeatedStepsRequest request, CallContext context) {
+      Topology topology,
+      ReconciliationControl control,
+      String namespaceId,
+      ListRepeatedStepsRequest request,
+      CallContext context) {
     if (!Timestamps.isValid(request.getSinceTime())) {
       throw Errors.createInvalidArgument("since_time is not a valid timestamp.");
     }
@@ -73,23 +77,32 @@ final class RepeatedStepLister {
             .setNamespaceId(namespaceId)
             .setWorkflowId(request.getWorkflowId())
             .setSinceMillis(Timestamps.toMillis(request.getSinceTime()))
-            .setPageToken(PageTokens.parseToken(RepeatedStepPageToken.parser(), token.getPageToken()))
+            .setPageToken(
+                PageTokens.parseToken(RepeatedStepPageToken.parser(), token.getPageToken()))
             .build();
     String site = topology.getLocalNode().site();
     return control
-        .listRepeatedSteps(site, token.getPartitionIndex(), partitionRequest, context.getReplyTime())
+        .listRepeatedSteps(
+            site, token.getPartitionIndex(), partitionRequest, context.getReplyTime())
         .thenCompose(page -> addPage(token, page));
   }
 
-  private CompletableFuture<ListRepeatedStepsResponse> addPage(PartitionPageToken token, ListRepeatedStepsResponse page) {
+  private CompletableFuture<ListRepeatedStepsResponse> addPage(
+      PartitionPageToken token, ListRepeatedStepsResponse page) {
     page.getStepsList().forEach(step -> response.addSteps(addSiteNames(step)));
     response
-        .setDeletedWorkflowCount(response.getDeletedWorkflowCount() + page.getDeletedWorkflowCount())
-        .setLostLocalActivityCount(response.getLostLocalActivityCount() + page.getLostLocalActivityCount());
+        .setDeletedWorkflowCount(
+            response.getDeletedWorkflowCount() + page.getDeletedWorkflowCount())
+        .setLostLocalActivityCount(
+            response.getLostLocalActivityCount() + page.getLostLocalActivityCount());
     byteCount += page.getSerializedSize();
-    boolean isWorkflowDone = !request.getWorkflowId().isEmpty() && page.getNextPageToken().isEmpty();
-    ByteString nextToken = isWorkflowDone ? ByteString.EMPTY : tokens.advanceToken(token, page.getNextPageToken());
-    if (nextToken.isEmpty() || byteCount >= MIN_FULL_PAGE_BYTES || context.getReplyTime().compareTo(minReplyTime) < 0) {
+    boolean isWorkflowDone =
+        !request.getWorkflowId().isEmpty() && page.getNextPageToken().isEmpty();
+    ByteString nextToken =
+        isWorkflowDone ? ByteString.EMPTY : tokens.advanceToken(token, page.getNextPageToken());
+    if (nextToken.isEmpty()
+        || byteCount >= MIN_FULL_PAGE_BYTES
+        || context.getReplyTime().compareTo(minReplyTime) < 0) {
       return CompletableFuture.completedFuture(response.setNextPageToken(nextToken).build());
     }
     return readPartition(tokens.parseToken(nextToken));

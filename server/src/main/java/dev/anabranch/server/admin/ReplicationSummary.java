@@ -1,29 +1,28 @@
 package dev.anabranch.server.admin;
 
-import java.util.stream.Stream;
-import dev.anabranch.protocol.admin.SiteRole;
-import java.util.ArrayList;
-import dev.anabranch.protocol.reconciliation.ReportGap;
-import java.util.Set;
-import dev.anabranch.engine.state.Fields;
-import java.util.Optional;
-import java.util.HashSet;
-import java.time.Duration;
-import dev.anabranch.protocol.reconciliation.ReportGapKind;
 import com.google.protobuf.util.Timestamps;
+import dev.anabranch.engine.state.Fields;
 import dev.anabranch.protocol.admin.LagWindow;
+import dev.anabranch.protocol.admin.SiteRole;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
-import dev.anabranch.protocol.replication.Activation;
+import dev.anabranch.protocol.reconciliation.ReportGap;
+import dev.anabranch.protocol.reconciliation.ReportGapKind;
 import dev.anabranch.protocol.replication.LogStatus;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.PeerLag;
 import dev.anabranch.protocol.replication.Watermark;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Sums the statuses of the partitions that answered into the lag and windows of a namespace. */
 record ReplicationSummary(
@@ -45,7 +44,9 @@ record ReplicationSummary(
   List<LagWindow> listWindows() {
     List<FailoverRecord> failovers = listCompletedFailovers();
     List<Map<Long, PartitionWindow>> windowsByPartition =
-        partitions.stream().map(partition -> PartitionWindow.mapByVersion(partition, failovers)).toList();
+        partitions.stream()
+            .map(partition -> PartitionWindow.mapByVersion(partition, failovers))
+            .toList();
     List<LagWindow> windows = new ArrayList<>();
     for (FailoverRecord failover : failovers) {
       List<PartitionWindow> parts =
@@ -105,7 +106,10 @@ record ReplicationSummary(
   private static ReportGap createGap(String sourceSite, LagWindow window) {
     ReportGap.Builder gap =
         ReportGap.newBuilder()
-            .setKind(window.getLost() ? ReportGapKind.REPORT_GAP_KIND_WINDOW_LOST : ReportGapKind.REPORT_GAP_KIND_WINDOW_OPEN)
+            .setKind(
+                window.getLost()
+                    ? ReportGapKind.REPORT_GAP_KIND_WINDOW_LOST
+                    : ReportGapKind.REPORT_GAP_KIND_WINDOW_OPEN)
             .setSite(sourceSite)
             .setFailoverVersion(window.getSourceVersion());
     Fields.copyIfSet(window.getStartTime(), gap::setStartTime);

@@ -10,7 +10,6 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalRequest;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalResponse;
-import dev.anabranch.protocol.reconciliation.LateSignal;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsRequest;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
 import dev.anabranch.protocol.transition.InputDisposition;
@@ -23,8 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists and delivers the signals that no run received, and lists dropped inputs. A row counts while the last record of its
- * input on the winning branch says that it is undelivered.
+ * Lists and delivers the signals that no run received, and lists dropped inputs. A row counts while
+ * the last record of its input on the winning branch says that it is undelivered.
  */
 public final class LateSignals {
   private static final int PAGE_SIZE = 256;
@@ -42,8 +41,16 @@ public final class LateSignals {
                 (key, value) -> {
                   WorkflowInput input = StoredRows.parseRow(WorkflowInput.parser(), value);
                   switch (readDisposition(new WorkflowRows(reader, key), input)) {
-                    case INPUT_DISPOSITION_LATE -> response.addSignalsBuilder().setWorkflowId(key.workflowId()).setInput(input);
-                    case INPUT_DISPOSITION_REFUSED -> response.addDroppedInputsBuilder().setWorkflowId(key.workflowId()).setInput(input);
+                    case INPUT_DISPOSITION_LATE ->
+                        response
+                            .addSignalsBuilder()
+                            .setWorkflowId(key.workflowId())
+                            .setInput(input);
+                    case INPUT_DISPOSITION_REFUSED ->
+                        response
+                            .addDroppedInputsBuilder()
+                            .setWorkflowId(key.workflowId())
+                            .setInput(input);
                     case null, default -> {}
                   }
                 });

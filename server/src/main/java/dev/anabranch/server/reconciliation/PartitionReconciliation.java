@@ -1,8 +1,5 @@
 package dev.anabranch.server.reconciliation;
 
-import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
-import dev.anabranch.protocol.reconciliation.ListRepeatedStepsRequest;
-import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalRequest;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalResponse;
@@ -10,6 +7,8 @@ import dev.anabranch.protocol.reconciliation.DescribeBranchesRequest;
 import dev.anabranch.protocol.reconciliation.DescribeBranchesResponse;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsRequest;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsRequest;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
 import dev.anabranch.protocol.reconciliation.ListRollbacksRequest;
 import dev.anabranch.protocol.reconciliation.ListRollbacksResponse;
 import dev.anabranch.protocol.reconciliation.ReadBranchRequest;
@@ -57,8 +56,8 @@ public final class PartitionReconciliation {
   public void start() {
     reconciler.start();
     if (hadRollbacks) {
- new RiskBackfill(store).start();
-}
+      new RiskBackfill(store).start();
+    }
   }
 
   public void close() {
@@ -73,7 +72,8 @@ public final class PartitionReconciliation {
     return readLongReport(reader -> new RollbackReport(reader, request).readPage());
   }
 
-  public CompletableFuture<ListRepeatedStepsResponse> listRepeatedSteps(ListRepeatedStepsRequest request) {
+  public CompletableFuture<ListRepeatedStepsResponse> listRepeatedSteps(
+      ListRepeatedStepsRequest request) {
     return readLongReport(reader -> new RepeatedStepReport(reader, request).readPage());
   }
 
@@ -108,7 +108,10 @@ public final class PartitionReconciliation {
   }
 
   private <T> CompletableFuture<T> readLongReport(Function<KeyValueReader, T> query) {
-    return store.getSession().confirmLeadership().thenCompose(_ -> store.getSession().readBulk(query));
+    return store
+        .getSession()
+        .confirmLeadership()
+        .thenCompose(_ -> store.getSession().readBulk(query));
   }
 
   private <T> CompletableFuture<T> readReport(Function<KeyValueReader, T> query) {

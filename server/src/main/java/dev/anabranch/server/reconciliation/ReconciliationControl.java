@@ -1,9 +1,7 @@
 package dev.anabranch.server.reconciliation;
 
-import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import dev.anabranch.protocol.reconciliation.ListRepeatedStepsRequest;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.membership.GroupRouter;
@@ -17,6 +15,8 @@ import dev.anabranch.protocol.reconciliation.DescribeBranchesRequest;
 import dev.anabranch.protocol.reconciliation.DescribeBranchesResponse;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsRequest;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsRequest;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
 import dev.anabranch.protocol.reconciliation.ListRollbacksRequest;
 import dev.anabranch.protocol.reconciliation.ListRollbacksResponse;
 import dev.anabranch.protocol.reconciliation.ReadBranchRequest;
@@ -34,8 +34,12 @@ import java.util.function.Function;
 public final class ReconciliationControl {
   private static final PeerMethod<ListRollbacksRequest, ListRollbacksResponse> LIST_ROLLBACKS =
       createMethod("listRollbacks", ListRollbacksRequest.parser(), ListRollbacksResponse.parser());
-  private static final PeerMethod<ListRepeatedStepsRequest, ListRepeatedStepsResponse> LIST_REPEATED_STEPS =
-      createMethod("listRepeatedSteps", ListRepeatedStepsRequest.parser(), ListRepeatedStepsResponse.parser());
+  private static final PeerMethod<ListRepeatedStepsRequest, ListRepeatedStepsResponse>
+      LIST_REPEATED_STEPS =
+          createMethod(
+              "listRepeatedSteps",
+              ListRepeatedStepsRequest.parser(),
+              ListRepeatedStepsResponse.parser());
   private static final PeerMethod<DescribeBranchesRequest, DescribeBranchesResponse>
       DESCRIBE_BRANCHES =
           createMethod(
@@ -76,7 +80,9 @@ public final class ReconciliationControl {
         LIST_ROLLBACKS, (leader, request) -> accessor.apply(leader).listRollbacks(request));
     endpoint.register(
         DESCRIBE_BRANCHES, (leader, request) -> accessor.apply(leader).describeBranches(request));
-    endpoint.register(LIST_REPEATED_STEPS, (leader, request) -> accessor.apply(leader).listRepeatedSteps(request));
+    endpoint.register(
+        LIST_REPEATED_STEPS,
+        (leader, request) -> accessor.apply(leader).listRepeatedSteps(request));
     endpoint.register(READ_BRANCH, (leader, request) -> accessor.apply(leader).readBranch(request));
     endpoint.register(GET_STATUS, (leader, request) -> accessor.apply(leader).getStatus(request));
     endpoint.register(

@@ -1,21 +1,21 @@
 package dev.anabranch.server.reconciliation;
 
-import dev.anabranch.protocol.partition.WorkflowHead;
-import dev.anabranch.server.store.WorkflowKey;
-import java.util.Map;
-import dev.anabranch.engine.reconciliation.TrackedStep;
-import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyBuilder;
-import dev.anabranch.server.store.RepetitionRisk;
-import java.util.ArrayList;
-import dev.anabranch.protocol.reconciliation.RepeatedStepPageToken;
-import java.util.List;
-import java.util.LinkedHashMap;
-import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
-import dev.anabranch.server.store.PartitionTable;
-import dev.anabranch.protocol.reconciliation.RepeatedStep;
-import dev.anabranch.server.store.WorkflowRows;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.engine.reconciliation.TrackedStep;
+import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.reconciliation.ListRepeatedStepsRequest;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
+import dev.anabranch.protocol.reconciliation.RepeatedStep;
+import dev.anabranch.protocol.reconciliation.RepeatedStepPageToken;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.server.store.RepetitionRisk;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Reads one page of a partition's repeated steps. Blocking. */
 final class RepeatedStepReport {
@@ -49,7 +49,8 @@ final class RepeatedStepReport {
       if (++workflowCount >= MAX_WORKFLOW_COUNT || readCost >= MAX_READ_COST) {
         setNextPage(key.workflowId(), 0);
       } else if (risks.stream().anyMatch(risk -> risk.timeMillis() >= request.getSinceMillis())) {
-        addWorkflow(new WorkflowRows(reader, key), risks.stream().map(RepetitionRisk::cause).toList());
+        addWorkflow(
+            new WorkflowRows(reader, key), risks.stream().map(RepetitionRisk::cause).toList());
       }
       if (!response.getNextPageToken().isEmpty()) {
         break;
@@ -62,14 +63,17 @@ final class RepeatedStepReport {
   private List<List<RepetitionRisk>> readRisksByWorkflow() {
     PartitionTable table = PartitionTable.REPETITION_RISK;
     KeyBuilder prefix = table.startKey().addString(request.getNamespaceId());
-    KeyBuilder start = token.getWorkflowId().isEmpty() ? prefix : table.startKey(getKey(token.getWorkflowId()));
+    KeyBuilder start =
+        token.getWorkflowId().isEmpty() ? prefix : table.startKey(getKey(token.getWorkflowId()));
     Map<WorkflowKey, List<RepetitionRisk>> risksByKey = new LinkedHashMap<>();
     reader.scan(
         start.build(),
         prefix.buildPrefixEnd(),
         (rowKey, value) -> {
           WorkflowKey key = WorkflowKey.parseKey(rowKey);
-          risksByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(RepetitionRisk.parseRow(key, value));
+          risksByKey
+              .computeIfAbsent(key, _ -> new ArrayList<>())
+              .add(RepetitionRisk.parseRow(key, value));
           return risksByKey.size() < MAX_WORKFLOW_COUNT;
         });
     return List.copyOf(risksByKey.values());
@@ -77,16 +81,21 @@ final class RepeatedStepReport {
 
   private void addWorkflow(WorkflowRows rows, List<RepetitionRisk.Cause> causes) {
     StepHistory history =
-        causes.contains(RepetitionRisk.Cause.TIMEOUT) ? StepHistory.readAllSteps(rows) : StepHistory.readForkedSteps(rows);
+        causes.contains(RepetitionRisk.Cause.TIMEOUT)
+            ? StepHistory.readAllSteps(rows)
+            : StepHistory.readForkedSteps(rows);
     boolean isReclaimed =
-        causes.contains(RepetitionRisk.Cause.ROLLBACK) ? history.tree().getLosingBranches().isEmpty() : history.tree().isEmpty();
+        causes.contains(RepetitionRisk.Cause.ROLLBACK)
+            ? history.tree().getLosingBranches().isEmpty()
+            : history.tree().isEmpty();
     addSteps(rows.getKey().workflowId(), history, isReclaimed || hasPurgedRuns(rows));
   }
 
   private void addSteps(String workflowId, StepHistory history, boolean isPartial) {
     readCost += history.readCost();
     List<TrackedStep> steps = history.steps().stream().filter(TrackedStep::isRepeated).toList();
-    int firstIndex = workflowId.equals(token.getWorkflowId()) ? Math.max(0, token.getStepIndex()) : 0;
+    int firstIndex =
+        workflowId.equals(token.getWorkflowId()) ? Math.max(0, token.getStepIndex()) : 0;
     for (int index = firstIndex; index < steps.size(); index++) {
       if (byteCount >= MAX_PAGE_BYTES) {
         setNextPage(workflowId, index);
@@ -98,7 +107,8 @@ final class RepeatedStepReport {
     }
     response
         .setDeletedWorkflowCount(response.getDeletedWorkflowCount() + (isPartial ? 1 : 0))
-        .setLostLocalActivityCount(response.getLostLocalActivityCount() + history.lostLocalActivityCount());
+        .setLostLocalActivityCount(
+            response.getLostLocalActivityCount() + history.lostLocalActivityCount());
   }
 
   private static boolean hasPurgedRuns(WorkflowRows rows) {
@@ -108,7 +118,11 @@ final class RepeatedStepReport {
 
   private void setNextPage(String workflowId, int stepIndex) {
     response.setNextPageToken(
-        RepeatedStepPageToken.newBuilder().setWorkflowId(workflowId).setStepIndex(stepIndex).build().toByteString());
+        RepeatedStepPageToken.newBuilder()
+            .setWorkflowId(workflowId)
+            .setStepIndex(stepIndex)
+            .build()
+            .toByteString());
   }
 
   private WorkflowKey getKey(String workflowId) {

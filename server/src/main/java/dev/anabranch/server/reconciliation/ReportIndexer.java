@@ -1,17 +1,18 @@
 package dev.anabranch.server.reconciliation;
 
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowInput;
-import dev.anabranch.server.store.RepetitionRisk;
 import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.store.RepetitionRisk;
 import dev.anabranch.server.store.WorkflowKey;
-import dev.anabranch.protocol.transition.InputDisposition;
-import dev.anabranch.cluster.consensus.LeaderSession;
-import dev.anabranch.protocol.transition.Transition;
-import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.server.store.WorkflowRows;
-import dev.anabranch.engine.state.InputIds;
+
 /** Maintains the rows through which reports find repeated steps and dropped inputs. */
 final class ReportIndexer {
   private final WorkflowStore store;
@@ -27,8 +28,11 @@ final class ReportIndexer {
     boolean hasRefusal = false;
     for (TransitionRecord record : transition.getRecordsList()) {
       hasRefusal |= record.hasUndeliveredEvent();
-      if (record.hasActivityAttemptFailed() && record.getActivityAttemptFailed().getFailure().hasTimeoutFailureInfo()) {
-        new RepetitionRisk(key, RepetitionRisk.Cause.TIMEOUT, store.getContext().getWallClockMillis()).writeRow(session);
+      if (record.hasActivityAttemptFailed()
+          && record.getActivityAttemptFailed().getFailure().hasTimeoutFailureInfo()) {
+        new RepetitionRisk(
+                key, RepetitionRisk.Cause.TIMEOUT, store.getContext().getWallClockMillis())
+            .writeRow(session);
       }
     }
     if (hasRefusal) {

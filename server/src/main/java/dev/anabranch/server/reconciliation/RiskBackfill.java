@@ -1,24 +1,27 @@
 package dev.anabranch.server.reconciliation;
 
-import java.util.ArrayList;
-import dev.anabranch.protocol.reconciliation.RollbackRecord;
-import com.google.protobuf.util.Timestamps;
-import dev.anabranch.server.store.RepetitionRisk;
-import java.util.function.Function;
-import dev.anabranch.cluster.storage.KeyParser;
-import dev.anabranch.server.partition.Continuations;
-import dev.anabranch.cluster.storage.StoredRows;
 import com.google.protobuf.ByteString;
-import dev.anabranch.server.partition.WorkflowStore;
-import dev.anabranch.server.store.PartitionTable;
+import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.storage.KeyBuilder;
-import java.time.Duration;
-import java.util.List;
+import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.server.partition.Continuations;
+import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.store.Failures;
-import java.util.function.Consumer;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.server.store.RepetitionRisk;
 import dev.anabranch.server.store.WorkflowKey;
-/** Indexes, once per partition, the rollback records that release 0.1.0 stored without a risk row. */
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Indexes, once per partition, the rollback records that release 0.1.0 stored without a risk row.
+ */
 final class RiskBackfill {
   private static final int PAGE_SIZE = 256;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
@@ -58,7 +61,11 @@ final class RiskBackfill {
           return rowKeys.size() < PAGE_SIZE;
         });
     boolean isLast = rowKeys.size() < PAGE_SIZE;
-    return new Page(risks, isLast ? ByteString.EMPTY : ByteString.copyFrom(KeyBuilder.getSuccessor(rowKeys.getLast())));
+    return new Page(
+        risks,
+        isLast
+            ? ByteString.EMPTY
+            : ByteString.copyFrom(KeyBuilder.getSuccessor(rowKeys.getLast())));
   }
 
   private void indexRecordsFrom(byte[] startKey) {

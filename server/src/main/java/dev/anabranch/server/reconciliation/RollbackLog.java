@@ -1,9 +1,7 @@
 package dev.anabranch.server.reconciliation;
 
-import dev.anabranch.server.store.RepetitionRisk;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.util.Timestamps;
-import dev.anabranch.protocol.reconciliation.RollbackRecordOrBuilder;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.engine.history.Branch;
@@ -12,6 +10,7 @@ import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.reconciliation.RollbackKind;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.protocol.reconciliation.RollbackRecordOrBuilder;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.protocol.reconciliation.RolledBackStep;
 import dev.anabranch.protocol.transition.CompletedStep;
@@ -20,6 +19,7 @@ import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.server.store.RepetitionRisk;
 import dev.anabranch.server.store.WorkflowKey;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -105,7 +105,7 @@ final class RollbackLog {
             .setTransitionCount(summary.getTransitionCount())
             .setEventCount(summary.getEventCount())
             .setAttemptCount(work.getAttemptCount())
-.addAllRuns(summary.getRuns());
+            .addAllRuns(summary.getRuns());
     TransitionId forkId = winner.findForkPoint(tree.getBranch(tipId));
     if (!TransitionIds.isNone(forkId)) {
       record.setForkId(forkId);
@@ -115,7 +115,9 @@ final class RollbackLog {
     session.put(getRecordKey(key.namespaceId(), lastSequence), record.build().toByteArray());
     session.put(getLastSequenceKey(), Longs.toByteArray(lastSequence));
     if (canHaveExecutions(record)) {
-      new RepetitionRisk(key, RepetitionRisk.Cause.ROLLBACK, store.getContext().getWallClockMillis()).writeRow(session);
+      new RepetitionRisk(
+              key, RepetitionRisk.Cause.ROLLBACK, store.getContext().getWallClockMillis())
+          .writeRow(session);
     }
   }
 

@@ -1,33 +1,31 @@
 package dev.anabranch.server.reconciliation;
 
-import dev.anabranch.protocol.identifiers.TransitionId;
-import java.util.List;
-import dev.anabranch.engine.reconciliation.TrackedStep;
-import dev.anabranch.protocol.reconciliation.StepExecution;
-import dev.anabranch.engine.history.TransitionRange;
-import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.protocol.reconciliation.ExecutionStatus;
-import dev.anabranch.protocol.reconciliation.RollbackRecordOrBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
-import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.engine.history.TransitionRange;
+import dev.anabranch.engine.reconciliation.TrackedStep;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.partition.WorkflowHead;
+import dev.anabranch.protocol.reconciliation.ExecutionStatus;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.reconciliation.ListRollbacksRequest;
 import dev.anabranch.protocol.reconciliation.ListRollbacksResponse;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.protocol.reconciliation.RollbackRecordOrBuilder;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.protocol.reconciliation.RolledBackStep;
+import dev.anabranch.protocol.reconciliation.StepExecution;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
-import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Reads one page of rollback records, and derives their present outcomes. Blocking. */
@@ -104,7 +102,8 @@ final class RollbackReport {
   }
 
   private void addStepOutcomes(WorkflowRows rows, RollbackRecord.Builder report) {
-    List<TrackedStep> steps = stepsByWorkflowId.computeIfAbsent(report.getWorkflowId(), _ -> readSteps(rows));
+    List<TrackedStep> steps =
+        stepsByWorkflowId.computeIfAbsent(report.getWorkflowId(), _ -> readSteps(rows));
     Map<Long, StepOutcome> outcomesByStepKey = new HashMap<>();
     for (TrackedStep step : steps) {
       step.getStepKeys().forEach(stepKey -> outcomesByStepKey.put(stepKey, step.getOutcome()));
@@ -115,10 +114,14 @@ final class RollbackReport {
           .ifPresent(execution -> report.addUnfinishedSteps(describeStep(step, execution)));
     }
     WorkflowHead head = rows.findHead();
-    boolean isPurged = head == null || TransitionIds.isAfter(head.getPurgeBoundaryId(), report.getForkId());
+    boolean isPurged =
+        head == null || TransitionIds.isAfter(head.getPurgeBoundaryId(), report.getForkId());
     for (RolledBackStep.Builder step : report.getStepsBuilderList()) {
-      StepOutcome outcome = outcomesByStepKey.getOrDefault(step.getStepKey(), StepOutcome.STEP_OUTCOME_EXPIRED);
-      boolean claimsOneExecution = outcome == StepOutcome.STEP_OUTCOME_ROLLED_BACK || outcome == StepOutcome.STEP_OUTCOME_SALVAGED;
+      StepOutcome outcome =
+          outcomesByStepKey.getOrDefault(step.getStepKey(), StepOutcome.STEP_OUTCOME_EXPIRED);
+      boolean claimsOneExecution =
+          outcome == StepOutcome.STEP_OUTCOME_ROLLED_BACK
+              || outcome == StepOutcome.STEP_OUTCOME_SALVAGED;
       step.setOutcome(isPurged && claimsOneExecution ? StepOutcome.STEP_OUTCOME_EXPIRED : outcome);
     }
   }
@@ -131,7 +134,10 @@ final class RollbackReport {
 
   private static boolean isLost(RollbackRecordOrBuilder record, TransitionId id) {
     return record.getLostRangesList().stream()
-        .map(lost -> new TransitionRange(lost.getFailoverVersion(), lost.getFirstSequence(), lost.getLastSequence()))
+        .map(
+            lost ->
+                new TransitionRange(
+                    lost.getFailoverVersion(), lost.getFirstSequence(), lost.getLastSequence()))
         .anyMatch(range -> range.contains(id));
   }
 
@@ -153,7 +159,9 @@ final class RollbackReport {
               : InputOutcome.INPUT_OUTCOME_ACCEPTED;
       case INPUT_DISPOSITION_LATE -> InputOutcome.INPUT_OUTCOME_LATE;
       case INPUT_DISPOSITION_REFUSED, UNRECOGNIZED ->
-          InputIds.isChainRequest(inputId) ? InputOutcome.INPUT_OUTCOME_DROPPED : InputOutcome.INPUT_OUTCOME_REFUSED;
+          InputIds.isChainRequest(inputId)
+              ? InputOutcome.INPUT_OUTCOME_DROPPED
+              : InputOutcome.INPUT_OUTCOME_REFUSED;
     };
   }
 }

@@ -1,11 +1,11 @@
 package dev.anabranch.server.reconciliation;
 
-import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.engine.reconciliation.StepTracker;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.LostRuns;
 import java.util.ArrayList;

@@ -30,8 +30,10 @@ final class StatusReport {
             (key, value) -> {
               WorkflowInput input = StoredRows.parseRow(WorkflowInput.parser(), value);
               switch (LateSignals.readDisposition(new WorkflowRows(reader, key), input)) {
-                case INPUT_DISPOSITION_LATE -> status.setLateSignalCount(status.getLateSignalCount() + 1);
-                case INPUT_DISPOSITION_REFUSED -> status.setDroppedInputCount(status.getDroppedInputCount() + 1);
+                case INPUT_DISPOSITION_LATE ->
+                    status.setLateSignalCount(status.getLateSignalCount() + 1);
+                case INPUT_DISPOSITION_REFUSED ->
+                    status.setDroppedInputCount(status.getDroppedInputCount() + 1);
                 case null, default -> {}
               }
             });

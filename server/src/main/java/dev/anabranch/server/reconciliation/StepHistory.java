@@ -1,20 +1,22 @@
 package dev.anabranch.server.reconciliation;
 
-import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.engine.history.HistoryTree;
-import dev.anabranch.server.partition.BackgroundPacer;
-import java.util.List;
 import dev.anabranch.engine.history.TransitionRange;
+import dev.anabranch.engine.reconciliation.StepTracker;
 import dev.anabranch.engine.reconciliation.TrackedStep;
 import dev.anabranch.protocol.state.PendingActivity;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.server.partition.BackgroundPacer;
 import dev.anabranch.server.store.WorkflowRows;
-import dev.anabranch.engine.reconciliation.StepTracker;
+import java.util.List;
+
 /**
  * The steps of one workflow ID that a report needs, from all its stored branches.
  *
  * @param readCost the work of reading them, as {@link BackgroundPacer} counts it
  */
-record StepHistory(HistoryTree tree, List<TrackedStep> steps, int lostLocalActivityCount, int readCost) {
+record StepHistory(
+    HistoryTree tree, List<TrackedStep> steps, int lostLocalActivityCount, int readCost) {
   /** Reads all stored transitions. Blocking. */
   static StepHistory readAllSteps(WorkflowRows rows) {
     return readSteps(rows, rows.readTree(), WorkflowState.getDefaultInstance());
@@ -23,17 +25,24 @@ record StepHistory(HistoryTree tree, List<TrackedStep> steps, int lostLocalActiv
   /** Like {@link #readAllSteps}, but can omit the steps that ended before the first fork. */
   static StepHistory readForkedSteps(WorkflowRows rows) {
     HistoryTree tree = rows.readTree();
-    WorkflowState checkpoint = rows.readLatestCheckpoint(tree.getBranch(StepTracker.getFirstForkId(tree)));
+    WorkflowState checkpoint =
+        rows.readLatestCheckpoint(tree.getBranch(StepTracker.getFirstForkId(tree)));
     boolean omitsAttempts =
         checkpoint.getRun().getActivitiesList().stream().anyMatch(PendingActivity::hasLastFailure);
     return readSteps(rows, tree, omitsAttempts ? WorkflowState.getDefaultInstance() : checkpoint);
   }
 
-  private static StepHistory readSteps(WorkflowRows rows, HistoryTree tree, WorkflowState baseState) {
+  private static StepHistory readSteps(
+      WorkflowRows rows, HistoryTree tree, WorkflowState baseState) {
     StepTracker tracker = new StepTracker(tree, baseState);
     List<TransitionRange> ranges =
         tree.removeThrough(baseState.getTipId()).getSegments().stream()
-            .map(segment -> new TransitionRange(segment.getFailoverVersion(), segment.getFirstSequence(), segment.getLastSequence()))
+            .map(
+                segment ->
+                    new TransitionRange(
+                        segment.getFailoverVersion(),
+                        segment.getFirstSequence(),
+                        segment.getLastSequence()))
             .toList();
     int[] readCost = {1};
     rows.scanTransitions(
@@ -43,6 +52,7 @@ record StepHistory(HistoryTree tree, List<TrackedStep> steps, int lostLocalActiv
           readCost[0] += BackgroundPacer.getCost(1, transition.getSerializedSize());
           return true;
         });
-    return new StepHistory(tree, tracker.listSteps(), tracker.getLostLocalActivityCount(), readCost[0]);
+    return new StepHistory(
+        tree, tracker.listSteps(), tracker.getLostLocalActivityCount(), readCost[0]);
   }
 }

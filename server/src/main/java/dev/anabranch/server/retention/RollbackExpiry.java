@@ -1,11 +1,6 @@
 package dev.anabranch.server.retention;
 
-import dev.anabranch.server.store.RepetitionRisk;
-import java.util.ArrayList;
-import java.util.function.Function;
-import dev.anabranch.server.partition.NamespaceScan;
 import com.google.protobuf.ByteString;
-import java.util.List;
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.storage.KeyBuilder;
@@ -14,15 +9,21 @@ import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.server.partition.Continuations;
+import dev.anabranch.server.partition.NamespaceScan;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.server.store.RepetitionRisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
- * Deletes the rollback records and repetition risks that are older than both 30 days and their namespace's retention.
+ * Deletes the rollback records and repetition risks that are older than both 30 days and their
+ * namespace's retention.
  */
 final class RollbackExpiry {
   private static final long MIN_AGE_MILLIS = Duration.ofDays(30).toMillis();
@@ -62,7 +63,10 @@ final class RollbackExpiry {
     Function<KeyValueReader, ByteString> pageReader =
         reader ->
             new NamespaceScan(reader, PartitionTable.REPETITION_RISK, namespaceId)
-                .scanPage(pageToken, PAGE_SIZE, (key, value) -> risks.add(RepetitionRisk.parseRow(key, value)));
+                .scanPage(
+                    pageToken,
+                    PAGE_SIZE,
+                    (key, value) -> risks.add(RepetitionRisk.parseRow(key, value)));
     Continuations.handleOrHalt(
         store.getContext().getRuntime(),
         store.getSession().readBulk(pageReader),

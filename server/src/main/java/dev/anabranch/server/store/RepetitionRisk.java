@@ -1,10 +1,11 @@
 package dev.anabranch.server.store;
 
-import dev.anabranch.cluster.storage.KeyValueWriter;
-import java.util.concurrent.TimeUnit;
-import java.util.Arrays;
-import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.cluster.storage.KeyParser;
+import dev.anabranch.cluster.storage.KeyValueWriter;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
 /**
  * An index row for a workflow in which a step can have run twice. The key has the day, so that a
  * workflow has few rows, and so that a row which has expired is never written again.
@@ -33,7 +34,10 @@ public record RepetitionRisk(WorkflowKey key, Cause cause, long timeMillis) {
         Arrays.stream(Cause.values())
             .filter(candidate -> candidate.code == code)
             .findFirst()
-            .orElseThrow(() -> new IllegalStateException("unknown cause code " + code + " for workflow " + key));
+            .orElseThrow(
+                () ->
+                    new IllegalStateException(
+                        "unknown cause code " + code + " for workflow " + key));
     return new RepetitionRisk(key, cause, parser.readLong());
   }
 

@@ -1,18 +1,20 @@
 package dev.anabranch.server.admin;
 
-import dev.anabranch.protocol.replication.LogStatus;
-import dev.anabranch.protocol.replication.PartitionStatus;
-import org.junit.jupiter.api.Test;
-import dev.anabranch.protocol.namespace.NamespaceRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.Timestamp;
-import dev.anabranch.protocol.namespace.FailoverState;
-import dev.anabranch.protocol.replication.Watermark;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.admin.LagWindow;
-import dev.anabranch.protocol.replication.Activation;
-import java.util.List;
 import dev.anabranch.protocol.namespace.FailoverRecord;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.anabranch.protocol.namespace.FailoverState;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.replication.Activation;
+import dev.anabranch.protocol.replication.LogStatus;
+import dev.anabranch.protocol.replication.PartitionStatus;
+import dev.anabranch.protocol.replication.Watermark;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 class ReplicationSummaryTest {
   private static final NamespaceRecord NAMESPACE =
       NamespaceRecord.newBuilder()

@@ -1,15 +1,15 @@
 package dev.anabranch.tools.client;
 
-import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
-import dev.anabranch.protocol.admin.ListRepeatedStepsRequest;
 import dev.anabranch.protocol.admin.DescribeNamespaceRequest;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.admin.ListLateSignalsRequest;
+import dev.anabranch.protocol.admin.ListRepeatedStepsRequest;
 import dev.anabranch.protocol.admin.ListRollbacksRequest;
 import dev.anabranch.protocol.admin.ListRollbacksResponse;
 import dev.anabranch.protocol.admin.SiteRole;
 import dev.anabranch.protocol.reconciliation.LateSignal;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.replication.LogStatus;
 import dev.anabranch.protocol.replication.PartitionStatus;

@@ -1,8 +1,8 @@
 package dev.anabranch.tools.client;
 
-import java.util.function.Function;
-import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
 import dev.anabranch.protocol.admin.ListRepeatedStepsRequest;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
+import java.util.function.Function;
 
 /** Joins the pages of a report. */
 public final class ReportPages {

@@ -1,19 +1,19 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
-import dev.anabranch.tools.client.ReportPages;
 import com.google.protobuf.Message;
 import com.google.rpc.Code;
-import dev.anabranch.protocol.admin.ListRepeatedStepsRequest;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DescribeNamespaceRequest;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
+import dev.anabranch.protocol.admin.ListRepeatedStepsRequest;
 import dev.anabranch.protocol.admin.ListRollbacksRequest;
 import dev.anabranch.protocol.admin.SiteRole;
 import dev.anabranch.protocol.namespace.FailoverRecord;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.tools.client.ReportPages;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.HistoryPages;
 import dev.anabranch.tools.simulation.client.RequestFactory;

@@ -1,7 +1,5 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import dev.anabranch.server.store.PartitionTable;
-import dev.anabranch.protocol.reconciliation.DroppedInput;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDULED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
@@ -17,8 +15,10 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DeliverLateSignalRequest;
 import dev.anabranch.protocol.admin.ListLateSignalsRequest;
+import dev.anabranch.protocol.reconciliation.DroppedInput;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.reconciliation.LateSignal;
+import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
@@ -330,7 +330,10 @@ class InputCasesTest extends ThreeSiteFixture {
     assertThat(getStatus(west).getLateSignalCount()).isZero();
     assertThat(central.getCounterTotal("anabranch.reconciliation.inputs.dropped")).isOne();
     var request = ListLateSignalsRequest.newBuilder().setNamespace(Scenario.NAMESPACE).build();
-    assertThat(west.getClient().call(AdminServiceGrpc.getListLateSignalsMethod(), request).getDroppedInputsList())
+    assertThat(
+            west.getClient()
+                .call(AdminServiceGrpc.getListLateSignalsMethod(), request)
+                .getDroppedInputsList())
         .map(DroppedInput::getWorkflowId)
         .containsExactly(WORKFLOW_ID);
 

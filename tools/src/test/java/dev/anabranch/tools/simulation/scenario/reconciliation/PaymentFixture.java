@@ -1,26 +1,26 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import dev.anabranch.tools.simulation.client.TextPayloads;
-import io.temporal.api.failure.v1.Failure;
-import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
-import dev.anabranch.protocol.reconciliation.RolledBackStep;
-import dev.anabranch.tools.simulation.client.RequestFactory;
-import dev.anabranch.protocol.reconciliation.StepOutcome;
-import io.temporal.api.failure.v1.ApplicationFailureInfo;
-import io.temporal.api.common.v1.ActivityType;
-import dev.anabranch.tools.simulation.scenario.SimulatedSite;
-import dev.anabranch.tools.simulation.scenario.Scenario;
-import dev.anabranch.protocol.reconciliation.RepeatedStep;
-import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
-import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
-import java.time.Duration;
-import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
-import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
-import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
-import io.temporal.api.enums.v1.CommandType;
-import java.util.List;
-import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
 import com.google.protobuf.util.Durations;
+import dev.anabranch.protocol.reconciliation.RepeatedStep;
+import dev.anabranch.protocol.reconciliation.RolledBackStep;
+import dev.anabranch.protocol.reconciliation.StepOutcome;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import io.temporal.api.common.v1.ActivityType;
+import io.temporal.api.enums.v1.CommandType;
+import io.temporal.api.failure.v1.ApplicationFailureInfo;
+import io.temporal.api.failure.v1.Failure;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
 
 /** Runs the payment steps of one workflow a call at a time, in place of a worker. */
 abstract class PaymentFixture extends ThreeSiteFixture {

@@ -1,38 +1,38 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.util.Arrays;
-import dev.anabranch.tools.simulation.client.TextPayloads;
-import com.google.rpc.Code;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.anabranch.protocol.reconciliation.ExecutionStatus;
-import dev.anabranch.protocol.reconciliation.RolledBackStep;
-import org.junit.jupiter.api.Test;
-import dev.anabranch.protocol.reconciliation.StepOutcome;
-import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
-import dev.anabranch.protocol.reconciliation.RollbackRecord;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.anabranch.tools.simulation.scenario.SimulatedSite;
-import dev.anabranch.tools.simulation.scenario.Scenario;
-import dev.anabranch.protocol.reconciliation.RepeatedStep;
-import dev.anabranch.protocol.reconciliation.StepExecution;
-import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
-import com.google.protobuf.ByteString;
-import dev.anabranch.protocol.admin.AdminServiceGrpc;
-import java.util.List;
-import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.tuple;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.anabranch.protocol.reconciliation.StepOutcome.STEP_OUTCOME_REPEATED;
-import static dev.anabranch.protocol.reconciliation.StepOutcome.STEP_OUTCOME_POSSIBLY_REPEATED;
-import static dev.anabranch.protocol.reconciliation.StepOutcome.STEP_OUTCOME_SALVAGED;
-import static dev.anabranch.protocol.reconciliation.StepOutcome.STEP_OUTCOME_ROLLED_BACK;
-import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_NO_RESULT;
-import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_TIMED_OUT;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_COMPLETED;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_FAILED;
+import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_NO_RESULT;
+import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_TIMED_OUT;
+import static dev.anabranch.protocol.reconciliation.StepOutcome.STEP_OUTCOME_POSSIBLY_REPEATED;
+import static dev.anabranch.protocol.reconciliation.StepOutcome.STEP_OUTCOME_REPEATED;
+import static dev.anabranch.protocol.reconciliation.StepOutcome.STEP_OUTCOME_ROLLED_BACK;
+import static dev.anabranch.protocol.reconciliation.StepOutcome.STEP_OUTCOME_SALVAGED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.ListRepeatedStepsRequest;
+import dev.anabranch.protocol.reconciliation.ExecutionStatus;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
+import dev.anabranch.protocol.reconciliation.RepeatedStep;
+import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.protocol.reconciliation.RolledBackStep;
+import dev.anabranch.protocol.reconciliation.StepExecution;
+import dev.anabranch.protocol.reconciliation.StepOutcome;
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The reports name every step that ran or may have run twice, and no step that ran once. */
 class RepeatedStepsTest extends PaymentFixture {
@@ -50,7 +50,8 @@ class RepeatedStepsTest extends PaymentFixture {
     runCharge(central, "x");
     finishScenario();
 
-    assertRepetition(STEP_OUTCOME_POSSIBLY_REPEATED, EXECUTION_STATUS_NO_RESULT, EXECUTION_STATUS_COMPLETED);
+    assertRepetition(
+        STEP_OUTCOME_POSSIBLY_REPEATED, EXECUTION_STATUS_NO_RESULT, EXECUTION_STATUS_COMPLETED);
     assertThat(listRollbacks(east))
         .flatMap(RollbackRecord::getUnfinishedStepsList)
         .map(RolledBackStep::getOutcome)
@@ -75,7 +76,8 @@ class RepeatedStepsTest extends PaymentFixture {
     finishScenario();
 
     assertThat(listRollbacks(central)).isEmpty();
-    assertRepetition(STEP_OUTCOME_POSSIBLY_REPEATED, EXECUTION_STATUS_TIMED_OUT, EXECUTION_STATUS_COMPLETED);
+    assertRepetition(
+        STEP_OUTCOME_POSSIBLY_REPEATED, EXECUTION_STATUS_TIMED_OUT, EXECUTION_STATUS_COMPLETED);
   }
 
   @Test
@@ -91,7 +93,8 @@ class RepeatedStepsTest extends PaymentFixture {
     sendSignal(west, "third branch");
     finishScenario();
 
-    assertThat(listStepOutcomes(west)).containsExactly(STEP_OUTCOME_REPEATED, STEP_OUTCOME_REPEATED);
+    assertThat(listStepOutcomes(west))
+        .containsExactly(STEP_OUTCOME_REPEATED, STEP_OUTCOME_REPEATED);
     assertRepetition(STEP_OUTCOME_REPEATED, EXECUTION_STATUS_COMPLETED, EXECUTION_STATUS_COMPLETED);
   }
 
@@ -143,7 +146,8 @@ class RepeatedStepsTest extends PaymentFixture {
     finishScenario();
 
     assertThat(listStepOutcomes(central)).containsExactly(STEP_OUTCOME_POSSIBLY_REPEATED);
-    assertRepetition(STEP_OUTCOME_POSSIBLY_REPEATED, EXECUTION_STATUS_COMPLETED, EXECUTION_STATUS_NO_RESULT);
+    assertRepetition(
+        STEP_OUTCOME_POSSIBLY_REPEATED, EXECUTION_STATUS_COMPLETED, EXECUTION_STATUS_NO_RESULT);
   }
 
   @Test
@@ -154,7 +158,8 @@ class RepeatedStepsTest extends PaymentFixture {
     runCharge(central, "ciphertext 2");
     finishScenario();
 
-    assertRepetition(STEP_OUTCOME_POSSIBLY_REPEATED, EXECUTION_STATUS_COMPLETED, EXECUTION_STATUS_COMPLETED);
+    assertRepetition(
+        STEP_OUTCOME_POSSIBLY_REPEATED, EXECUTION_STATUS_COMPLETED, EXECUTION_STATUS_COMPLETED);
   }
 
   @Test
@@ -166,7 +171,8 @@ class RepeatedStepsTest extends PaymentFixture {
     runCharge(central, "x");
     finishScenario();
 
-    assertRepetition(STEP_OUTCOME_POSSIBLY_REPEATED, EXECUTION_STATUS_FAILED, EXECUTION_STATUS_COMPLETED);
+    assertRepetition(
+        STEP_OUTCOME_POSSIBLY_REPEATED, EXECUTION_STATUS_FAILED, EXECUTION_STATUS_COMPLETED);
   }
 
   @Test
@@ -196,7 +202,8 @@ class RepeatedStepsTest extends PaymentFixture {
     runCharge(central, "x");
     finishScenario();
 
-    assertThat(listStepOutcomes(east)).containsExactly(STEP_OUTCOME_REPEATED, STEP_OUTCOME_ROLLED_BACK);
+    assertThat(listStepOutcomes(east))
+        .containsExactly(STEP_OUTCOME_REPEATED, STEP_OUTCOME_ROLLED_BACK);
     assertRepetition(STEP_OUTCOME_REPEATED, EXECUTION_STATUS_COMPLETED, EXECUTION_STATUS_COMPLETED);
   }
 
@@ -232,25 +239,40 @@ class RepeatedStepsTest extends PaymentFixture {
 
     assertThat(readFirstPage(request.clone().setWorkflowId(WORKFLOW_ID)).getStepsCount()).isOne();
     assertThat(readFirstPage(request.clone().setWorkflowId("other")).getStepsCount()).isZero();
-    assertThat(readFirstPage(request.clone().setSinceTime(lastExecution.getEndTime())).getStepsCount()).isZero();
-    assertThat(catchApiException(() -> readFirstPage(request.clone().setPageToken(ByteString.copyFromUtf8("bad")))).getCode())
+    assertThat(
+            readFirstPage(request.clone().setSinceTime(lastExecution.getEndTime())).getStepsCount())
+        .isZero();
+    assertThat(
+            catchApiException(
+                    () ->
+                        readFirstPage(request.clone().setPageToken(ByteString.copyFromUtf8("bad"))))
+                .getCode())
         .isEqualTo(Code.INVALID_ARGUMENT);
 
     deleteRun(east, lastExecution.getRunId());
-    central.getClient().pollUntil("the deletion", () -> readFirstPage(request), page -> page.getDeletedWorkflowCount() == 1);
+    central
+        .getClient()
+        .pollUntil(
+            "the deletion",
+            () -> readFirstPage(request),
+            page -> page.getDeletedWorkflowCount() == 1);
   }
 
   private ListRepeatedStepsResponse readFirstPage(ListRepeatedStepsRequest.Builder request) {
     return central
         .getClient()
-        .call(AdminServiceGrpc.getListRepeatedStepsMethod(), request.setNamespace(Scenario.NAMESPACE).build());
+        .call(
+            AdminServiceGrpc.getListRepeatedStepsMethod(),
+            request.setNamespace(Scenario.NAMESPACE).build());
   }
 
   private void assertRepetition(StepOutcome expectedOutcome, ExecutionStatus... expectedStatuses) {
     for (SimulatedSite site : scenario.getSites()) {
       List<RepeatedStep> steps = listRepeatedSteps(site);
       assertThat(steps).map(RepeatedStep::getOutcome).containsExactly(expectedOutcome);
-      assertThat(steps.getFirst().getExecutionsList()).map(StepExecution::getStatus).containsExactly(expectedStatuses);
+      assertThat(steps.getFirst().getExecutionsList())
+          .map(StepExecution::getStatus)
+          .containsExactly(expectedStatuses);
     }
   }
 }

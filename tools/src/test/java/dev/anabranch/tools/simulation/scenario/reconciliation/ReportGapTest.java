@@ -1,20 +1,21 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import dev.anabranch.tools.simulation.scenario.Scenario;
-import org.junit.jupiter.api.Test;
-import dev.anabranch.protocol.reconciliation.ReportGap;
-import java.util.List;
-import dev.anabranch.protocol.admin.LagWindow;
-import dev.anabranch.protocol.reconciliation.ReportGapKind;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.anabranch.protocol.admin.AdminServiceGrpc;
-import java.time.Duration;
-import dev.anabranch.tools.simulation.scenario.SimulatedSite;
-import dev.anabranch.protocol.admin.RetireSiteRequest;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.anabranch.protocol.admin.ListRollbacksRequest;
+
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.LagWindow;
 import dev.anabranch.protocol.admin.ListLateSignalsRequest;
+import dev.anabranch.protocol.admin.ListRollbacksRequest;
+import dev.anabranch.protocol.admin.RetireSiteRequest;
+import dev.anabranch.protocol.reconciliation.ReportGap;
+import dev.anabranch.protocol.reconciliation.ReportGapKind;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A report says when it is incomplete, and for which writes. */
 class ReportGapTest extends ThreeSiteFixture {
@@ -39,7 +40,11 @@ class ReportGapTest extends ThreeSiteFixture {
     var lateSignals = ListLateSignalsRequest.newBuilder().setNamespace(Scenario.NAMESPACE).build();
     assertThat(listGaps(central)).containsExactly(expectedGap);
     assertThat(central.getClient().listRepeatedSteps().getGapsList()).containsExactly(expectedGap);
-    assertThat(central.getClient().call(AdminServiceGrpc.getListLateSignalsMethod(), lateSignals).getGapsList())
+    assertThat(
+            central
+                .getClient()
+                .call(AdminServiceGrpc.getListLateSignalsMethod(), lateSignals)
+                .getGapsList())
         .containsExactly(expectedGap);
 
     scenario.healFaults();
@@ -70,7 +75,9 @@ class ReportGapTest extends ThreeSiteFixture {
     site.isolate();
     scenario.runFor(Duration.ofSeconds(15));
 
-    assertThat(listGaps(site)).map(ReportGap::getKind).containsExactly(ReportGapKind.REPORT_GAP_KIND_SITE_BEHIND);
+    assertThat(listGaps(site))
+        .map(ReportGap::getKind)
+        .containsExactly(ReportGapKind.REPORT_GAP_KIND_SITE_BEHIND);
   }
 
   @Test
@@ -79,9 +86,15 @@ class ReportGapTest extends ThreeSiteFixture {
     east.killNodes();
     central.getClient().failOverByForce();
     scenario.runFor(Duration.ofMinutes(1));
-    central.getClient().call(AdminServiceGrpc.getRetireSiteMethod(), RetireSiteRequest.newBuilder().setSite("east").build());
+    central
+        .getClient()
+        .call(
+            AdminServiceGrpc.getRetireSiteMethod(),
+            RetireSiteRequest.newBuilder().setSite("east").build());
 
-    assertThat(listGaps(central)).map(ReportGap::getKind).containsExactly(ReportGapKind.REPORT_GAP_KIND_WINDOW_LOST);
+    assertThat(listGaps(central))
+        .map(ReportGap::getKind)
+        .containsExactly(ReportGapKind.REPORT_GAP_KIND_WINDOW_LOST);
   }
 
   private static List<ReportGap> listGaps(SimulatedSite site) {

@@ -13,7 +13,6 @@ import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.RetryStepsRequest;
-import dev.anabranch.protocol.reconciliation.RolledBackStep;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.client.TextPayloads;

@@ -1,0 +1,88 @@
+package dev.anabranch.tools.check.payment;
+
+import dev.anabranch.tools.check.CheckRun;
+import dev.anabranch.tools.check.record.SdkPayloads;
+import dev.anabranch.tools.client.Parallel;
+import io.temporal.api.common.v1.WorkflowType;
+import io.temporal.api.taskqueue.v1.TaskQueue;
+import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
+import io.temporal.client.WorkflowStub;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Sends payments with unique IDs to whichever site is active. Thread-safe. */
+public final class PaymentClient {
+  private static final int CLOSE_CONCURRENCY = 16;
+
+  private final CheckRun run;
+  private final AtomicInteger paymentCount = new AtomicInteger();
+  private final Map<String, String> workflowIdsByPaymentId = new ConcurrentHashMap<>();
+
+  public PaymentClient(CheckRun run) {
+    this.run = run;
+  }
+
+  public static String getWorkflowId(int accountIndex) {
+    return "account-" + accountIndex;
+  }
+
+  /** Signals the account's workflow, starting it if necessary, and returns once a site accepts. */
+  public void sendPayment(int accountIndex) {
+    String paymentId = "payment-" + paymentCount.incrementAndGet();
+    var request =
+        SignalWithStartWorkflowExecutionRequest.newBuilder()
+            .setNamespace(run.getDeployment().namespace())
+            .setWorkflowId(getWorkflowId(accountIndex))
+            .setWorkflowType(
+                WorkflowType.newBuilder().setName(AccountWorkflow.class.getSimpleName()))
+            .setTaskQueue(TaskQueue.newBuilder().setName(AccountWorkflow.TASK_QUEUE))
+            .setRequestId(paymentId)
+            .setSignalName(AccountWorkflow.PAYMENT_SIGNAL)
+            .setSignalInput(SdkPayloads.encodeValue(paymentId))
+            .build();
+    run.getClients()
+        .callActiveSite(
+            client -> client.getWorkflowService().signalWithStartWorkflowExecution(request));
+    workflowIdsByPaymentId.put(paymentId, request.getWorkflowId());
+  }
+
+  /** Completes all workflows, and reports each accepted payment without its own receipt. */
+  public void closeAccounts() throws IOException {
+    run.getReports().waitUntilReconciled();
+    String activeSite = run.waitForActiveSite();
+    Map<String, String> receipts = new ConcurrentHashMap<>();
+    Parallel.runForEach(
+        workflowIdsByPaymentId.values().stream().distinct().toList(),
+        CLOSE_CONCURRENCY,
+        workflowId -> receipts.putAll(closeAccount(activeSite, workflowId)));
+    workflowIdsByPaymentId.keySet().stream()
+        .filter(paymentId -> !receipts.getOrDefault(paymentId, "").startsWith(paymentId + " "))
+        .forEach(
+            paymentId -> run.addError(paymentId + " has the receipt " + receipts.get(paymentId)));
+    run.addCount("payments", workflowIdsByPaymentId.size());
+    run.getReports().waitUntilReconciled();
+  }
+
+  private Map<String, String> closeAccount(String site, String workflowId) throws IOException {
+    AccountWorkflow workflow =
+        run.getClients()
+            .pickClient(site)
+            .getWorkflowClient()
+            .newWorkflowStub(AccountWorkflow.class, workflowId);
+    workflow.closeAccount();
+    try {
+      return WorkflowStub.fromTyped(workflow)
+          .getResult(
+              run.getReports().timeout().toSeconds(),
+              TimeUnit.SECONDS,
+              AccountWorkflow.AccountStatement.class)
+          .receiptsByPaymentId();
+    } catch (TimeoutException timeout) {
+      throw new IOException("timeout while waiting for the completion of " + workflowId, timeout);
+    }
+  }
+}

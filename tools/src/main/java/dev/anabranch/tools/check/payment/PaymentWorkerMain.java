@@ -1,0 +1,39 @@
+package dev.anabranch.tools.check.payment;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.anabranch.tools.client.SiteClient;
+import dev.anabranch.tools.cluster.LocalCluster;
+import io.temporal.worker.Worker;
+import io.temporal.worker.WorkerFactory;
+import java.time.Duration;
+import java.util.UUID;
+
+/** A worker process that prints each charge before it returns. The argument is a site's address. */
+public final class PaymentWorkerMain {
+  static final String CHARGE_PREFIX = "charged ";
+  static final String READY_LINE = "polling";
+  private static final Duration CHARGE_DURATION = Duration.ofMillis(150);
+
+  private PaymentWorkerMain() {}
+
+  public static void main(String[] arguments) {
+    SiteClient client = new SiteClient(arguments[0], LocalCluster.NAMESPACE);
+    WorkerFactory workers = WorkerFactory.newInstance(client.getWorkflowClient());
+    Worker worker = workers.newWorker(AccountWorkflow.TASK_QUEUE);
+    worker.registerWorkflowImplementationTypes(AccountWorkflowRunner.class);
+    worker.registerActivitiesImplementations(new LoggingCardProcessor());
+    workers.start();
+    System.out.println(READY_LINE);
+    ProcessHandle.current().parent().orElseThrow().onExit().join();
+    System.exit(0);
+  }
+
+  private static final class LoggingCardProcessor implements AccountWorkflow.CardProcessor {
+    @Override
+    public String chargeCard(String paymentId) {
+      System.out.println(CHARGE_PREFIX + paymentId);
+      Uninterruptibles.sleepUninterruptibly(CHARGE_DURATION);
+      return paymentId + " " + UUID.randomUUID();
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package dev.anabranch.tools.check.payment;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.anabranch.protocol.reconciliation.ExecutionStatus;
+import dev.anabranch.protocol.reconciliation.RepeatedStep;
+import dev.anabranch.protocol.reconciliation.StepExecution;
+import dev.anabranch.tools.check.CheckRun;
+import dev.anabranch.tools.check.record.SdkPayloads;
+import dev.anabranch.tools.cluster.Polling;
+import java.io.IOException;
+import java.util.List;
+
+/** Compares the workers' logs with each site's report of repeated steps. */
+public record RepetitionCheck(CheckRun run, Multiset<String> charges) {
+  /** Adds an error for each payment that the workers ran more often than a site reports. */
+  public void checkReports() throws IOException {
+    List<String> repeatedIds =
+        charges.elementSet().stream().filter(paymentId -> charges.count(paymentId) > 1).toList();
+    run.addCount("payments that ran twice, by the workers' logs", repeatedIds.size());
+    for (String site : run.getDeployment().getSites()) {
+      Polling.waitUntil(
+          "a complete report at " + site,
+          run.getReports().timeout(),
+          () -> run.getReports().listRepeatedSteps(site).getGapsCount() == 0);
+      List<RepeatedStep> steps =
+          run.getReports().listRepeatedSteps(site).getStepsList().stream()
+              .filter(step -> step.getActivityType().equals(AccountWorkflow.ACTIVITY_TYPE))
+              .toList();
+      run.addCount("payments in the report of " + site, steps.size());
+      checkReport(site, steps, repeatedIds);
+    }
+  }
+
+  private void checkReport(String site, List<RepeatedStep> steps, List<String> repeatedIds) {
+    Multiset<String> dispatches = HashMultiset.create();
+    Multiset<String> completions = HashMultiset.create();
+    for (RepeatedStep step : steps) {
+      for (StepExecution execution : step.getExecutionsList()) {
+        String paymentId = SdkPayloads.decodeText(execution.getInput());
+        dispatches.add(paymentId);
+        if (execution.getStatus() == ExecutionStatus.EXECUTION_STATUS_COMPLETED) {
+          completions.add(paymentId);
+        }
+      }
+    }
+    for (String paymentId : repeatedIds) {
+      if (dispatches.count(paymentId) < charges.count(paymentId)) {
+        addMismatch(paymentId, site, dispatches.count(paymentId) + " executions");
+      }
+    }
+    for (String paymentId : completions.elementSet()) {
+      if (completions.count(paymentId) > charges.count(paymentId)) {
+        addMismatch(paymentId, site, completions.count(paymentId) + " completions");
+      }
+    }
+  }
+
+  private void addMismatch(String paymentId, String site, String reported) {
+    run.addError(
+        "%s ran %d times, but %s reports %s"
+            .formatted(paymentId, charges.count(paymentId), site, reported));
+  }
+}
