@@ -1,14 +1,14 @@
-// ConsoleIT starts the sites and runs this file. The tests run in order, and the last fails over.
+// ConsoleIT starts the sites and runs this file. The tests run in order.
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+
 import { createServer } from "node:http";
-import { after, afterEach, test } from "node:test";
-import { chromium } from "playwright-core";
+import { afterEach, test } from "node:test";
+import { browser } from "./browser.js";
 
 const { CONSOLE_URL, HTML_TEXT } = process.env;
-const executablePath =
-  process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-const browser = await chromium.launch({ executablePath });
+const ODD_IDS = JSON.parse(process.env.ODD_IDS);
+const NODES = JSON.parse(process.env.CLUSTER_STATUS).sites.flatMap((site) => site.nodes);
+
 const page = await browser.newPage({ viewport: { width: 1240, height: 640 } });
 const problems = [];
 page.on("dialog", (dialog) => problems.push(`injected script ran: ${dialog.message()}`));
@@ -17,8 +17,6 @@ page.on(
   "request",
   (request) => request.url().startsWith(CONSOLE_URL) || problems.push(request.url()),
 );
-
-after(() => browser.close());
 
 afterEach(async () => {
   assert.deepEqual(problems, []);
@@ -34,15 +32,23 @@ function openPage(title) {
   return page.getByRole("link", { name: title, exact: true }).click();
 }
 
-async function searchWorkflows(text, expectedCount) {
-  await page.getByRole("searchbox").fill(text);
-  await page.getByRole("button", { name: "Search" }).click();
-  await page.waitForFunction(
-    ([search, count]) =>
-      document.querySelector("[type=search]")?.value === search &&
-      document.querySelectorAll("tbody tr").length === count,
-    [text, expectedCount],
+function signalNodes(namePattern, signal) {
+  NODES.filter((node) => namePattern.test(node.name)).forEach((node) =>
+    process.kill(node.pid, signal),
   );
+}
+
+/** Returns the workflow IDs in the result. */
+async function searchWorkflows({ id = "", status = "", type = "", query = "" }) {
+  await page.getByLabel("Workflow ID").fill(id);
+  await page.getByLabel("Status").selectOption(status);
+  await page.getByLabel("Type").fill(type);
+  await page.getByLabel("Query").fill(query);
+  const form = await page.locator("form").elementHandle();
+  await page.getByRole("button", { name: "Search" }).click();
+  await form.waitForElementState("hidden");
+  await page.locator("form").waitFor();
+  return page.locator("tbody td:first-child").allTextContents();
 }
 
 test("shows each site's role and the lag over time", async () => {
@@ -51,6 +57,10 @@ test("shows each site's role and the lag over time", async () => {
   await page.getByRole("heading", { name: "west active" }).waitFor();
   await page.getByRole("heading", { name: "east standby" }).waitFor();
   await page.waitForFunction(() => document.querySelector("polyline")?.points.length >= 3);
+  await page
+    .locator(".card", { hasText: "central standby" })
+    .getByText(/^Lacks [1-9]/)
+    .waitFor();
   await saveScreenshot("sites");
 });
 
@@ -59,7 +69,7 @@ test("lists the nodes and partitions of any site", async () => {
   await page.getByLabel("As seen from").selectOption("central");
 
   await page.getByRole("row", { name: /^central-1 .* live/ }).waitFor();
-  assert.equal(await page.getByRole("row", { name: /^\d central-1/ }).count(), 4);
+  assert.equal(await page.getByRole("row", { name: /^\d central-\d/ }).count(), 4);
   await saveScreenshot("nodes");
   await page.getByLabel("As seen from").selectOption("east");
   await page.getByRole("heading", { name: "Nodes of site east" }).waitFor();
@@ -68,13 +78,54 @@ test("lists the nodes and partitions of any site", async () => {
 test("searches by ID and by query", async () => {
   await openPage("Workflows");
 
-  await searchWorkflows("shipment-", 2);
-  await searchWorkflows("it's absent", 0);
-  await searchWorkflows("ExecutionStatus = 'Running'", 3);
+  assert.equal((await searchWorkflows({ id: "shipment-" })).length, 2);
+  assert.deepEqual(await searchWorkflows({ id: "it's absent" }), []);
+  await page.getByText("No workflow matches.").waitFor();
+  assert.equal((await searchWorkflows({ query: "ExecutionStatus NOT IN ('Running')" })).length, 9);
+  assert.equal((await searchWorkflows({ type: "Idle", status: "Terminated" })).length, 9);
+  assert.equal((await searchWorkflows({ query: "ExecutionStatus = 'Running'" })).length, 3);
   await saveScreenshot("workflows");
 });
 
+test("finds IDs that look like queries, with the exact match first", async () => {
+  for (const id of ODD_IDS) {
+    assert.deepEqual(await searchWorkflows({ id }), [id, id, id + "x".repeat(200)]);
+  }
+});
+
+test("sends the same search again", async () => {
+  await searchWorkflows({ id: "order=17" });
+
+  await Promise.all([
+    page.waitForResponse(/ListWorkflowExecutions/),
+    searchWorkflows({ id: "order=17" }),
+  ]);
+});
+
+test("keeps long IDs and all controls on the screen of a phone", async () => {
+  await page.setViewportSize({ width: 375, height: 700 });
+
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 375);
+  await saveScreenshot("phone");
+  await page.setViewportSize({ width: 1240, height: 640 });
+});
+
+test("shows the run that was clicked, with indented JSON and a jump to the end", async () => {
+  const earlierRun = page.locator("tbody tr").nth(1);
+  const runId = await earlierRun.locator("td").last().textContent();
+  await earlierRun.getByRole("link").click();
+
+  await page.getByText(`Run ${runId}, oldest event first`).waitFor();
+  await page.locator("summary").first().click();
+  assert.match(await page.locator("pre").first().innerText(), /\n +"cents": 9223372036854775807\n/);
+  await saveScreenshot("run");
+  await openPage("Jump to the end");
+  await page.getByText(`Run ${runId}, newest event first`).waitFor();
+  assert.match(await page.locator("summary").first().innerText(), /workflow terminated/);
+});
+
 test("shows HTML in a workflow ID and a payload as text", async () => {
+  await openPage("Workflows");
   await openPage(HTML_TEXT);
   await page.locator("summary").first().click();
 
@@ -88,6 +139,19 @@ test("reports the rollbacks", async () => {
 
   await page.getByRole("row", { name: /shipment-4711 east west .* re-injected/ }).waitFor();
   await saveScreenshot("rollbacks");
+});
+
+test("refreshes the rollbacks, and keeps the keyboard focus", async () => {
+  await page.getByRole("link", { name: "shipment-4711", exact: true }).focus();
+  await page.route(/ListRollbacks/, async (route) => {
+    const json = await (await route.fetch()).json();
+    json.rollbacks.unshift({ ...json.rollbacks[0], workflowId: "later-rollback" });
+    await route.fulfill({ json });
+  });
+
+  await page.getByText("later-rollback").waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+  assert.equal(await page.evaluate(() => document.activeElement.textContent), "shipment-4711");
 });
 
 test("draws the winning and the losing branch, and marks the re-injected signal", async () => {
@@ -128,4 +192,70 @@ test("shows what is at risk before it fails over", async () => {
   await page.getByRole("button", { name: "Fail over", exact: true }).click();
   await page.getByRole("row", { name: /west → central forced completed/ }).waitFor();
   await saveScreenshot("namespaces");
+});
+
+test("an open failover dialog follows another failover, and a stale request is refused", async () => {
+  const callCentral = (method, data) =>
+    page.request.post(`${CONSOLE_URL}api/central/${method}`, {
+      data: { namespace: "default", ...data },
+    });
+  const { namespace } = await (await callCentral("DescribeNamespace", {})).json();
+  await page.getByRole("button", { name: "Fail over…" }).click();
+  await page.getByRole("heading", { name: "Fail over default from central" }).waitFor();
+
+  assert.ok((await callCentral("FailoverNamespace", { targetSite: "east", force: true })).ok());
+
+  await page.getByRole("heading", { name: "Fail over default from east" }).waitFor();
+  await page.getByText("east has become active. Choose again.").waitFor();
+  const staleResponse = await callCentral("FailoverNamespace", {
+    targetSite: "west",
+    force: true,
+    expectedFailoverVersion: namespace.failoverVersion,
+  });
+  assert.match(await staleResponse.text(), /active at site east .* but the request expects/);
+});
+
+test("shows the other sites while one is silent", async () => {
+  await page.getByRole("button", { name: "Close" }).click();
+  signalNodes(/west/, "SIGSTOP");
+  await openPage("Sites");
+
+  await page.getByRole("heading", { name: "east active" }).waitFor();
+  await page.locator(".card", { hasText: "west failed" }).getByText("0 of 3 answer").waitFor();
+  signalNodes(/west/, "SIGCONT");
+  await page.getByRole("heading", { name: "west standby" }).waitFor();
+});
+
+test("shows a site without a quorum as failed, and does not offer it as a target", async () => {
+  signalNodes(/west-[23]/, "SIGKILL");
+
+  await page
+    .locator(".card", { hasText: "west failed" })
+    .getByText("down: west-2, west-3")
+    .waitFor();
+  await saveScreenshot("failed-site");
+  await openPage("Namespaces");
+  await page.getByRole("button", { name: "Fail over…" }).click();
+  await page.getByRole("dialog").getByRole("combobox").first().selectOption("west");
+  await page.locator(".risk.bad", { hasText: "west has failed." }).waitFor();
+  assert.ok(await page.getByRole("button", { name: "Fail over", exact: true }).isDisabled());
+  await page.getByRole("button", { name: "Close" }).click();
+});
+
+test("shows the age of the data while its own node is paused", async () => {
+  signalNodes(/east-1/, "SIGSTOP");
+
+  await page.getByText(/This data is \d+ s old/).waitFor();
+  await saveScreenshot("stale");
+  signalNodes(/east-1/, "SIGCONT");
+  await page.locator("#data-age").waitFor({ state: "hidden" });
+});
+
+test("shows no site as active while its own node is paused", async () => {
+  await openPage("Sites");
+  await page.getByRole("heading", { name: / active$/ }).waitFor();
+  signalNodes(/east-1/, "SIGSTOP");
+
+  await page.getByRole("heading", { name: / active$/ }).waitFor({ state: "detached" });
+  signalNodes(/east-1/, "SIGCONT");
 });

@@ -2,9 +2,11 @@ package dev.anabranch.server.console;
 
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerMethod;
@@ -37,13 +39,20 @@ public final class ConsoleGateway {
           AdminServiceGrpc.getListRollbacksMethod(),
           NodeServiceGrpc.getListNodesMethod(),
           WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
+          WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(),
+          WorkflowServiceGrpc.getGetWorkflowExecutionHistoryReverseMethod(),
           FAILOVER_METHOD);
   private static final PeerMethod<ConsoleCall, BytesValue> RELAY =
       new PeerMethod<>(
           "console.Relay", TrafficClass.DATA, ConsoleCall.parser(), BytesValue.parser());
+  private static final PeerMethod<Empty, Empty> PROBE =
+      new PeerMethod<>("console.Probe", TrafficClass.DATA, Empty.parser(), Empty.parser());
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration RELAY_MARGIN = Duration.ofSeconds(1);
+
+  record NodeProbe(String name, boolean answers) {}
 
   private final NodeClock clock;
   private final Transport transport;
@@ -57,6 +66,7 @@ public final class ConsoleGateway {
     this.topology = topology;
     this.api = api;
     transport.register(RELAY, (_, call) -> serveCall(call));
+    transport.register(PROBE, (_, request) -> CompletableFuture.completedFuture(request));
   }
 
   /** Returns the method that the console calls {@code name}, or throws {@code NOT_FOUND}. */
@@ -70,11 +80,33 @@ public final class ConsoleGateway {
                 () -> new ApiException(Code.NOT_FOUND, "the console has no method " + name));
   }
 
-  /** Returns the serialized response. */
-  CompletableFuture<BytesValue> callSite(String site, ConsoleCall call) {
+  /** Returns which nodes of {@code site} answer. Unlike the site's own list, it needs no quorum. */
+  CompletableFuture<List<NodeProbe>> probeNodes(String site) {
+    requireSite(site);
+    return Futures.collectAll(topology.getNodes(site).stream().map(this::probeNode).toList());
+  }
+
+  /** A node of an earlier release answers that it does not know the method. */
+  private CompletableFuture<NodeProbe> probeNode(NodeId node) {
+    return transport
+        .call(node, PROBE, Empty.getDefaultInstance(), PROBE_TIMEOUT)
+        .handle(
+            (_, failure) ->
+                new NodeProbe(
+                    node.name(),
+                    failure == null
+                        || ApiException.fromFailure(failure).getCode() == Code.UNIMPLEMENTED));
+  }
+
+  private void requireSite(String site) {
     if (!topology.getSites().contains(site)) {
       throw new ApiException(Code.NOT_FOUND, "unknown site " + site);
     }
+  }
+
+  /** Returns the serialized response. */
+  CompletableFuture<BytesValue> callSite(String site, ConsoleCall call) {
+    requireSite(site);
     NodeId localNode = topology.getLocalNode();
     return relayCall(
         site.equals(localNode.site()) ? List.of(localNode) : topology.getNodes(site), call);

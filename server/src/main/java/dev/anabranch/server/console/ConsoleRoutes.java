@@ -14,6 +14,8 @@ import dev.anabranch.server.http.HttpCall;
 import dev.anabranch.server.http.HttpListener;
 import dev.anabranch.server.http.HttpReply;
 import dev.anabranch.server.namespace.FailoverVersions;
+import dev.anabranch.server.security.Principal;
+import dev.anabranch.server.security.Role;
 import io.grpc.MethodDescriptor;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,6 +31,7 @@ public final class ConsoleRoutes {
   private static final Pattern FILE_PATH =
       Pattern.compile("/(?:console/([a-z-]+\\.(js|css|svg)))?");
   private static final Pattern API_PATH = Pattern.compile("/api/([\\w-]+)/(\\w+)");
+  private static final Pattern NODES_PATH = Pattern.compile("/api/nodes/([\\w-]+)");
   private static final String JSON_TYPE = "application/json";
 
   private ConsoleRoutes() {}
@@ -36,6 +39,7 @@ public final class ConsoleRoutes {
   public static void addRoutes(HttpListener listener, ConsoleGateway gateway, NodeConfig config) {
     listener.addRoute("GET", "/", ConsoleRoutes::serveFile);
     listener.addRoute("GET", "/api/deployment", _ -> describeDeployment(config));
+    listener.addRoute("GET", "/api/nodes/", call -> probeNodes(gateway, call));
     listener.addRoute("POST", "/api/", call -> serveApiCall(gateway, call));
   }
 
@@ -67,8 +71,17 @@ public final class ConsoleRoutes {
             config.node(),
             config.getSiteNames(),
             FailoverVersions.INCREMENT);
+    return createJsonReply(deployment);
+  }
+
+  private static HttpReply probeNodes(ConsoleGateway gateway, HttpCall call) {
+    call.principal().checkRole(Principal.ALL_NAMESPACES, Role.READER);
+    return createJsonReply(gateway.probeNodes(matchPath(NODES_PATH, call).group(1)).join());
+  }
+
+  private static HttpReply createJsonReply(Object value) {
     try {
-      return new HttpReply(200, JSON_TYPE, new ObjectMapper().writeValueAsBytes(deployment));
+      return new HttpReply(200, JSON_TYPE, new ObjectMapper().writeValueAsBytes(value));
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }

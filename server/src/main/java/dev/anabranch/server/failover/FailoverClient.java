@@ -75,13 +75,21 @@ public final class FailoverClient {
     if (request.getReason().length() > MAX_REASON_LENGTH) {
       throw Errors.createInvalidArgument("The reason exceeds %s characters.", MAX_REASON_LENGTH);
     }
-    return StartFailoverCommand.newBuilder()
-        .setNamespaceId(namespace.getId())
-        .setTargetSite(request.getTargetSite())
-        .setForce(request.getForce())
-        .setTimeout(timeout)
-        .setReason(request.getReason())
-        .build();
+    StartFailoverCommand.Builder command =
+        StartFailoverCommand.newBuilder()
+            .setNamespaceId(namespace.getId())
+            .setTargetSite(request.getTargetSite())
+            .setForce(request.getForce())
+            .setTimeout(timeout)
+            .setReason(request.getReason());
+    if (request.hasExpectedFailoverVersion()) {
+      command.setExpectedFailoverVersion(request.getExpectedFailoverVersion());
+    }
+    if (command.getExpectedFailoverVersion() < namespace.getFailoverVersion()) {
+      // A global leader of format version 1 does not check this.
+      FailoverRequests.requireExpectedVersion(namespace, command.build());
+    }
+    return command.build();
   }
 
   /** Returns the record, once every attempt up to {@code revision} has finished. */

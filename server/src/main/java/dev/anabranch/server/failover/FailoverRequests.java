@@ -62,6 +62,21 @@ final class FailoverRequests {
             () -> writer.stageChange(change -> recordAttempt(change, command)), controlLoop);
   }
 
+  /** Refuses a command whose sender judged the risk before another failover. */
+  static void requireExpectedVersion(NamespaceRecord namespace, StartFailoverCommand command) {
+    if (command.hasExpectedFailoverVersion()
+        && command.getExpectedFailoverVersion() != namespace.getFailoverVersion()) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "Namespace %s is active at site %s with failover version %d, but the request expects version %d."
+              .formatted(
+                  namespace.getName(),
+                  namespace.getActiveSite(),
+                  namespace.getFailoverVersion(),
+                  command.getExpectedFailoverVersion()));
+    }
+  }
+
   private void recordAttempt(DirectoryChange change, StartFailoverCommand command) {
     if (!needsAttempt(change.getNamespace(command.getNamespaceId()), command)) {
       return;
@@ -80,6 +95,7 @@ final class FailoverRequests {
 
   /** Returns whether {@code command} changes anything. Throws if it is not allowed now. */
   private boolean needsAttempt(NamespaceRecord namespace, StartFailoverCommand command) {
+    requireExpectedVersion(namespace, command);
     String targetSite = command.getTargetSite();
     if (!namespace.getSitesList().contains(targetSite)) {
       throw Errors.createInvalidArgument(

@@ -1,6 +1,10 @@
+// Above the timeouts of the node, so that its error arrives first.
+const READ_TIMEOUT_MILLIS = 12_000;
+const FAILOVER_TIMEOUT_MILLIS = 65_000;
+
 /** @returns {Promise<Deployment>} */
 export function fetchDeployment() {
-  return fetchJson("api/deployment", {});
+  return fetchJson("api/deployment", {}, READ_TIMEOUT_MILLIS);
 }
 
 /**
@@ -13,7 +17,23 @@ export function fetchDeployment() {
  * @returns {Promise<Responses[M]>}
  */
 export function callSite(site, method, request) {
-  return fetchJson(`api/${site}/${method}`, { method: "POST", body: JSON.stringify(request) });
+  const timeoutMillis =
+    method === "FailoverNamespace" ? FAILOVER_TIMEOUT_MILLIS : READ_TIMEOUT_MILLIS;
+  return fetchJson(
+    `api/${site}/${method}`,
+    { method: "POST", body: JSON.stringify(request) },
+    timeoutMillis,
+  );
+}
+
+/**
+ * Returns which nodes of a site answer the serving node. That needs no quorum at the site.
+ *
+ * @param {string} site
+ * @returns {Promise<NodeProbe[]>}
+ */
+export function fetchNodeProbes(site) {
+  return fetchJson(`api/nodes/${site}`, {}, READ_TIMEOUT_MILLIS);
 }
 
 /**
@@ -30,10 +50,15 @@ export function captureFailure(call) {
 /**
  * @param {string} path
  * @param {RequestInit} options
+ * @param {number} timeoutMillis
  */
-async function fetchJson(path, options) {
+async function fetchJson(path, options, timeoutMillis) {
+  const signal = AbortSignal.timeout(timeoutMillis);
   // fetch refuses a URL with credentials, which a relative one would inherit from the page.
-  const response = await fetch(location.origin + location.pathname + path, options);
+  const url = location.origin + location.pathname + path;
+  const response = await fetch(url, { ...options, signal }).catch(() => {
+    throw new Error(`The node at ${location.host} does not answer.`);
+  });
   if (!response.ok) {
     throw new Error((await response.text()).trim());
   }

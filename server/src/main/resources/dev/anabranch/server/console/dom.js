@@ -79,11 +79,20 @@ export function createSelector(label, options, selected, handleChange) {
  * Loads the first page of a list, and returns a button that loads each further page.
  *
  * @param {() => Promise<boolean>} loadPage returns whether another page follows
+ * @param {View} [view] remembers the number of loaded pages for the next refresh
  */
-export async function createPager(loadPage) {
-  const button = createElement("button", { hidden: !(await loadPage()) }, "Load more");
+export async function createPager(loadPage, view) {
+  let pageCount = 0;
+  let hasMore = true;
+  for (; hasMore && pageCount < (view?.pageCount ?? 1); pageCount++) {
+    hasMore = await loadPage();
+  }
+  const button = createElement("button", { hidden: !hasMore }, "Load more");
   button.onclick = async () => {
     button.disabled = true;
+    if (view) {
+      view.pageCount = ++pageCount;
+    }
     try {
       button.hidden = !(await loadPage());
     } finally {
@@ -111,4 +120,22 @@ export function formatUrl(view, page, parameters) {
  */
 export function createWorkflowLink(view, workflowId) {
   return createElement("a", { href: formatUrl(view, "history", { id: workflowId }) }, workflowId);
+}
+
+/** @param {string} selector */
+export function getElement(selector) {
+  return /** @type {HTMLElement} */ (document.querySelector(selector));
+}
+
+/**
+ * Opens the page at `url`, and loads it again if it is the present one.
+ *
+ * @param {string} url
+ */
+export function navigateTo(url) {
+  if (location.hash === url) {
+    dispatchEvent(new HashChangeEvent("hashchange"));
+  } else {
+    location.hash = url;
+  }
 }

@@ -1,22 +1,27 @@
 import { callSite, captureFailure } from "./api.js";
 import { createElement, createHeading, createSelector } from "./dom.js";
 import { formatCount, formatDuration } from "./format.js";
+import { SiteMonitor } from "./site-status.js";
 
 const REFRESH_INTERVAL_MILLIS = 1000;
 
 /**
- * Asks for a target and a mode. The failover can be confirmed only after its risk is shown.
+ * Asks for a target and a mode. The failover can be confirmed only after its risk is shown, and
+ * the request names the failover version for which it was shown.
  *
  * @param {View} view
  * @param {NamespaceRecord} record
+ * @param {string} [notice] why the dialog has opened again
  */
-export async function openFailoverDialog(view, record) {
+export async function openFailoverDialog(view, record, notice = "") {
   const targets = record.sites.filter((site) => site !== record.activeSite);
   const request = { namespace: record.name, targetSite: targets[0] ?? "", force: false };
-  /** @type {NamespaceStatus | Error | undefined} */
-  let activeStatus;
-  const risk = createElement("p", { className: "risk muted" }, `Asking ${record.activeSite}…`);
-  const outcome = createElement("p", { role: "status" });
+  const monitors = record.sites.map((site) => new SiteMonitor(site, record.name));
+  /** @type {SiteReport[]} */
+  let reports = [];
+  let isSubmitting = false;
+  const risk = createElement("p", { className: "risk muted" }, "Asking the sites…");
+  const outcome = createElement("p", { role: "status", className: "warning" }, notice);
   const confirmButton = createElement(
     "button",
     { className: "primary", disabled: true },
@@ -26,11 +31,19 @@ export async function openFailoverDialog(view, record) {
   /** @param {Partial<typeof request>} change */
   function updateRequest(change) {
     Object.assign(request, change);
-    if (activeStatus) {
-      const [tone, text] = describeRisk(record.activeSite, activeStatus, request);
-      risk.className = `risk ${tone}`;
-      risk.textContent = text;
+    const activeStatus = reports.find((report) => report.site === record.activeSite)?.status;
+    const target = reports.find((report) => report.site === request.targetSite);
+    /** @type {[Tone, string]} */
+    let assessment = ["muted", "Asking the sites…"];
+    if (target?.defect) {
+      assessment = ["bad", `${target.site} has failed. ${target.defect}`];
+    } else if (activeStatus && target?.status) {
+      assessment = describeRisk(record, activeStatus, request);
     }
+    const [tone, text] = assessment;
+    Object.assign(risk, { className: `risk ${tone}`, textContent: text });
+    confirmButton.disabled =
+      isSubmitting || tone === "muted" || (target?.defect !== undefined && !request.force);
   }
 
   const dialog = createElement(
@@ -57,11 +70,17 @@ export async function openFailoverDialog(view, record) {
     ),
   );
   confirmButton.onclick = async () => {
+    isSubmitting = true;
     confirmButton.disabled = true;
     Object.assign(outcome, { className: "muted", textContent: "Failing over…" });
     const result = await captureFailure(
-      callSite(view.deployment.site, "FailoverNamespace", { ...request, reason: "console" }),
+      callSite(view.deployment.site, "FailoverNamespace", {
+        ...request,
+        reason: "console",
+        expectedFailoverVersion: record.failoverVersion,
+      }),
     );
+    isSubmitting = false;
     if (result instanceof Error) {
       Object.assign(outcome, { className: "bad", textContent: result.message });
       confirmButton.disabled = false;
@@ -73,28 +92,37 @@ export async function openFailoverDialog(view, record) {
   dialog.showModal();
 
   while (dialog.open) {
-    const status = await captureFailure(
-      callSite(record.activeSite, "DescribeNamespace", { namespace: record.name }),
-    );
-    if (!activeStatus) {
-      confirmButton.disabled = false;
+    // A site that is cut off does not learn of its successor, so every site is asked.
+    reports = await Promise.all(monitors.map((monitor) => monitor.readReport()));
+    const newerRecord = reports
+      .flatMap(({ status }) => (status && !(status instanceof Error) ? [status.namespace] : []))
+      .find((other) => Number(other.failoverVersion) > Number(record.failoverVersion));
+    if (newerRecord && dialog.open && !isSubmitting) {
+      dialog.close();
+      await openFailoverDialog(
+        view,
+        newerRecord,
+        `${newerRecord.activeSite} has become active. Choose again.`,
+      );
+      return;
     }
-    activeStatus = status;
     updateRequest({});
     await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MILLIS));
   }
 }
 
 /**
- * @param {string} activeSite
+ * @param {NamespaceRecord} record
  * @param {NamespaceStatus | Error} status
  * @param {{targetSite: string, force: boolean}} request
  * @returns {[Tone, string]}
  */
-function describeRisk(activeSite, status, { targetSite, force }) {
+function describeRisk({ activeSite, failoverVersion }, status, { targetSite, force }) {
   const consequence = "Their steps can run again, and their signals are re-injected later.";
   const lag =
-    status instanceof Error || status.unavailablePartitions.length > 0
+    status instanceof Error ||
+    status.namespace.failoverVersion !== failoverVersion ||
+    status.unavailablePartitions.length > 0
       ? undefined
       : status.lags.find((entry) => entry.site === targetSite);
   if (!lag) {

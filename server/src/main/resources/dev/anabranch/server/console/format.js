@@ -1,3 +1,7 @@
+// Random, so that no text of a user can imitate it.
+const PAYLOAD_MARKER = `payload-${crypto.getRandomValues(new Uint32Array(4)).join("")}-`;
+const MAX_INDENT_DEPTH = 40;
+
 /**
  * @param {string | number} count
  * @param {string} noun
@@ -57,11 +61,41 @@ export function getWriterSite(deployment, id) {
  * @param {object} message
  */
 export function formatMessage(message) {
-  return JSON.stringify(
-    message,
-    (_, value) => (isEmpty(value) ? undefined : decodePayload(value)),
-    2,
+  /** @type {string[]} */
+  const payloads = [];
+  const json = JSON.stringify(message, (_, value) =>
+    isEmpty(value) ? undefined : decodePayload(value, payloads),
   );
+  const marker = new RegExp(`"${PAYLOAD_MARKER}(\\d+)"`, "g");
+  return indentJson((json ?? "").replace(marker, (_, index) => payloads[index] ?? ""));
+}
+
+/**
+ * Indents without parsing, which would round large integers.
+ *
+ * @param {string} json
+ */
+function indentJson(json) {
+  let depth = 0;
+  const startLine = () => `\n${"  ".repeat(Math.min(Math.max(0, depth), MAX_INDENT_DEPTH))}`;
+  return json.replace(/"(?:[^"\\]|\\.)*"|\{\s*\}|\[\s*\]|[{}[\],:]|\s+/g, (token) => {
+    switch (token) {
+      case "{":
+      case "[":
+        depth++;
+        return token + startLine();
+      case "}":
+      case "]":
+        depth--;
+        return startLine() + token;
+      case ",":
+        return token + startLine();
+      case ":":
+        return ": ";
+      default:
+        return token.trim();
+    }
+  });
 }
 
 /** @param {unknown} value */
@@ -69,12 +103,17 @@ function isEmpty(value) {
   return value === "" || (typeof value === "object" && Object.keys(value ?? {}).length === 0);
 }
 
-/** @param {{metadata?: {encoding?: string}, data?: string}} value */
-function decodePayload(value) {
-  if (!value.data || !atob(value.metadata?.encoding ?? "").startsWith("json/")) {
+/**
+ * Adds the text of a JSON payload to `payloads`, and returns a marker with its index.
+ *
+ * @param {{metadata?: {encoding?: string}, data?: string}} value
+ * @param {string[]} payloads
+ */
+function decodePayload(value, payloads) {
+  if (!value?.data || !atob(value.metadata?.encoding ?? "").startsWith("json/")) {
     return value;
   }
   const bytes = Uint8Array.from(atob(value.data), (character) => character.charCodeAt(0));
-  // The text is not parsed, because that would round large integers.
-  return new TextDecoder().decode(bytes);
+  const text = new TextDecoder().decode(bytes);
+  return `${PAYLOAD_MARKER}${payloads.push(text) - 1}`;
 }

@@ -1,6 +1,14 @@
 import { callSite } from "./api.js";
-import { createBadge, createElement, createHeading, createNote, createPager } from "./dom.js";
-import { formatConstant, formatMessage, formatTime, getWriterSite } from "./format.js";
+import {
+  createBadge,
+  createElement,
+  createHeading,
+  createNote,
+  createPager,
+  formatUrl,
+} from "./dom.js";
+import { createEvent, createTaskSwitch } from "./event.js";
+import { getWriterSite } from "./format.js";
 import { createRollbackList } from "./rollbacks-page.js";
 
 /** @type {Page} */
@@ -11,9 +19,7 @@ export const historyPage = {
     const workflow = { namespace: view.namespace, workflowId: view.parameters.get("id") ?? "" };
     const { sections, quarantineReason } = await callSite(view.site, "DescribeBranches", workflow);
     const tree = await createSubtrees(view, workflow, sections, undefined);
-    tree.classList.add("tree");
-    const taskSwitch = createElement("input", { type: "checkbox" });
-    taskSwitch.onchange = () => tree.classList.toggle("with-tasks", taskSwitch.checked);
+
     const forked = sections.some((section) => !section.winning);
     return [
       createElement("h1", {}, workflow.workflowId),
@@ -24,7 +30,7 @@ export const historyPage = {
           ? "This history forked in a failover. The branch with the highest version wins, and receives the signals of the others."
           : "This history has one branch.",
       ),
-      createElement("label", { className: "toolbar" }, taskSwitch, "Show task events"),
+      createTaskSwitch(tree),
       tree,
       ...(forked
         ? [createHeading("Rollbacks"), ...(await createRollbackList(view, workflow.workflowId))]
@@ -64,9 +70,17 @@ async function createSubtrees(view, workflow, sections, parentId) {
 async function createSection(view, workflow, { lastId, parentId, winning }) {
   const events = createElement("div", {});
   let afterId = parentId;
+  let runId = "";
   const pager = await createPager(async () => {
     const page = await callSite(view.site, "ReadBranch", { ...workflow, tipId: lastId, afterId });
-    events.append(...page.events.map((event) => createEvent(view, event)));
+    for (const event of page.events) {
+      if (event.runId && event.runId !== runId) {
+        runId = event.runId;
+        const href = formatUrl(view, "run", { id: view.parameters.get("id") ?? "", run: runId });
+        events.append(createElement("p", {}, createElement("a", { href }, `Run ${runId}`)));
+      }
+      events.append(createEvent(view, event));
+    }
     afterId = page.nextAfterId;
     return afterId !== undefined;
   });
@@ -78,39 +92,4 @@ async function createSection(view, workflow, { lastId, parentId, winning }) {
   );
   const className = `card section ${winning ? "winning" : "losing"}`;
   return createElement("section", { className }, heading, events, pager);
-}
-
-/**
- * @param {View} view
- * @param {BranchEvent} branchEvent
- */
-function createEvent(view, { event, input }) {
-  /** @type {{signalName?: string, activityType?: {name: string}, workflowType?: {name: string}}} */
-  const attributes = Object(Object.entries(event).find(([key]) => key.endsWith("Attributes"))?.[1]);
-  const subject =
-    attributes.signalName ?? attributes.activityType?.name ?? attributes.workflowType?.name ?? "";
-  const summary = createElement(
-    "summary",
-    {},
-    createElement("span", { className: "event-id" }, event.eventId === "0" ? "" : event.eventId),
-    `${formatConstant(event.eventType).replace(" execution", "")} `,
-    createElement("b", {}, `${subject} `),
-  );
-  if (input?.originId) {
-    summary.append(
-      createBadge(`re-injected from ${getWriterSite(view.deployment, input.originId)}`, "accent"),
-    );
-  }
-  if (input && input.disposition !== "INPUT_DISPOSITION_DELIVERED") {
-    summary.append(createBadge(formatConstant(input.disposition), "warning"));
-  }
-  const details = createElement(
-    "pre",
-    {},
-    `${formatTime(event.eventTime)}\n${formatMessage(attributes) ?? ""}`,
-  );
-  const isTaskEvent = /WORKFLOW_TASK_(SCHEDULED|STARTED|COMPLETED)|ACTIVITY_TASK_STARTED/.test(
-    event.eventType,
-  );
-  return createElement("details", { className: isTaskEvent ? "task-event" : "" }, summary, details);
 }

@@ -1,13 +1,14 @@
 import { callSite, captureFailure, fetchDeployment } from "./api.js";
-import { createElement, createSelector, formatUrl } from "./dom.js";
+import { createElement, createSelector, formatUrl, getElement } from "./dom.js";
 import { historyPage } from "./history-page.js";
 import { namespacesPage } from "./namespaces-page.js";
 import { nodesPage } from "./nodes-page.js";
 import { rollbacksPage } from "./rollbacks-page.js";
+import { leavePage, showDataAge, showFailure, showPage } from "./refresh.js";
+import { runPage } from "./run-page.js";
 import { sitesPage } from "./sites-page.js";
 import { workflowsPage } from "./workflows-page.js";
 
-const REFRESH_INTERVAL_MILLIS = 2000;
 const MENU = new Map([
   ["sites", sitesPage],
   ["namespaces", namespacesPage],
@@ -15,20 +16,14 @@ const MENU = new Map([
   ["workflows", workflowsPage],
   ["rollbacks", rollbacksPage],
 ]);
-const PAGES = new Map([...MENU, ["history", historyPage]]);
+const PAGES = new Map([...MENU, ["history", historyPage], ["run", runPage]]);
 
 /** Counts navigations, so that the late response of a page that was left is discarded. */
 let navigationCount = 0;
 
-/** @param {string} selector */
-function getElement(selector) {
-  return /** @type {HTMLElement} */ (document.querySelector(selector));
-}
-
-/** @param {Error | null} failure */
-function showFailure(failure) {
-  getElement("#error").textContent = failure?.message ?? "";
-  getElement("#error").hidden = failure === null;
+function parseLocation() {
+  const [pageName, query] = location.hash.slice(1).split("?");
+  return { pageName: pageName || "sites", parameters: new URLSearchParams(query) };
 }
 
 /**
@@ -44,9 +39,9 @@ function renderHeader(view, pageName, namespaces) {
   /** @param {Record<string, string>} change */
   const changeView = (change) => {
     // This header stays visible while the next page loads.
-    const [currentName, query] = location.hash.slice(1).split("?");
-    const parameters = { ...Object.fromEntries(new URLSearchParams(query)), ...change };
-    location.hash = formatUrl(view, currentName || "sites", parameters);
+    const current = parseLocation();
+    const parameters = { ...Object.fromEntries(current.parameters), ...change };
+    location.hash = formatUrl(view, current.pageName, parameters);
   };
   const nameInput = createElement("input", { value: view.namespace });
   nameInput.onchange = () => changeView({ namespace: nameInput.value });
@@ -63,33 +58,10 @@ function renderHeader(view, pageName, namespaces) {
   );
 }
 
-/**
- * @param {Page} page
- * @param {View} view
- * @param {number} navigation
- */
-async function renderPage(page, view, navigation) {
-  const content = await captureFailure(page.render(view));
-  if (navigation !== navigationCount) {
-    return;
-  }
-  showFailure(content instanceof Error ? content : null);
-  if (!(content instanceof Error)) {
-    getElement("main").replaceChildren(...content);
-  }
-  if (page.refreshes) {
-    setTimeout(() => {
-      if (navigation === navigationCount) {
-        renderPage(page, view, navigation);
-      }
-    }, REFRESH_INTERVAL_MILLIS);
-  }
-}
-
 async function showLocation() {
   const navigation = ++navigationCount;
-  const [pageName, query] = location.hash.slice(1).split("?");
-  const parameters = new URLSearchParams(query);
+  const { pageName, parameters } = parseLocation();
+  leavePage();
   getElement("main").replaceChildren(createElement("p", { className: "muted" }, "Loading…"));
   const deployment = await fetchDeployment();
   const list = await captureFailure(callSite(deployment.site, "ListNamespaces", {}));
@@ -103,12 +75,13 @@ async function showLocation() {
     namespace: parameters.get("namespace") ?? namespaces?.[0] ?? "default",
     parameters,
   };
-  const page = PAGES.get(pageName ?? "") ?? sitesPage;
+  const page = PAGES.get(pageName) ?? sitesPage;
   document.title = `${page.title} - Anabranch ${deployment.name}`;
-  renderHeader(view, pageName || "sites", namespaces);
-  await renderPage(page, view, navigation);
+  renderHeader(view, pageName, namespaces);
+  await showPage(page, view);
 }
 
 addEventListener("unhandledrejection", (event) => showFailure(event.reason));
+setInterval(showDataAge, 1000);
 addEventListener("hashchange", showLocation);
 showLocation();

@@ -24,7 +24,7 @@ const OUTCOME_TONES = {
 /** @type {Page} */
 export const rollbacksPage = {
   title: "Rollbacks",
-  refreshes: false,
+  refreshes: true,
   async render(view) {
     return [
       createElement("h1", {}, `Rollbacks known at ${view.site}`),
@@ -51,7 +51,7 @@ export async function createRollbackList(view, workflowId) {
     table.tBodies[0]?.append(...page.rollbacks.map((record) => createRollbackRow(view, record)));
     cursor = page.cursor;
     return page.hasMore;
-  });
+  }, view);
   return [table.rows.length > 1 ? table : createNote("Nothing has rolled back."), pager];
 }
 

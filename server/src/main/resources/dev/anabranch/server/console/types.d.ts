@@ -5,6 +5,7 @@ interface Deployment {
   site: string;
   node: string;
   sites: string[];
+
   versionIncrement: number;
 }
 
@@ -14,6 +15,8 @@ interface View {
   site: string;
   namespace: string;
   parameters: URLSearchParams;
+  /** How many pages of its list the user has loaded. */
+  pageCount?: number;
 }
 
 interface Page {
@@ -75,6 +78,20 @@ interface NamespaceStatus {
   };
 }
 
+interface NodeProbe {
+  name: string;
+  answers: boolean;
+}
+
+interface SiteReport {
+  site: string;
+  /** Undefined until the first answer or timeout. */
+  status: NamespaceStatus | Error | undefined;
+  nodes: NodeProbe[] | undefined;
+  /** Why the site cannot serve the whole namespace. */
+  defect: string | undefined;
+}
+
 interface MemberStatus {
   member: { name: string; peerAddress: string; zone: string; state: string };
   live: boolean;
@@ -124,6 +141,7 @@ interface BranchSection {
 interface BranchEvent {
   /** Besides these fields, an event has one whose name ends in `EventAttributes`. */
   event: { eventId: string; eventType: string; eventTime: string };
+  runId?: string;
   input?: { originId?: TransitionId; disposition: string };
 }
 
@@ -137,6 +155,11 @@ interface RollbackRecord {
   inputs: { eventType: string; signalName: string; outcome: string }[];
 }
 
+interface HistoryPage {
+  history?: { events: BranchEvent["event"][] };
+  nextPageToken: string;
+}
+
 /** The response of each method that the console can call. */
 interface Responses {
   ListNamespaces: { namespaces: NamespaceRecord[] };
@@ -144,6 +167,8 @@ interface Responses {
   FailoverNamespace: { namespace: NamespaceRecord };
   ListNodes: SiteStatus;
   ListWorkflowExecutions: WorkflowList;
+  GetWorkflowExecutionHistory: HistoryPage;
+  GetWorkflowExecutionHistoryReverse: HistoryPage;
   DescribeBranches: { sections: BranchSection[]; quarantineReason: string };
   ReadBranch: { events: BranchEvent[]; nextAfterId?: TransitionId };
   ListRollbacks: { rollbacks: RollbackRecord[]; cursor: string; hasMore: boolean };

@@ -6,12 +6,21 @@ import {
   createPager,
   createRow,
   createTable,
-  createWorkflowLink,
   formatUrl,
+  navigateTo,
 } from "./dom.js";
 import { formatConstant, formatTime } from "./format.js";
 
 const PAGE_SIZE = 50;
+const STATUSES = [
+  "Running",
+  "Completed",
+  "Failed",
+  "Canceled",
+  "Terminated",
+  "ContinuedAsNew",
+  "TimedOut",
+];
 /** @type {Record<string, Tone>} */
 const STATUS_TONES = { running: "accent", completed: "good", "continued as new": "muted" };
 
@@ -20,56 +29,97 @@ export const workflowsPage = {
   title: "Workflows",
   refreshes: false,
   async render(view) {
-    const text = view.parameters.get("search") ?? "";
     const table = createTable(["Workflow ID", "Type", "Status", "Started", "Closed", "Run ID"], []);
-    const request = { namespace: view.namespace, query: createQuery(text), pageSize: PAGE_SIZE };
+    const queries = createQueries(view.parameters);
     let nextPageToken = "";
-    const footer = await createPager(async () => {
-      const list = await callSite(view.site, "ListWorkflowExecutions", {
-        ...request,
-        nextPageToken,
-      });
-      table.tBodies[0]?.append(...list.executions.map((run) => createRunRow(view, run)));
-      nextPageToken = list.nextPageToken;
-      return nextPageToken !== "";
-    }).catch((failure) => createElement("p", { className: "bad" }, failure.message));
-    return [
-      createElement("h1", {}, "Workflows"),
-      createSearchForm(view, text),
-      table.rows.length > 1 ? table : createNote("No workflow matches."),
-      footer,
-    ];
+    async function loadPage() {
+      const rowLimit = table.rows.length + PAGE_SIZE;
+      while (queries.length > 0 && table.rows.length < rowLimit) {
+        const request = {
+          namespace: view.namespace,
+          query: queries[0],
+          pageSize: PAGE_SIZE,
+          nextPageToken,
+        };
+        const list = await callSite(view.site, "ListWorkflowExecutions", request);
+        table.tBodies[0]?.append(...list.executions.map((run) => createRunRow(view, run)));
+        nextPageToken = list.nextPageToken;
+        if (nextPageToken === "") {
+          queries.shift();
+        }
+      }
+      return queries.length > 0;
+    }
+    const results = await createPager(loadPage).then(
+      (pager) => [table.rows.length > 1 ? table : createNote("No workflow matches."), pager],
+      (failure) => [createElement("p", { className: "bad" }, failure.message)],
+    );
+    return [createElement("h1", {}, "Workflows"), createSearchForm(view), ...results];
   },
 };
 
 /**
- * Text with a comparison is a list query. Any other text is the start of a workflow ID.
+ * Returns the list queries of a search, in the order of their results: an exact ID comes first.
  *
- * @param {string} text
+ * @param {URLSearchParams} search
  */
-function createQuery(text) {
-  if (text === "" || /^\(*\w+(\s*[!<>]?=|\s+[<>]|\s+(in|is|between|starts_with)\b)/i.test(text)) {
-    return text;
-  }
-  return `WorkflowId STARTS_WITH '${text.replaceAll("'", "''")}'`;
+function createQueries(search) {
+  const { id, status, type, query } = Object.fromEntries(search);
+  const conditions = [
+    status && `ExecutionStatus = ${quoteText(status)}`,
+    type && `WorkflowType = ${quoteText(type)}`,
+  ];
+  const idConditions = id
+    ? [
+        `WorkflowId = ${quoteText(id)}`,
+        `WorkflowId STARTS_WITH ${quoteText(id)} AND WorkflowId != ${quoteText(id)}`,
+      ]
+    : [""];
+  return idConditions.map((idCondition) => {
+    const filter = [idCondition, ...conditions].filter(Boolean).join(" AND ");
+    return filter && query?.trim() ? `${filter} AND (${query})` : filter || (query ?? "");
+  });
 }
 
-/**
- * @param {View} view
- * @param {string} text
- */
-function createSearchForm(view, text) {
-  const input = createElement("input", {
-    type: "search",
-    value: text,
-    ariaLabel: "Search",
-    placeholder: "The start of a workflow ID, or a query such as ExecutionStatus = 'Running'",
-  });
+/** @param {string} text */
+function quoteText(text) {
+  return `'${text.replaceAll("\\", "\\\\").replaceAll("'", "\\'")}'`;
+}
+
+/** @param {View} view */
+function createSearchForm(view) {
+  /**
+   * @param {string} name
+   * @param {string} label
+   * @param {string} placeholder
+   */
+  const createInput = (name, label, placeholder) =>
+    createElement("input", { type: "search", name, ariaLabel: label, placeholder });
+  const fields = [
+    createInput("id", "Workflow ID", "Workflow ID, or its start"),
+    createElement(
+      "select",
+      { name: "status", ariaLabel: "Status" },
+      new Option("Any status", ""),
+      ...STATUSES.map((status) => new Option(status)),
+    ),
+    createInput("type", "Type", "Workflow type"),
+    createInput("query", "Query", "Query, such as TaskQueue = 'orders'"),
+  ];
+  for (const field of fields) {
+    field.value = view.parameters.get(field.name) ?? "";
+  }
   const button = createElement("button", { className: "primary" }, "Search");
-  const form = createElement("form", { className: "toolbar" }, input, button);
+  const form = createElement("form", { className: "toolbar" }, ...fields, button);
   form.onsubmit = (event) => {
     event.preventDefault();
-    location.hash = formatUrl(view, "workflows", { search: input.value.trim() });
+    navigateTo(
+      formatUrl(
+        view,
+        "workflows",
+        Object.fromEntries(fields.map((field) => [field.name, field.value])),
+      ),
+    );
   };
   return form;
 }
@@ -79,13 +129,18 @@ function createSearchForm(view, text) {
  * @param {WorkflowList["executions"][number]} run
  */
 function createRunRow(view, run) {
+  const { workflowId, runId } = run.execution;
   const status = formatConstant(run.status);
   return createRow([
-    createWorkflowLink(view, run.execution.workflowId),
+    createElement(
+      "a",
+      { href: formatUrl(view, "run", { id: workflowId, run: runId }) },
+      workflowId,
+    ),
     run.type.name,
     createBadge(status, STATUS_TONES[status] ?? "bad"),
     formatTime(run.startTime),
     formatTime(run.closeTime),
-    createElement("span", { className: "muted" }, run.execution.runId),
+    createElement("span", { className: "muted" }, runId),
   ]);
 }

@@ -1,7 +1,6 @@
 package dev.anabranch.tools.console;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.anabranch.examples.shipment.InMemoryPartners;
 import dev.anabranch.examples.shipment.Shipment;
 import dev.anabranch.examples.shipment.ShipmentMain;
@@ -16,9 +15,10 @@ import dev.anabranch.tools.client.SiteClient;
 import dev.anabranch.tools.cluster.ClusterOptions;
 import dev.anabranch.tools.cluster.LocalCluster;
 import dev.anabranch.tools.cluster.Polling;
+import io.temporal.client.WorkflowOptions;
+import io.temporal.client.WorkflowStub;
 import io.temporal.worker.WorkerFactory;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -34,30 +34,57 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("external")
 final class ConsoleIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final Path PROJECT_DIRECTORY = Path.of("src/test/console");
+
   private static final String HTML = "<img src=x onerror=alert(1)><script>alert(2)</script>";
   private static final List<String> WORKFLOW_IDS = List.of("shipment-4711", "shipment-4712", HTML);
 
+  private static final List<String> ODD_IDS =
+      List.of("stock in transit", "order=17", "DOMAIN\\user\\42");
+  private static final ObjectMapper JSON = new ObjectMapper();
+
   @Test
   void showsAForkedHistoryAndFailsOver(@TempDir Path directory) throws Exception {
-    runCommand(Map.of(), "npm", "ci", "--no-audit", "--no-fund");
+
     ClusterOptions options =
         ClusterOptions.newBuilder()
-            .setSize(3, 1)
+            .setSize(3, 3)
             .setPartitionCount(4)
             .addJvmOptions(ClusterOptions.SHORT_RUN_JVM_OPTIONS)
             .build();
     try (LocalCluster cluster =
         LocalCluster.create(directory, options, LocalCluster.Lifetime.THIS_PROCESS)) {
+      startIdleWorkflows(cluster);
       forkShipments(cluster);
       NodeConfig config =
           ConfigFile.readConfig(
               cluster.getDataDirectory("east-1").resolveSibling("node.yaml"), Map.of());
 
-      runCommand(
-          Map.of("CONSOLE_URL", "http://" + config.listen().http() + "/", "HTML_TEXT", HTML),
-          "npm",
-          "test");
+      BrowserTests.runTestFile(
+          "console.test.js",
+          Map.of(
+              "CONSOLE_URL",
+              "http://" + config.listen().http() + "/",
+              "HTML_TEXT",
+              HTML,
+              "ODD_IDS",
+              JSON.writeValueAsString(ODD_IDS),
+              "CLUSTER_STATUS",
+              JSON.writeValueAsString(cluster.getStatus())));
+    }
+  }
+
+  /** Each odd ID gets two terminated runs, and is the prefix of a newer ID. */
+  private static void startIdleWorkflows(LocalCluster cluster) throws IOException {
+    try (SiteClient east = new SiteClient(cluster.getAddress("east"), LocalCluster.NAMESPACE)) {
+      for (String id : ODD_IDS) {
+        for (String workflowId : List.of(id, id, id + "x".repeat(200))) {
+          WorkflowOptions options =
+              WorkflowOptions.newBuilder().setWorkflowId(workflowId).setTaskQueue("idle").build();
+          WorkflowStub workflow = east.getWorkflowClient().newUntypedWorkflowStub("Idle", options);
+          workflow.start(Map.of("cents", Long.MAX_VALUE));
+          workflow.terminate("not needed");
+        }
+      }
     }
   }
 
@@ -132,17 +159,5 @@ final class ConsoleIT {
         .flatMap(rollback -> rollback.getInputsList().stream())
         .filter(input -> input.getOutcome() == InputOutcome.INPUT_OUTCOME_REINJECTED)
         .count();
-  }
-
-  private static void runCommand(Map<String, String> environment, String... command)
-      throws IOException, InterruptedException {
-    ProcessBuilder builder =
-        new ProcessBuilder(command).directory(PROJECT_DIRECTORY.toFile()).redirectErrorStream(true);
-    builder.environment().putAll(environment);
-    Process process = builder.start();
-    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    assertThat(process.waitFor())
-        .as("exit code of %s, which printed:%n%s", List.of(command), output)
-        .isZero();
   }
 }
