@@ -114,7 +114,18 @@ final class PartitionWriteGate implements WriteGate {
 
   @Override
   public CompletableFuture<Void> awaitSecondSite(String namespaceId, TransitionId id) {
-    return peers.awaitSecondSite(namespaceId, id);
+    return peers.awaitSecondSite(namespaceId, id, WAIT_TIMEOUT);
+  }
+
+  @Override
+  public boolean isConfirmed(String namespaceId, TransitionId id) {
+    return peers.isStoredAtSecondSite(namespaceId, id);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitConfirmed(
+      String namespaceId, TransitionId id, Duration timeout) {
+    return peers.awaitSecondSite(namespaceId, id, timeout);
   }
 
   @Override

@@ -83,10 +83,10 @@ final class PeerSites {
         () -> createTimeoutError("Site " + site + " has not received all entries"));
   }
 
-  CompletableFuture<Void> awaitSecondSite(String namespaceId, TransitionId id) {
+  CompletableFuture<Void> awaitSecondSite(String namespaceId, TransitionId id, Duration timeout) {
     return waiters.await(
         () -> isStoredAtSecondSite(namespaceId, id),
-        WAIT_TIMEOUT,
+        timeout,
         () -> createTimeoutError("No second site has received the transition"));
   }
 
@@ -125,7 +125,7 @@ final class PeerSites {
     peersBySite.values().forEach(PeerSite::close);
   }
 
-  private boolean isStoredAtSecondSite(String namespaceId, TransitionId id) {
+  boolean isStoredAtSecondSite(String namespaceId, TransitionId id) {
     OriginLog log = logs.findLog(namespaceId, id.getFailoverVersion());
     if (log == null || !session.isStoredAt(namespaceId, session.getLocalSite())) {
       return false;

@@ -1,6 +1,7 @@
 package dev.anabranch.server.replication;
 
 import dev.anabranch.protocol.identifiers.TransitionId;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -43,6 +44,15 @@ public interface WriteGate {
    * the namespace has one site. Fails with {@code UNAVAILABLE} after a few seconds.
    */
   CompletableFuture<Void> awaitSecondSite(String namespaceId, TransitionId id);
+
+  /**
+   * Returns whether this site knows that the transition {@code id} is confirmed, so that neither it
+   * nor one of its ancestors can lose (R9). It needs no lease.
+   */
+  boolean isConfirmed(String namespaceId, TransitionId id);
+
+  /** Completes when {@link #isConfirmed}. Fails with {@code UNAVAILABLE} after {@code timeout}. */
+  CompletableFuture<Void> awaitConfirmed(String namespaceId, TransitionId id, Duration timeout);
 
   /**
    * Returns whether transitions that a forced or automatic failover stranded can still arrive. The
