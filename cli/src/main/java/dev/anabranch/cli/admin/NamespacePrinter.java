@@ -39,6 +39,10 @@ final class NamespacePrinter {
       printField(output, "Forward writes", settings.getForwardWrites() ? "on" : "off");
       printField(
           output,
+          "Salvage by input",
+          String.join(", ", settings.getSalvageByInputActivityTypesList()));
+      printField(
+          output,
           "Automatic failover",
           settings.getAutomaticFailover()
               ? formatDuration(settings.getAutomaticFailoverDelay()) + " after the lease lapses"

@@ -1,6 +1,8 @@
 package dev.anabranch.cli.admin;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.util.Durations;
+import dev.anabranch.protocol.namespace.ActivityTypeList;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import java.time.Duration;
 import picocli.CommandLine.Option;
@@ -50,7 +52,22 @@ final class SettingsOptions {
     update.setAutomaticFailoverDelay(Durations.fromMillis(delay.toMillis()));
   }
 
+  @Option(
+      names = "--salvage-by-input-activity-types",
+      paramLabel = "TYPE[,TYPE]",
+      description =
+          "Activity types whose input identifies their side effect. A result that rolled back is used once for the same input, in any order. '' clears the list.")
+  void setSalvageByInputActivityTypes(String names) {
+    update.setSalvageByInputActivityTypes(parseActivityTypes(names));
+  }
+
   SettingsUpdate buildUpdate() {
     return update.build();
+  }
+
+  private static ActivityTypeList parseActivityTypes(String names) {
+    return ActivityTypeList.newBuilder()
+        .addAllNames(Splitter.on(',').trimResults().omitEmptyStrings().split(names))
+        .build();
   }
 }

@@ -14,6 +14,7 @@ import dev.anabranch.tools.check.scenario.NodeFaultScenario;
 import dev.anabranch.tools.check.scenario.OverloadScenario;
 import dev.anabranch.tools.check.scenario.PaymentScenario;
 import dev.anabranch.tools.check.scenario.ResizeScenario;
+import dev.anabranch.tools.check.scenario.SalvageScenario;
 import dev.anabranch.tools.check.scenario.SoakScenario;
 import dev.anabranch.tools.check.scenario.StrandedStormScenario;
 import dev.anabranch.tools.check.workload.Deployment;
@@ -56,6 +57,7 @@ public final class CheckCommand implements Callable<Integer> {
     FAILOVER,
     STRANDED_STORM,
     PAYMENTS,
+    SALVAGE,
     NODE_FAULTS,
     SINGLE_SITE,
     RESIZE,
@@ -101,7 +103,7 @@ public final class CheckCommand implements Callable<Integer> {
       names = "--nodes",
       paramLabel = "N",
       description =
-          "failover, stranded-storm, payments: nodes per site. Default: ${DEFAULT-VALUE}.")
+          "failover, stranded-storm, payments, salvage: nodes per site. Default: ${DEFAULT-VALUE}.")
   private int nodesPerSite = DEFAULT_NODES_PER_SITE;
 
   @Mixin private NodeOptions nodeOptions;
@@ -166,8 +168,9 @@ public final class CheckCommand implements Callable<Integer> {
         nodesPerSite == DEFAULT_NODES_PER_SITE
             || scenario == ScenarioName.FAILOVER
             || scenario == ScenarioName.PAYMENTS
+            || scenario == ScenarioName.SALVAGE
             || scenario == ScenarioName.STRANDED_STORM,
-        "--nodes applies only to the scenarios failover, stranded-storm and payments");
+        "--nodes applies only to the scenarios failover, stranded-storm, payments and salvage");
     WorkDirectory workDirectory = WorkDirectory.create(directory, "check");
     CheckReport report =
         runScenario(
@@ -188,6 +191,7 @@ public final class CheckCommand implements Callable<Integer> {
       case FAILOVER -> checkLocally(checker, new FailoverScenario());
       case STRANDED_STORM -> checkLocally(checker, new StrandedStormScenario(scale));
       case PAYMENTS -> checkLocally(checker, new PaymentScenario(killCount, checker.directory()));
+      case SALVAGE -> checkLocally(checker, new SalvageScenario(checker.directory()));
       case NODE_FAULTS -> checkLocally(checker, new NodeFaultScenario(3, faults));
       case SINGLE_SITE -> checkLocally(checker, new NodeFaultScenario(1, faults));
       case RESIZE -> checkLocally(checker, new ResizeScenario());

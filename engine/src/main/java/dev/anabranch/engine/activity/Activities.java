@@ -5,6 +5,7 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLE
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_STARTED;
 
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.task.EventBuffer;
@@ -50,6 +51,16 @@ public final class Activities {
         run.getActivitiesList(), activity -> activity.getScheduledEventId() == scheduledEventId);
   }
 
+  /** Returns whether the namespace declares that the activity's input identifies its effect. */
+  public static boolean isSalvagedByInput(Decision decision, PendingActivity activity) {
+    String activityType = activity.getAttributes().getActivityType().getName();
+    return decision
+        .getContext()
+        .settings()
+        .getSalvageByInputActivityTypesList()
+        .contains(activityType);
+  }
+
   /** Saves the result of a step, and schedules a workflow task. */
   public static void completeActivity(
       Decision decision,
@@ -63,6 +74,9 @@ public final class Activities {
             .setActivityType(activity.getAttributes().getActivityType().getName())
             .setAttempt(activity.getAttempt())
             .setSalvaged(salvaged);
+    if (isSalvagedByInput(decision, activity)) {
+      receipt.setInputKey(Fingerprints.getInputKey(activity.getAttributes()));
+    }
     long startedEventId = addStartedEvent(decision, activity);
     EventBuffer.addEvent(
         decision,

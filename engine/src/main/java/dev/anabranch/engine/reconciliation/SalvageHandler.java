@@ -1,30 +1,113 @@
 package dev.anabranch.engine.reconciliation;
 
 import dev.anabranch.engine.activity.Activities;
+import dev.anabranch.engine.activity.ActivityTimeouts;
+import dev.anabranch.engine.activity.CompletedInputs;
 import dev.anabranch.engine.state.Decision;
-import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
 import dev.anabranch.protocol.state.PendingActivity;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.ActivityModified;
 import dev.anabranch.protocol.transition.CompletedStep;
+import dev.anabranch.protocol.transition.StepReceipt;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
-/** Completes a pending activity with the result that a losing branch saved for the same step. */
+/**
+ * Completes a pending activity with the result that a losing branch saved for the same step.
+ *
+ * <p>Equal step keys mean the same run and the same sequence of activity types and inputs up to
+ * this step. A key occurs once per run, so a result is salvaged by position at most once on a
+ * branch. For the types that the namespace names, equal input keys suffice.
+ */
 public final class SalvageHandler {
+  private static final long MIN_POSTPONEMENT_MILLIS = 500;
+  private static final long MAX_TOTAL_POSTPONEMENT_MILLIS = Duration.ofMinutes(5).toMillis();
+
   private SalvageHandler() {}
 
-  /**
-   * Returns false, and records nothing, unless the current run has the step pending.
-   *
-   * <p>Equal step keys mean the same run and the same sequence of activity types and inputs up to
-   * this step. A key occurs once per run, so a result is salvaged at most once on a branch.
-   */
-  public static boolean salvageStep(Decision decision, CompletedStep step) {
-    long stepKey = step.getReceipt().getStepKey();
-    PendingActivity activity =
-        Runs.findFirst(
-            decision.getRun().getActivitiesList(), pending -> pending.getStepKey() == stepKey);
-    if (activity == null || !step.getRunId().equals(decision.getRun().getRunId())) {
-      return false;
+  /** Returns whether {@code stepsByKey} has a result for a pending activity of {@code state}. */
+  public static boolean hasSalvageableActivity(
+      WorkflowState state, Map<Long, CompletedStep> stepsByKey) {
+    return state.getRun().getActivitiesList().stream()
+        .anyMatch(
+            activity ->
+                stepsByKey.containsKey(activity.getStepKey())
+                    || findByInput(state, activity, stepsByKey.values()).isPresent());
+  }
+
+  /** Completes each pending activity for which {@code stepsByKey} has a result. */
+  public static void salvageSteps(Decision decision, Map<Long, CompletedStep> stepsByKey) {
+    for (PendingActivity activity : decision.getRun().getActivitiesList()) {
+      CompletedStep step = stepsByKey.get(activity.getStepKey());
+      if (step != null && step.getRunId().equals(decision.getRun().getRunId())) {
+        completeActivity(decision, activity, step);
+      }
     }
+    for (PendingActivity activity : decision.getRun().getActivitiesList()) {
+      if (Activities.isSalvagedByInput(decision, activity)) {
+        findByInput(decision.getState(), activity, stepsByKey.values())
+            .ifPresent(step -> completeActivity(decision, activity, step));
+      }
+    }
+  }
+
+  /**
+   * Delays the dispatch of the activities that are salvaged by input. Call it while a stranded tail
+   * has arrived in part, because its signals precede the results of the steps that they caused.
+   */
+  public static void postponeSteps(Decision decision) {
+    for (PendingActivity activity : decision.getRun().getActivitiesList()) {
+      long ageMillis = decision.getTimeMillis() - activity.getScheduledTimeMillis();
+      long retryMillis =
+          decision.getTimeMillis() + Math.max(MIN_POSTPONEMENT_MILLIS, ageMillis / 4);
+      if (Activities.isDispatchable(activity)
+          && Activities.isSalvagedByInput(decision, activity)
+          && ageMillis < MAX_TOTAL_POSTPONEMENT_MILLIS
+          && retryMillis < ActivityTimeouts.getExpirationMillis(activity)) {
+        decision.appendRecord(
+            TransitionRecord.newBuilder()
+                .setActivityModified(
+                    ActivityModified.newBuilder()
+                        .setScheduledEventId(activity.getScheduledEventId())
+                        .setRetryTimeMillis(retryMillis)));
+      }
+    }
+  }
+
+  /** Returns the lost step that is no longer needed once the winner has {@code receipt}. */
+  public static Optional<CompletedStep> findReplacedStep(
+      Map<Long, CompletedStep> stepsByKey, StepReceipt receipt) {
+    CompletedStep samePosition = stepsByKey.get(receipt.getStepKey());
+    if (samePosition != null || !receipt.getSalvaged() || !receipt.hasInputKey()) {
+      return Optional.ofNullable(samePosition);
+    }
+    return stepsByKey.values().stream()
+        .filter(step -> step.getReceipt().getInputKey() == receipt.getInputKey())
+        .findFirst();
+  }
+
+  private static Optional<CompletedStep> findByInput(
+      WorkflowState state, PendingActivity activity, Collection<CompletedStep> steps) {
+    List<CompletedStep> candidates =
+        steps.stream().filter(step -> step.getReceipt().hasInputKey()).toList();
+    if (candidates.isEmpty()) {
+      return Optional.empty();
+    }
+    long inputKey = Fingerprints.getInputKey(activity.getAttributes());
+    return candidates.stream()
+        .filter(step -> step.getReceipt().getInputKey() == inputKey)
+        .filter(step -> !CompletedInputs.canHaveUsed(state.getCompletedInputsList(), step))
+        .findFirst();
+  }
+
+  private static void completeActivity(
+      Decision decision, PendingActivity activity, CompletedStep step) {
     WorkflowTaskFailures.replaceTaskOfEarlierVersion(decision);
     PendingActivity salvaged =
         activity.toBuilder()
@@ -33,6 +116,5 @@ public final class SalvageHandler {
             .setWorkerIdentity(step.getCompletion().getIdentity())
             .build();
     Activities.completeActivity(decision, salvaged, step.getCompletion(), /* salvaged= */ true);
-    return true;
   }
 }

@@ -1,6 +1,7 @@
 package dev.anabranch.engine.state;
 
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.namespace.NamespaceSettings;
 import io.temporal.api.common.v1.SearchAttributes;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -22,4 +23,5 @@ public record DecisionContext(
     long nowMillis,
     RandomGenerator random,
     WorkflowLimits limits,
+    NamespaceSettings settings,
     UnaryOperator<SearchAttributes> searchAttributeValidator) {}

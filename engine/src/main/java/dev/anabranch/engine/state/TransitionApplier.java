@@ -3,6 +3,7 @@ package dev.anabranch.engine.state;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.anabranch.engine.activity.ActivityApplier;
+import dev.anabranch.engine.activity.CompletedInputs;
 import dev.anabranch.engine.message.MessageApplier;
 import dev.anabranch.engine.run.RunApplier;
 import dev.anabranch.engine.task.WorkflowTaskApplier;
@@ -97,6 +98,9 @@ public final class TransitionApplier {
   void applyRecord(TransitionRecord record) {
     TransitionId id = state.getTipId();
     long timeMillis = state.getTimestampMillis();
+    if (record.getStep().hasInputKey()) {
+      CompletedInputs.addInput(state, record.getStep().getInputKey());
+    }
     switch (record.getKindCase()) {
       case EVENT -> appendEvent(record.getEvent());
       case INHERITED_EVENT -> appendEvent(record.getInheritedEvent());

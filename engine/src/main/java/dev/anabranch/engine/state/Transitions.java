@@ -80,6 +80,7 @@ public final class Transitions {
                 CompletedStep.newBuilder()
                     .setRunId(runId)
                     .setReceipt(record.getStep())
+                    .setFailoverVersion(transition.getId().getFailoverVersion())
                     .setCompletion(getEvent(record).getActivityTaskCompletedEventAttributes())
                     .build());
           }

@@ -5,8 +5,12 @@ import static dev.anabranch.engine.testing.Commands.toPayloads;
 import static dev.anabranch.engine.testing.Commands.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.engine.activity.CompletedInputs;
 import dev.anabranch.engine.testing.TestBranch;
+import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.state.TaskToken;
+import io.temporal.api.common.v1.ActivityType;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SalvageTest {
@@ -51,6 +55,38 @@ class SalvageTest {
     winner.completeTask(scheduleActivity("file"));
 
     assertThat(winner.salvageFrom(loser)).isZero();
+  }
+
+  @Test
+  void salvagesByInputOnceHoweverManyStepsFollow() {
+    loser.setSettings(
+        NamespaceSettings.newBuilder().addSalvageByInputActivityTypes("charge").build());
+    TestBranch winner = loser.fork();
+    runCharge(loser, "x");
+    runCharge(winner, "y");
+    scheduleCharge(winner, "x");
+    assertThat(winner.salvageFrom(loser)).isOne();
+
+    TestBranch laterWinner = winner.fork();
+    for (int index = 0; index < CompletedInputs.MAX_COUNT; index++) {
+      runCharge(laterWinner, "other " + index);
+    }
+    for (TestBranch branch : List.of(winner, laterWinner)) {
+      scheduleCharge(branch, "x");
+      assertThat(branch.salvageFrom(loser)).isZero();
+    }
+  }
+
+  private static void scheduleCharge(TestBranch branch, String input) {
+    ActivityType type = ActivityType.newBuilder().setName("charge").build();
+    branch.completeTask(
+        scheduleActivity(
+            "charge", command -> command.setActivityType(type).setInput(toPayloads(input))));
+  }
+
+  private static void runCharge(TestBranch branch, String input) {
+    scheduleCharge(branch, input);
+    branch.completeActivity(branch.startActivity(branch.getRun().getNextEventId() - 1), input);
   }
 
   private static void runStep(TestBranch branch, String name) {

@@ -36,6 +36,7 @@ import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.engine.update.UpdateHandler;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -62,6 +63,7 @@ import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -79,6 +81,7 @@ public final class TestBranch {
   private final List<Transition> transitions = new ArrayList<>();
   private RandomGenerator random = new SplittableRandom(1);
   private WorkflowLimits limits = WorkflowLimits.DEFAULTS;
+  private NamespaceSettings settings = NamespaceSettings.getDefaultInstance();
   private WorkflowState state = WorkflowState.getDefaultInstance();
   private long failoverVersion = 1;
   private long nowMillis = START_MILLIS;
@@ -100,6 +103,7 @@ public final class TestBranch {
     copy.transitions.addAll(transitions);
     copy.state = state;
     copy.limits = limits;
+    copy.settings = settings;
     copy.nowMillis = nowMillis;
     copy.failoverVersion = failoverVersion + 1;
     copy.random = new SplittableRandom(random.nextLong());
@@ -123,6 +127,7 @@ public final class TestBranch {
                 nowMillis,
                 random,
                 limits,
+                settings,
                 UnaryOperator.identity()));
     T result = handler.apply(decision);
     if (decision.hasRecords()) {
@@ -291,7 +296,13 @@ public final class TestBranch {
     long salvagedCount = 0;
     for (Transition transition : loser.transitions) {
       for (CompletedStep step : Transitions.getCompletedSteps(transition)) {
-        salvagedCount += decide(decision -> SalvageHandler.salvageStep(decision, step)) ? 1 : 0;
+        salvagedCount +=
+            decide(
+                decision -> {
+                  SalvageHandler.salvageSteps(
+                      decision, Map.of(step.getReceipt().getStepKey(), step));
+                  return decision.hasRecords() ? 1 : 0;
+                });
       }
     }
     return salvagedCount;
@@ -308,6 +319,10 @@ public final class TestBranch {
         execute(decision -> Outbox.recordReply(decision, message, reply));
       }
     }
+  }
+
+  public void setSettings(NamespaceSettings settings) {
+    this.settings = settings;
   }
 
   public void setLimits(WorkflowLimits limits) {

@@ -2,6 +2,7 @@ package dev.anabranch.server.admin;
 
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.namespace.CreateNamespaceCommand;
 import dev.anabranch.protocol.namespace.DeleteNamespaceCommand;
@@ -83,7 +84,7 @@ final class NamespaceOperations {
             .setName(request.getNamespace())
             .setActiveSite(request.getActiveSite().isEmpty() ? localSite : request.getActiveSite())
             .addAllSites(request.getSitesList())
-            .setSettings(request.getSettings());
+            .setSettings(requireSupportedSettings(request.getSettings()));
     return changeNamespace(
         namespaceId, DirectoryCommand.newBuilder().setCreateNamespace(command), context);
   }
@@ -91,7 +92,9 @@ final class NamespaceOperations {
   CompletableFuture<NamespaceRecord> updateSettings(
       NamespaceRecord namespace, SettingsUpdate settings, CallContext context) {
     UpdateNamespaceCommand.Builder command =
-        UpdateNamespaceCommand.newBuilder().setNamespaceId(namespace.getId()).setSettings(settings);
+        UpdateNamespaceCommand.newBuilder()
+            .setNamespaceId(namespace.getId())
+            .setSettings(requireSupportedSettings(settings));
     return changeNamespace(
         namespace.getId(), DirectoryCommand.newBuilder().setUpdateNamespace(command), context);
   }
@@ -110,6 +113,18 @@ final class NamespaceOperations {
     return client
         .executeCommand(command, context::getReplyTime)
         .thenApply(snapshot -> snapshot.getSite(site));
+  }
+
+  /** The serving node checks, because a global leader of release 0.1.0 ignores unknown fields. */
+  private SettingsUpdate requireSupportedSettings(SettingsUpdate settings) {
+    if (settings.hasSalvageByInputActivityTypes()
+        && directory.getFormatVersion() < FormatVersions.VERSION_2) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "The setting needs format version 2, and the deployment has version %d. Upgrade every site first."
+              .formatted(directory.getFormatVersion()));
+    }
+    return settings;
   }
 
   private CompletableFuture<NamespaceRecord> changeNamespace(

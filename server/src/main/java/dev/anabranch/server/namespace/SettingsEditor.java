@@ -5,9 +5,11 @@ import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.namespace.ActivityTypeList;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import io.temporal.api.enums.v1.IndexedValueType;
+import java.util.List;
 
 /** The defaults and limits of a namespace's settings. */
 final class SettingsEditor {
@@ -21,6 +23,7 @@ final class SettingsEditor {
   private static final Duration MIN_RETENTION = Durations.fromSeconds(1);
   private static final Duration MAX_RETENTION = Durations.fromDays(36_500);
   private static final Duration MAX_FAILOVER_DELAY = Durations.fromDays(1);
+  private static final int MAX_ACTIVITY_TYPE_COUNT = 100;
   private static final int MAX_SETTINGS_BYTES = 64 * 1024;
 
   private SettingsEditor() {}
@@ -49,6 +52,12 @@ final class SettingsEditor {
       requireRange("automatic failover delay", delay, Durations.ZERO, MAX_FAILOVER_DELAY);
       updated.setAutomaticFailoverDelay(delay);
     }
+    if (update.hasSalvageByInputActivityTypes()) {
+      updated
+          .clearSalvageByInputActivityTypes()
+          .addAllSalvageByInputActivityTypes(
+              validateActivityTypes(update.getSalvageByInputActivityTypes()));
+    }
     update.getRemovedSearchAttributesList().forEach(updated::removeCustomSearchAttributes);
     update
         .getAddedSearchAttributesMap()
@@ -60,6 +69,15 @@ final class SettingsEditor {
           result.getSerializedSize(), MAX_SETTINGS_BYTES);
     }
     return result;
+  }
+
+  private static List<String> validateActivityTypes(ActivityTypeList types) {
+    if (types.getNamesCount() > MAX_ACTIVITY_TYPE_COUNT || types.getNamesList().contains("")) {
+      throw Errors.createInvalidArgument(
+          "A list of activity types must have at most %d names, and no empty name.",
+          MAX_ACTIVITY_TYPE_COUNT);
+    }
+    return types.getNamesList().stream().distinct().toList();
   }
 
   private static void addSearchAttribute(

@@ -93,7 +93,7 @@ public final class TransitionPipeline {
       WorkflowEntry entry, InputLookup inputs, Function<WorkflowTransaction, R> handler) {
     WorkflowTransaction update;
     try {
-      update = new WorkflowTransaction(entry, createDecision(entry), inputs);
+      update = new WorkflowTransaction(entry, createDecision(entry), inputs, gate);
     } catch (ApiException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -148,6 +148,7 @@ public final class TransitionPipeline {
             context.getWallClockMillis(),
             context.getRuntime().getRandom(),
             WorkflowLimits.DEFAULTS,
+            namespace.getSettings(),
             attributes -> SearchAttributeTypes.validateAttributes(namespace, attributes)));
   }
 

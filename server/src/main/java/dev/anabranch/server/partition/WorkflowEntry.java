@@ -2,6 +2,7 @@ package dev.anabranch.server.partition;
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.engine.reconciliation.SalvageHandler;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.partition.WorkflowHeadOrBuilder;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -9,6 +10,7 @@ import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -140,13 +142,11 @@ public final class WorkflowEntry {
 
   /** Returns whether a losing branch holds the result of an activity that is pending. */
   public boolean hasSalvageableActivity() {
-    return hasSalvageableSteps()
-        && state.getRun().getActivitiesList().stream()
-            .anyMatch(activity -> salvageableSteps.containsKey(activity.getStepKey()));
+    return hasSalvageableSteps() && SalvageHandler.hasSalvageableActivity(state, salvageableSteps);
   }
 
-  @Nullable CompletedStep findSalvageableStep(long stepKey) {
-    return salvageableSteps.get(stepKey);
+  Map<Long, CompletedStep> getSalvageableStepsByKey() {
+    return Collections.unmodifiableMap(salvageableSteps);
   }
 
   Collection<CompletedStep> getSalvageableSteps() {

@@ -5,9 +5,8 @@ import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
-import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.transition.CompletedStep;
+import dev.anabranch.server.replication.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,13 +17,15 @@ public final class WorkflowTransaction {
   private final WorkflowEntry entry;
   private final Decision decision;
   private final InputLookup inputs;
+  private final WriteGate gate;
   private final CompletableFuture<WorkflowSnapshot> commit = new CompletableFuture<>();
   private List<RunState> deletedRuns = List.of();
 
-  WorkflowTransaction(WorkflowEntry entry, Decision decision, InputLookup inputs) {
+  WorkflowTransaction(WorkflowEntry entry, Decision decision, InputLookup inputs, WriteGate gate) {
     this.entry = entry;
     this.decision = decision;
     this.inputs = inputs;
+    this.gate = gate;
   }
 
   public WorkflowKey getKey() {
@@ -64,14 +65,12 @@ public final class WorkflowTransaction {
    * in between.
    */
   public void salvageSteps() {
-    if (!entry.hasSalvageableSteps()) {
-      return;
+    if (entry.hasSalvageableSteps()) {
+      SalvageHandler.salvageSteps(decision, entry.getSalvageableStepsByKey());
     }
-    for (PendingActivity activity : decision.getState().getRun().getActivitiesList()) {
-      CompletedStep step = entry.findSalvageableStep(activity.getStepKey());
-      if (step != null) {
-        SalvageHandler.salvageStep(decision, step);
-      }
+    if (decision.getContext().settings().getSalvageByInputActivityTypesCount() > 0
+        && gate.hasPartialTail(getKey().namespaceId(), entry.getTree().getSegments())) {
+      SalvageHandler.postponeSteps(decision);
     }
   }
 

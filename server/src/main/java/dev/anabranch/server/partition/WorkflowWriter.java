@@ -2,6 +2,7 @@ package dev.anabranch.server.partition;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.reconciliation.SalvageHandler;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
@@ -234,7 +235,8 @@ public final class WorkflowWriter {
       if (step.getReceipt().getSalvaged()) {
         context.getMetrics().salvagedSteps().increment();
       }
-      removeSalvageableStep(entry, step);
+      SalvageHandler.findReplacedStep(entry.getSalvageableStepsByKey(), step.getReceipt())
+          .ifPresent(replaced -> removeSalvageableStep(entry, replaced));
     }
   }
 

@@ -5,12 +5,14 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.LogEntry;
+import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.server.namespace.Authority;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import java.time.Duration;
@@ -141,6 +143,24 @@ final class PartitionWriteGate implements WriteGate {
                     namespaceId, failover.getSourceSite(), failover.getSourceVersion()))
         .map(FailoverRecord::getSourceVersion)
         .toList();
+  }
+
+  @Override
+  public boolean hasPartialTail(String namespaceId, List<HistorySegment> segments) {
+    OriginLog latest = logs.findLatestLog(namespaceId);
+    if (latest == null) {
+      return false;
+    }
+    List<Watermark> bounds = latest.getDescriptor().getActivation().getWatermarksList();
+    for (HistorySegment segment : segments) {
+      long version = segment.getFailoverVersion();
+      if (version < latest.getVersion()
+          && segment.getLastSequence() > Watermarks.getOrStart(bounds, version).getSequence()
+          && listAwaitedVersions(namespaceId).contains(version)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.anabranch.server.replication;
 
+import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import java.time.Duration;
 import java.util.List;
@@ -65,6 +66,9 @@ public interface WriteGate {
 
   /** Returns the source version of each failover whose window is open in that sense. */
   List<Long> listAwaitedVersions(String namespaceId);
+
+  /** Returns whether one of {@code segments} reaches into a window that is open in that sense. */
+  boolean hasPartialTail(String namespaceId, List<HistorySegment> segments);
 
   /**
    * Calls {@code listener} with the namespace ID, in a loop task of its own, each time a namespace

@@ -1,9 +1,13 @@
 package dev.anabranch.tools.check.payment;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.anabranch.tools.check.CheckRun;
 import dev.anabranch.tools.check.record.SdkPayloads;
 import dev.anabranch.tools.client.Parallel;
+import dev.anabranch.tools.cluster.Polling;
 import io.temporal.api.common.v1.WorkflowType;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
 import io.temporal.client.WorkflowStub;
@@ -26,17 +30,13 @@ public final class PaymentClient {
     this.run = run;
   }
 
-  public static String getWorkflowId(int accountIndex) {
-    return "account-" + accountIndex;
-  }
-
   /** Signals the account's workflow, starting it if necessary, and returns once a site accepts. */
   public void sendPayment(int accountIndex) {
     String paymentId = "payment-" + paymentCount.incrementAndGet();
     var request =
         SignalWithStartWorkflowExecutionRequest.newBuilder()
             .setNamespace(run.getDeployment().namespace())
-            .setWorkflowId(getWorkflowId(accountIndex))
+            .setWorkflowId("account-" + accountIndex)
             .setWorkflowType(
                 WorkflowType.newBuilder().setName(AccountWorkflow.class.getSimpleName()))
             .setTaskQueue(TaskQueue.newBuilder().setName(AccountWorkflow.TASK_QUEUE))
@@ -48,6 +48,17 @@ public final class PaymentClient {
         .callActiveSite(
             client -> client.getWorkflowService().signalWithStartWorkflowExecution(request));
     workflowIdsByPaymentId.put(paymentId, request.getWorkflowId());
+  }
+
+  /** Waits until {@code site} has saved the result of every accepted payment. */
+  public void waitUntilCharged(String site) throws IOException {
+    Multiset<String> workflowIds = HashMultiset.create(workflowIdsByPaymentId.values());
+    for (String workflowId : workflowIds.elementSet()) {
+      Polling.waitUntil(
+          "the charges of " + workflowId,
+          run.getReports().timeout(),
+          () -> countCharges(site, workflowId) >= workflowIds.count(workflowId));
+    }
   }
 
   /** Completes all workflows, and reports each accepted payment without its own receipt. */
@@ -65,6 +76,12 @@ public final class PaymentClient {
             paymentId -> run.addError(paymentId + " has the receipt " + receipts.get(paymentId)));
     run.addCount("payments", workflowIdsByPaymentId.size());
     run.getReports().waitUntilReconciled();
+  }
+
+  private long countCharges(String site, String workflowId) {
+    return run.getClients().callSite(site, client -> client.readHistory(workflowId, "")).stream()
+        .filter(HistoryEvent::hasActivityTaskCompletedEventAttributes)
+        .count();
   }
 
   private Map<String, String> closeAccount(String site, String workflowId) throws IOException {

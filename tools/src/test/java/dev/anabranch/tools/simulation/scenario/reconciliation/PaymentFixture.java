@@ -1,5 +1,7 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
+
 import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.reconciliation.RepeatedStep;
 import dev.anabranch.protocol.reconciliation.RolledBackStep;
@@ -7,9 +9,10 @@ import dev.anabranch.protocol.reconciliation.StepOutcome;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.scenario.Scenario;
-import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.ActivityType;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.failure.v1.ApplicationFailureInfo;
 import io.temporal.api.failure.v1.Failure;
@@ -29,12 +32,6 @@ abstract class PaymentFixture extends ThreeSiteFixture {
 
   private int activityCount;
 
-  PaymentFixture() {}
-
-  PaymentFixture(ScenarioOptions options) {
-    super(options);
-  }
-
   /** Sends a signal, and schedules a charge for each input in the workflow task that follows. */
   void scheduleCharges(SimulatedSite site, String... inputs) {
     sendSignal(site, "invoice");
@@ -43,18 +40,23 @@ abstract class PaymentFixture extends ThreeSiteFixture {
             .setNamespace(Scenario.NAMESPACE)
             .setTaskToken(pollWorkflowTask(site).getTaskToken());
     for (String input : inputs) {
-      completion
-          .addCommandsBuilder()
-          .setCommandType(CommandType.COMMAND_TYPE_SCHEDULE_ACTIVITY_TASK)
-          .getScheduleActivityTaskCommandAttributesBuilder()
-          .setActivityId(Integer.toString(++activityCount))
-          .setActivityType(ActivityType.newBuilder().setName(ACTIVITY_TYPE))
-          .setInput(TextPayloads.encodeText(input))
-          .setTaskQueue(RequestFactory.TASK_QUEUE)
-          .setStartToCloseTimeout(Durations.fromMillis(ATTEMPT_TIMEOUT.toMillis()));
+      completion.addCommands(createCharge(++activityCount, TextPayloads.encodeText(input)));
     }
     site.getClient()
         .call(WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(), completion.build());
+  }
+
+  static Command createCharge(int activityNumber, Payloads input) {
+    Command.Builder command =
+        Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_SCHEDULE_ACTIVITY_TASK);
+    command
+        .getScheduleActivityTaskCommandAttributesBuilder()
+        .setActivityId(Integer.toString(activityNumber))
+        .setActivityType(ActivityType.newBuilder().setName(ACTIVITY_TYPE))
+        .setInput(input)
+        .setTaskQueue(RequestFactory.TASK_QUEUE)
+        .setStartToCloseTimeout(Durations.fromMillis(ATTEMPT_TIMEOUT.toMillis()));
+    return command.build();
   }
 
   void runCharge(SimulatedSite site, String input) {
@@ -98,6 +100,15 @@ abstract class PaymentFixture extends ThreeSiteFixture {
                         .setMessage("declined")
                         .setApplicationFailureInfo(ApplicationFailureInfo.getDefaultInstance()))
                 .build());
+  }
+
+  static List<String> getStepResults(SimulatedSite site) {
+    return getEvents(site, EVENT_TYPE_ACTIVITY_TASK_COMPLETED).stream()
+        .map(
+            event ->
+                TextPayloads.decodeText(
+                    event.getActivityTaskCompletedEventAttributes().getResult()))
+        .toList();
   }
 
   static List<StepOutcome> listStepOutcomes(SimulatedSite site) {

@@ -15,7 +15,6 @@ import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.RetryStepsRequest;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
 import dev.anabranch.tools.simulation.client.RequestFactory;
-import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.scenario.Scenario;
@@ -400,14 +399,5 @@ class TaskCasesTest extends PaymentFixture {
         .getClient()
         .call(AdminServiceGrpc.getRetryStepsMethod(), request.build())
         .getStepCount();
-  }
-
-  private static List<String> getStepResults(SimulatedSite site) {
-    return getEvents(site, EVENT_TYPE_ACTIVITY_TASK_COMPLETED).stream()
-        .map(
-            event ->
-                TextPayloads.decodeText(
-                    event.getActivityTaskCompletedEventAttributes().getResult()))
-        .toList();
   }
 }
