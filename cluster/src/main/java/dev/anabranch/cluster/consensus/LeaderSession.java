@@ -53,4 +53,7 @@ public interface LeaderSession extends KeyValueWriter {
    * at a time, so that they cannot occupy all the threads that short reads need.
    */
   <T> CompletableFuture<T> readBulk(Function<KeyValueReader, T> query);
+
+  /** Like {@link #read}, on the threads for the lists and counts of clients. */
+  <T> CompletableFuture<T> readScan(Function<KeyValueReader, T> query);
 }

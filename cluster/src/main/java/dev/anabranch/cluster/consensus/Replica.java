@@ -226,6 +226,10 @@ final class Replica {
     return runQuery(query, replicaLoop.getBulkReadExecutor());
   }
 
+  <T> CompletableFuture<T> runScanQuery(Function<ReplicaRows, T> query) {
+    return runQuery(query, host.runtime().getScanExecutor());
+  }
+
   private <T> CompletableFuture<T> runQuery(Function<ReplicaRows, T> query, Executor executor) {
     return CompletableFuture.supplyAsync(() -> query.apply(rows), executor)
         .handleAsync(this::finishQuery, getLoop());

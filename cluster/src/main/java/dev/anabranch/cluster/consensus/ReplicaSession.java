@@ -115,6 +115,11 @@ final class ReplicaSession implements LeaderSession {
     return failIfClosed(replica.runBulkQuery(rows -> rows.readSnapshot(query)));
   }
 
+  @Override
+  public <T> CompletableFuture<T> readScan(Function<KeyValueReader, T> query) {
+    return failIfClosed(replica.runScanQuery(rows -> rows.readSnapshot(query)));
+  }
+
   private <T> CompletableFuture<T> failIfClosed(CompletableFuture<T> read) {
     return read.handle(
         (result, failure) -> {

@@ -24,6 +24,9 @@ public interface NodeRuntime {
   /** Returns the pool for blocking reads, rebuilds and snapshots. Tasks run in any order. */
   Executor getBackgroundExecutor();
 
+  /** Returns the pool for lists and counts, whose queue cannot delay the loads of workflows. */
+  Executor getScanExecutor();
+
   /** Creates an executor with its own thread, for blocking tasks that must run in order. */
   Executor createSerialExecutor(String name);
 

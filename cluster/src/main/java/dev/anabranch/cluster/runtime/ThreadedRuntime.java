@@ -43,6 +43,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   private final MeterRegistry meterRegistry;
   private final BiConsumer<String, Throwable> haltHandler;
   private final ThreadPoolExecutor backgroundPool;
+  private final ThreadPoolExecutor scanPool;
   private final ThreadedEventLoop controlLoop;
   private final List<ThreadedEventLoop> dataLoops;
   private final List<EventLoop> dataLoopView;
@@ -76,7 +77,8 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
     this.meterRegistry = meterRegistry;
     this.haltHandler = haltHandler;
     this.minLoopCycle = settings.minLoopCycle();
-    this.backgroundPool = createBackgroundPool(settings.backgroundThreadCount());
+    this.backgroundPool = createPool("background", settings.backgroundThreadCount());
+    this.scanPool = createPool("scan", Math.ceilDiv(settings.backgroundThreadCount(), 4));
     this.controlLoop = startLoop("control", Duration.ZERO, Duration.ZERO);
     this.dataLoops = startPacedLoops("data", settings.dataLoopCount());
     this.dataLoopView = List.copyOf(dataLoops);
@@ -130,6 +132,11 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   }
 
   @Override
+  public Executor getScanExecutor() {
+    return scanPool;
+  }
+
+  @Override
   public Executor createSerialExecutor(String name) {
     return startLoop(name, Duration.ZERO, Duration.ZERO);
   }
@@ -161,20 +168,25 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   public void close() {
     stopThreads();
     loops.forEach(ThreadedEventLoop::awaitTermination);
-    if (!Uninterruptibles.awaitTerminationUninterruptibly(backgroundPool, STOP_TIMEOUT)) {
+    if (!Uninterruptibles.awaitTerminationUninterruptibly(backgroundPool, STOP_TIMEOUT)
+        || !Uninterruptibles.awaitTerminationUninterruptibly(scanPool, STOP_TIMEOUT)) {
       logger.warn("Background tasks are still running {} after the runtime closed", STOP_TIMEOUT);
     }
   }
 
   /** Returns whether all threads have ended. {@link #close} does not wait for a blocked one. */
   public boolean isTerminated() {
-    return backgroundPool.isTerminated() && loops.stream().noneMatch(ThreadedEventLoop::isAlive);
+    return backgroundPool.isTerminated()
+        && scanPool.isTerminated()
+        && loops.stream().noneMatch(ThreadedEventLoop::isAlive);
   }
 
   private void stopThreads() {
     loops.forEach(ThreadedEventLoop::stop);
-    backgroundPool.getQueue().clear();
-    backgroundPool.shutdown();
+    for (ThreadPoolExecutor pool : List.of(backgroundPool, scanPool)) {
+      pool.getQueue().clear();
+      pool.shutdown();
+    }
   }
 
   private List<ThreadedEventLoop> startPacedLoops(String name, int loopCount) {
@@ -199,7 +211,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
     return loop;
   }
 
-  private ThreadPoolExecutor createBackgroundPool(int threadCount) {
+  private ThreadPoolExecutor createPool(String name, int threadCount) {
     AtomicInteger threadIndex = new AtomicInteger();
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
@@ -208,11 +220,11 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
             IDLE_THREAD_TIMEOUT.toSeconds(),
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            task -> createThread("background-" + threadIndex.getAndIncrement(), task),
+            task -> createThread(name + "-" + threadIndex.getAndIncrement(), task),
             new ThreadPoolExecutor.DiscardPolicy());
     pool.allowCoreThreadTimeOut(true);
     Gauge.builder("anabranch.runtime.queued.tasks", pool.getQueue()::size)
-        .tag("executor", "background")
+        .tag("executor", name)
         .register(meterRegistry);
     return pool;
   }

@@ -10,6 +10,9 @@ public interface PeerNetwork extends AutoCloseable {
   /** The size limit of a frame. */
   int MAX_FRAME_BYTES = 128 << 20;
 
+  /** A frame up to this size is still queued when larger frames have filled the queue. */
+  int MAX_PRIORITY_FRAME_BYTES = 4 << 10;
+
   /** Starts delivering frames to {@code receiver}, on any thread. */
   void start(Receiver receiver);
 

@@ -302,14 +302,19 @@ public final class PeerTransport implements Transport {
                   createUnknownMethodFailure("with ID " + envelope.handlerId()))
               : handler.handleEnvelope(source, envelope);
       result.whenComplete(
-          (response, failure) ->
-              network.send(
-                  source,
-                  trafficClass,
-                  stripeIndex,
-                  failure == null
-                      ? encodeResponse(callId, response)
-                      : encodeFailure(callId, convertHandlerFailure(failure))));
+          (response, failure) -> {
+            ByteString frame =
+                failure == null
+                    ? encodeResponse(callId, response)
+                    : encodeFailure(callId, convertHandlerFailure(failure));
+            if (!network.send(source, trafficClass, stripeIndex, frame)
+                && frame.size() > PeerNetwork.MAX_PRIORITY_FRAME_BYTES) {
+              String message =
+                  "%s could not queue a response of %d bytes".formatted(localNode, frame.size());
+              ApiException error = new ApiException(Code.UNAVAILABLE, message);
+              network.send(source, trafficClass, stripeIndex, encodeFailure(callId, error));
+            }
+          });
     }
 
     private static ByteString encodeResponse(long callId, MessageLite response) {

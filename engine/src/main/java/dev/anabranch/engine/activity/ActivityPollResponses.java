@@ -6,6 +6,7 @@ import dev.anabranch.engine.state.Priorities;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.engine.state.Times;
+import dev.anabranch.engine.state.TokenCodec;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.TaskToken;
@@ -35,7 +36,7 @@ public final class ActivityPollResponses {
             .build();
     var response =
         PollActivityTaskQueueResponse.newBuilder()
-            .setTaskToken(token.toByteString())
+            .setTaskToken(TokenCodec.encodeToken(token))
             .setWorkflowNamespace(namespaceName)
             .setActivityType(attributes.getActivityType())
             .setActivityId(attributes.getActivityId())

@@ -43,7 +43,7 @@ public final class TaskTokens {
     }
     TaskToken token;
     try {
-      token = TaskToken.parseFrom(bytes);
+      token = TokenCodec.decodeToken(TaskToken.parser(), bytes);
     } catch (InvalidProtocolBufferException e) {
       throw Errors.createInvalidArgument("Error deserializing task token: %s", e.getMessage());
     }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.engine.state.Times;
+import dev.anabranch.engine.state.TokenCodec;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.state.PendingWorkflowTask;
 import dev.anabranch.protocol.state.RunState;
@@ -44,7 +45,7 @@ public record StartedWorkflowTask(
             .build();
     PollWorkflowTaskQueueResponse response =
         PollWorkflowTaskQueueResponse.newBuilder()
-            .setTaskToken(token.toByteString())
+            .setTaskToken(TokenCodec.encodeToken(token))
             .setWorkflowExecution(Runs.toExecution(state.getWorkflowId(), run.getRunId()))
             .setWorkflowType(run.getStart().getWorkflowType())
             .setWorkflowExecutionTaskQueue(run.getStart().getTaskQueue())

@@ -25,7 +25,8 @@ final class AdmissionController {
   static final int MAX_CALL_COUNT = 64_000;
   static final int MAX_CALLS_PER_WORKFLOW = 10_000;
   static final int MAX_LONG_POLL_COUNT = 100_000;
-  static final long MAX_REQUEST_BYTES = 128 << 20;
+  static final long MAX_REQUEST_BYTES = 64 << 20;
+  static final long MAX_LONG_POLL_BYTES = 32 << 20;
 
   /** Workflows share counters by hash, which bounds the memory and needs no removal. */
   private static final int WORKFLOW_COUNTER_COUNT = 16_384;
@@ -34,6 +35,7 @@ final class AdmissionController {
   private final OverloadDetector overloadDetector;
   private final AtomicInteger callCount = new AtomicInteger();
   private final AtomicInteger longPollCount = new AtomicInteger();
+  private final AtomicLong longPollBytes = new AtomicLong();
   private final AtomicLong requestBytes = new AtomicLong();
   private final AtomicIntegerArray workflowCallCounts =
       new AtomicIntegerArray(WORKFLOW_COUNTER_COUNT);
@@ -58,10 +60,11 @@ final class AdmissionController {
     CallPriority priority = CallPriority.forMethod(method);
     NamespaceLimits limits =
         limitsByNamespace.computeIfAbsent(namespace.getId(), id -> new NamespaceLimits());
+    AtomicLong totalBytes = method.isLongPoll() ? longPollBytes : requestBytes;
     Errors.requireBelowLimit(
         "bytes of requests in progress on this node",
-        requestBytes.get(),
-        priority.getShare(MAX_REQUEST_BYTES));
+        totalBytes.get(),
+        method.isLongPoll() ? MAX_LONG_POLL_BYTES : priority.getShare(MAX_REQUEST_BYTES));
     if (priority == CallPriority.START) {
       overloadDetector.checkStart(expectedQueues);
     }
@@ -75,7 +78,7 @@ final class AdmissionController {
     limits.checkRate(namespace, priority, clock.getMonotonicNanos());
     IntConsumer addCalls =
         count -> {
-          requestBytes.addAndGet((long) count * requestSize);
+          totalBytes.addAndGet((long) count * requestSize);
           if (method.isLongPoll()) {
             longPollCount.addAndGet(count);
           } else {

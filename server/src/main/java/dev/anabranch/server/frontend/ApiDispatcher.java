@@ -28,6 +28,7 @@ public final class ApiDispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApiDispatcher.class);
 
   private final MeterRegistry meterRegistry;
+  private final ScanLimiter scanLimiter = new ScanLimiter();
   private final Map<String, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
   private final Map<String, AtomicReferenceArray<Counter>> counters = new ConcurrentHashMap<>();
   private final List<CallFilter> filters = new CopyOnWriteArrayList<>();
@@ -95,7 +96,11 @@ public final class ApiDispatcher {
         method, () -> getRegistration(method).messageHandler().handleCall(request, context));
   }
 
-  private void addRegistration(MethodDescriptor<?, ?> method, Registration<?, ?> registration) {
+  private <Q, R> void addRegistration(MethodDescriptor<Q, R> method, Registration<Q, R> handlers) {
+    Registration<Q, R> registration =
+        new Registration<>(
+            scanLimiter.limitCalls(method, handlers.messageHandler()),
+            scanLimiter.limitCalls(method, handlers.bytesHandler()));
     String name = method.getFullMethodName();
     checkState(
         registrations.putIfAbsent(name, registration) == null, "%s already has a handler", name);

@@ -3,10 +3,14 @@ package dev.anabranch.server.frontend;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.protocol.ApiException;
 import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +24,10 @@ public final class CallContext {
   private final CallHeaders headers;
   private final @Nullable SocketAddress clientAddress;
   private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
+  private final @Nullable MemoryBudget responseBudget;
   private volatile @Nullable WireRequest wireRequest;
+  private volatile @Nullable Runnable discardHandler;
+  private volatile boolean isLongPoll;
 
   private record WireRequest(Message request, ByteString bytes) {}
 
@@ -35,6 +42,17 @@ public final class CallContext {
       Duration timeout,
       CallHeaders headers,
       @Nullable SocketAddress clientAddress) {
+    this(clock, timeout, headers, clientAddress, null);
+  }
+
+  /** {@code responseBudget} bounds the large responses of the client's connection. */
+  public CallContext(
+      NodeClock clock,
+      Duration timeout,
+      CallHeaders headers,
+      @Nullable SocketAddress clientAddress,
+      @Nullable MemoryBudget responseBudget) {
+    this.responseBudget = responseBudget;
     this.clientAddress = clientAddress;
     this.clock = clock;
     this.deadlineNanos = clock.getMonotonicNanos() + timeout.toNanos();
@@ -99,6 +117,71 @@ public final class CallContext {
   /** Runs {@code listener} on the cancelling thread, or at once if the call is cancelled. */
   public void addCancellationListener(Runnable listener) {
     cancellation.thenRun(listener);
+  }
+
+  /** Records that the call waits for other calls, such as a worker's result. */
+  void markLongPoll() {
+    isLongPoll = true;
+  }
+
+  public boolean isLongPoll() {
+    return isLongPoll;
+  }
+
+  /** Runs {@code handler} if the response is never sent: at once if the call is cancelled. */
+  void setDiscardHandler(Runnable handler) {
+    if (isCancelled()) {
+      handler.run();
+    } else {
+      discardHandler = handler;
+    }
+  }
+
+  /** Reports that no byte of the call's successful response was sent. Call it at most once. */
+  public void discardResponse() {
+    Runnable handler = discardHandler;
+    if (handler != null) {
+      handler.run();
+    }
+  }
+
+  /**
+   * Starts {@code operation} once {@code reservation} is granted, unless the call has ended by
+   * then. The reservation is released when the operation completes.
+   */
+  public <T> CompletableFuture<T> runWithReservation(
+      MemoryBudget.Reservation reservation, Supplier<CompletableFuture<T>> operation) {
+    CompletableFuture<Boolean> grant = reservation.getGrant();
+    if (!grant.isDone()) {
+      grant = grant.applyToEither(cancellation, Function.identity());
+    }
+    CompletableFuture<T> outcome =
+        grant.thenCompose(
+            _ -> {
+              if (isCancelled() || getReplyTime().isZero()) {
+                throw new ApiException(
+                    Code.RESOURCE_EXHAUSTED,
+                    "The call's deadline passed while it waited for memory on this node.");
+              }
+              return operation.get();
+            });
+    outcome.whenComplete((_, _) -> reservation.releaseBytes());
+    return outcome;
+  }
+
+  /** Returns whether the client is behind in reading the large responses of its connection. */
+  boolean hasResponseBacklog() {
+    return responseBudget != null && responseBudget.isExhausted();
+  }
+
+  /**
+   * Starts {@code operation} once the connection can buffer a response of {@code byteCount} bytes.
+   */
+  <T> CompletableFuture<T> runWithResponseMemory(
+      long byteCount, Supplier<CompletableFuture<T>> operation) {
+    return responseBudget == null
+        ? operation.get()
+        : runWithReservation(responseBudget.reserveBytes(byteCount), operation);
   }
 
   private Duration getTimeUntil(long timeNanos) {

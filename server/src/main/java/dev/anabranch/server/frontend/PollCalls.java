@@ -9,6 +9,7 @@ import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.protocol.matching.TaskKind;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.Poll;
 import dev.anabranch.server.matching.PollRequest;
@@ -110,10 +111,27 @@ final class PollCalls {
     if (context.isCancelled() || request.timeout().isZero()) {
       return completedFuture(StartedTasks.NONE.getResponse());
     }
+    context.markLongPoll();
+    if (!context.hasResponseBacklog()) {
+      return holdPoll(request, context);
+    }
+    // The poll ends empty once the worker has read its earlier tasks, and the worker polls again.
+    return context.runWithResponseMemory(0, () -> completedFuture(StartedTasks.NONE.getResponse()));
+  }
+
+  private CompletableFuture<ByteString> holdPoll(PollRequest request, CallContext context) {
     Poll poll = matcher.addPoll(request);
     context.addCancellationListener(poll::cancelPoll);
     return poll.getResult()
-        .thenApply(task -> addPollerScalingDecision(request.queue(), poll, task));
+        .thenApply(
+            task -> {
+              if (task.getKind() == TaskKind.TASK_KIND_ACTIVITY
+                  || task.getKind() == TaskKind.TASK_KIND_WORKFLOW) {
+                context.setDiscardHandler(
+                    matcher.prepareRelease(request.queue().namespaceId(), task));
+              }
+              return addPollerScalingDecision(request.queue(), poll, task);
+            });
   }
 
   /**

@@ -73,7 +73,7 @@ final class WorkerRegistry {
         FIND_WORKERS,
         (source, request) ->
             CompletableFuture.supplyAsync(
-                () -> store.findWorkers(request), runtime.getBackgroundExecutor()));
+                () -> store.findWorkers(request), runtime.getScanExecutor()));
   }
 
   void registerHandlers(ApiDispatcher dispatcher) {

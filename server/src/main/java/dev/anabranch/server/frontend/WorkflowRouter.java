@@ -8,6 +8,7 @@ import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.WorkflowLimits;
@@ -28,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Sends a client call to the leader of its workflow's partition, and repeats it through leader
@@ -50,6 +52,13 @@ public final class WorkflowRouter {
    */
   private static final Duration MAX_LEASE_CHECK_AGE = Duration.ofMillis(250);
 
+  /** A read with a larger response is repeated once memory is reserved for it. */
+  private static final int UNRESERVED_RESPONSE_BYTES = 128 << 10;
+
+  /** Half of a leader's send queue to this node, which those responses therefore never fill. */
+  private static final long RESERVED_RESPONSE_BYTES = 16 << 20;
+
+  private final MemoryBudget responseBudget = new MemoryBudget(RESERVED_RESPONSE_BYTES);
   private final NodeRuntime runtime;
   private final Topology topology;
   private final GroupRouter groupRouter;
@@ -143,6 +152,9 @@ public final class WorkflowRouter {
     ByteString requestBytes = context.serializeRequest(request);
     Runnable endCall =
         admission.admitCall(namespace, key, method, requestBytes.size(), expectedQueues);
+    if (method.isLongPoll()) {
+      context.markLongPoll();
+    }
     RoutedCall call = new RoutedCall(method, key, requestBytes, context);
     call.result.whenComplete((reply, failure) -> endCall.run());
     call.sendAttempt(expectedQueues);
@@ -171,16 +183,18 @@ public final class WorkflowRouter {
               .setNamespaceId(key.namespaceId())
               .setWorkflowId(key.workflowId())
               .setCallId(matcher.createClaimId())
+              .setMaxResponseBytes(method.kind().isRead() ? UNRESERVED_RESPONSE_BYTES : 0)
               .setRequest(request);
     }
 
-    void sendAttempt(List<QueueKey> expectedQueues) {
+    /** The result completes once the outcome of this one attempt has been handled. */
+    CompletableFuture<WorkflowReply> sendAttempt(List<QueueKey> expectedQueues) {
       String site;
       try {
         site = siteSelector.selectSite(key.namespaceId(), method.kind(), context.getHeaders());
       } catch (ApiException refusal) {
         result.completeExceptionally(refusal);
-        return;
+        return result;
       }
       boolean isLocal = siteSelector.isLocal(site);
       List<PollClaim> claims = isLocal ? reservePolls(expectedQueues) : List.of();
@@ -188,6 +202,7 @@ public final class WorkflowRouter {
       envelope.setIsRelayed(!isLocal).setWaitMillis(waitTime.toMillis()).clearPollers();
       claims.forEach(claim -> envelope.addPollers(claim.getPoller()));
       Duration timeout = Comparators.min(waitTime.plus(ATTEMPT_TIMEOUT), context.getReplyTime());
+      envelope.setTimeoutMillis(Math.max(1, timeout.toMillis()));
       long attemptNanos = runtime.getClock().getMonotonicNanos();
       CompletableFuture<WorkflowReply> attempt =
           groupRouter.callLeader(site, group, method.peerMethod(), envelope.build(), timeout);
@@ -195,16 +210,31 @@ public final class WorkflowRouter {
         attempt = attempt.copy();
         watchRelay(site, attempt, MIN_RELAY_TIME);
       }
-      attempt.whenComplete(
+      return attempt.whenComplete(
           (reply, failure) -> {
             if (failure != null) {
               handleFailure(claims, ApiException.fromFailure(failure));
+            } else if (reply.getWithheldResponseBytes() > 0) {
+              repeatWithMemory(reply.getWithheldResponseBytes());
             } else if (isLocal) {
               handleLocalReply(claims, reply, attemptNanos);
             } else {
               result.complete(reply);
             }
           });
+    }
+
+    private void repeatWithMemory(int responseBytes) {
+      // The response can grow between the attempts.
+      int byteCount = responseBytes + responseBytes / 8;
+      envelope.setMaxResponseBytes(byteCount);
+      Supplier<CompletableFuture<Boolean>> attempt =
+          () -> sendAttempt(List.of()).handle((_, _) -> true);
+      context
+          .runWithResponseMemory(
+              byteCount,
+              () -> context.runWithReservation(responseBudget.reserveBytes(byteCount), attempt))
+          .exceptionally(result::completeExceptionally);
     }
 
     /** Abandons an attempt at {@code site}, which can be dead, once another site has taken over. */
@@ -269,7 +299,9 @@ public final class WorkflowRouter {
         claims.forEach(PollClaim::releasePoll);
       }
       if (!siteSelector.canRetry(key.namespaceId(), method.kind(), context.getHeaders(), error)) {
-        boolean isRefusal = error.hasDetail(NamespaceNotActiveFailure.class);
+        boolean isRefusal =
+            error.hasDetail(NamespaceNotActiveFailure.class)
+                || error.getCode() == Code.RESOURCE_EXHAUSTED;
         // A refusal would tell the client that nothing was stored, which is unknown after a retry.
         result.completeExceptionally(
             isRefusal && envelope.getIsRetry() ? createUnavailableError(error) : error);

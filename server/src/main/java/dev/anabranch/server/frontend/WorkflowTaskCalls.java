@@ -55,10 +55,10 @@ final class WorkflowTaskCalls {
             WorkflowMethods.COMPLETE_WORKFLOW_TASK, key, request, context, expectedQueues)
         .thenApply(
             response -> {
-              if (context.isCancelled()) {
-                releaseEagerActivities(
-                    key, WorkflowMethods.COMPLETE_WORKFLOW_TASK.parseResponse(response));
-              }
+              context.setDiscardHandler(
+                  () ->
+                      releaseEagerTasks(
+                          key, WorkflowMethods.COMPLETE_WORKFLOW_TASK.parseResponse(response)));
               return response;
             });
   }
@@ -101,8 +101,11 @@ final class WorkflowTaskCalls {
         .toList();
   }
 
-  private void releaseEagerActivities(
-      WorkflowKey key, RespondWorkflowTaskCompletedResponse response) {
+  private void releaseEagerTasks(WorkflowKey key, RespondWorkflowTaskCompletedResponse response) {
+    if (response.hasWorkflowTask()) {
+      matcher.releaseTask(
+          key.namespaceId(), StartedTasks.forWorkflow("", response.getWorkflowTask()));
+    }
     for (PollActivityTaskQueueResponse activity : response.getActivityTasksList()) {
       matcher.releaseTask(key.namespaceId(), StartedTasks.forActivity("", activity));
     }

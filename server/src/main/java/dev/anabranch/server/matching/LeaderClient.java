@@ -111,8 +111,9 @@ final class LeaderClient {
         .sendRequest();
   }
 
-  private static boolean isOutcomeUnknown(Throwable failure) {
-    return ApiException.fromFailure(failure).getCode() == Code.UNAVAILABLE;
+  private static boolean isRetryable(Throwable failure) {
+    Code code = ApiException.fromFailure(failure).getCode();
+    return code == Code.UNAVAILABLE || code == Code.RESOURCE_EXHAUSTED;
   }
 
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLeader(
@@ -122,7 +123,7 @@ final class LeaderClient {
     return router.callLeader(site, group, method, request, CALL_TIMEOUT);
   }
 
-  /** An idempotent call that is repeated while its outcome is unknown. */
+  /** An idempotent call that is repeated while it is refused or its outcome is unknown. */
   private final class RepeatedCall<Q extends MessageLite, R extends MessageLite> {
     private final WorkflowKey workflow;
     private final PeerMethod<Q, R> method;
@@ -145,7 +146,7 @@ final class LeaderClient {
               (response, failure) -> {
                 if (failure == null) {
                   responseHandler.accept(response);
-                } else if (isOutcomeUnknown(failure) && attemptCount < MAX_ATTEMPT_COUNT) {
+                } else if (isRetryable(failure) && attemptCount < MAX_ATTEMPT_COUNT) {
                   EventLoop loop = context.runtime().getDataLoops().getFirst();
                   loop.schedule(RETRY_DELAY, this::sendRequest);
                 } else {

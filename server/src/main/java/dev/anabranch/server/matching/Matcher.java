@@ -85,6 +85,12 @@ public final class Matcher {
     leaderClient.releaseTask(namespaceId, task);
   }
 
+  /** Returns a call of {@link #releaseTask} that does not retain the payloads of {@code task}. */
+  public Runnable prepareRelease(String namespaceId, StartedTask task) {
+    StartedTask reference = task.toBuilder().clearResponse().build();
+    return () -> releaseTask(namespaceId, reference);
+  }
+
   public CacheEvictions getEvictions() {
     return leaderClient.getEvictions();
   }

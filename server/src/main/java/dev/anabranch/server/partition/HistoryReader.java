@@ -12,6 +12,7 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.enums.v1.HistoryEventFilterType;
 import io.temporal.api.history.v1.History;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -22,6 +23,7 @@ import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseResp
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Reads the events of runs.
@@ -43,9 +45,15 @@ public final class HistoryReader {
   private static final long TRANSIENT_TASK_ID = -1;
 
   private final WorkflowStore store;
+  private final ReadLimiter limiter;
 
   HistoryReader(WorkflowStore store) {
     this.store = store;
+    this.limiter = new ReadLimiter(store.getSession(), store.getContext().getHistoryBudget());
+  }
+
+  void close() {
+    limiter.close();
   }
 
   /**
@@ -143,7 +151,7 @@ public final class HistoryReader {
 
   /** Reads a committed transition of any branch. Fails with {@code NOT_FOUND} if it is deleted. */
   public CompletableFuture<Transition> readTransition(WorkflowKey key, TransitionId id) {
-    return store.readRows(
+    return readRows(
         key,
         rows -> {
           Transition transition = rows.findTransition(id);
@@ -165,7 +173,7 @@ public final class HistoryReader {
     HistoryScan scan =
         new HistoryScan(
             run, run.getFirstTransitionId(), 1, lastEventId, Integer.MAX_VALUE, Long.MAX_VALUE);
-    return store.readRows(
+    return readRows(
         snapshot.key(),
         rows ->
             new RunHistory(run, scan.readEvents(rows, snapshot.getBranch()).parseEvents(), tipId));
@@ -255,7 +263,11 @@ public final class HistoryReader {
                     Math.ceilDiv(scan.getMaxEventCount(), EVENTS_PER_COST_UNIT), MAX_PAGE_DELAY)
             : completedFuture(null);
     return permit.thenCompose(
-        _ -> store.readRows(snapshot.key(), rows -> scan.readEvents(rows, snapshot.getBranch())));
+        _ -> readRows(snapshot.key(), rows -> scan.readEvents(rows, snapshot.getBranch())));
+  }
+
+  private <T> CompletableFuture<T> readRows(WorkflowKey key, Function<WorkflowRows, T> query) {
+    return limiter.runRead(() -> store.readRows(key, query));
   }
 
   private static HistoryPage createPage(

@@ -26,6 +26,8 @@ public interface Partition {
 
   BackgroundPacer getPacer();
 
+  LoadQueue getLoadQueue();
+
   /**
    * Waits until the namespace is writable, runs {@code handler} and then each {@link DecisionHook}
    * on the workflow's state, and stores their records as one transition. Completes after the commit

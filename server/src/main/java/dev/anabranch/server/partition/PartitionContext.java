@@ -1,16 +1,24 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** What the partitions of one node share. Thread-safe. */
 public final class PartitionContext {
+  private static final int MAX_LOAD_COUNT = 64;
+  private static final int MAX_HISTORY_READ_COUNT = 48;
+
   private final NodeRuntime runtime;
   private final NamespaceDirectory directory;
   private final PartitionOptions options;
   private final PartitionMetrics metrics;
   private final PacingBudget pacingBudget;
+  private final MemoryBudget loadBudget =
+      new MemoryBudget(MAX_LOAD_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
+  private final MemoryBudget historyBudget =
+      new MemoryBudget(MAX_HISTORY_READ_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
   private final AtomicInteger sessionCount = new AtomicInteger();
 
   public PartitionContext(
@@ -41,6 +49,14 @@ public final class PartitionContext {
 
   public long getWallClockMillis() {
     return runtime.getClock().getWallClockMillis();
+  }
+
+  MemoryBudget getLoadBudget() {
+    return loadBudget;
+  }
+
+  MemoryBudget getHistoryBudget() {
+    return historyBudget;
   }
 
   PacingBudget getPacingBudget() {

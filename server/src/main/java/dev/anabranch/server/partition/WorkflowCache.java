@@ -52,6 +52,10 @@ public final class WorkflowCache {
     return entries.get(key);
   }
 
+  boolean isCachedOrLoading(WorkflowKey key) {
+    return entries.containsKey(key) || loads.containsKey(key);
+  }
+
   /** Runs {@code action} on the workflow's entry: at once if it is cached, or after its load. */
   public <R> CompletableFuture<R> useEntry(
       WorkflowKey key, Function<WorkflowEntry, CompletableFuture<R>> action) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * only the loop uses it. The cache can evict it between loop tasks, unless it is pinned.
  */
 public final class WorkflowEntry {
+  private static final int LARGE_ENTRY_BYTES = 128 << 10;
   // Parsed protobuf messages take several times their serialized size.
   private static final int HEAP_BYTES_PER_SERIALIZED_BYTE = 4;
   // An event stays serialized, but can share the array of its stored row.
@@ -203,6 +204,11 @@ public final class WorkflowEntry {
 
   boolean isEvictable() {
     return pinCount == 0 && (lastCommit == null || lastCommit.isDone());
+  }
+
+  /** Returns whether thousands of calls must not each hold a state of this size. */
+  boolean isLarge() {
+    return getChargedBytes() > LARGE_ENTRY_BYTES;
   }
 
   long getChargedBytes() {

@@ -32,6 +32,7 @@ public final class WorkflowStore implements Partition {
   private final TransitionPipeline pipeline;
   private final TimerService timerService;
   private final HistoryReader historyReader;
+  private final LoadQueue loadQueue;
   private final RunDeletions deletions = new RunDeletions(this);
 
   public WorkflowStore(
@@ -44,7 +45,7 @@ public final class WorkflowStore implements Partition {
     this.gate = gate;
     pacer = new BackgroundPacer(session.getLoop(), context);
     cache = new WorkflowCache(session, context);
-    waiters = new WorkflowWaiters(session);
+    waiters = new WorkflowWaiters(session, this::readWorkflow);
     TimerIndex timerIndex = new TimerIndex(session, context, timerWatermarks);
     headWriter = new HeadWriter(session);
     writer = new WorkflowWriter(session, context, cache, waiters, timerIndex, headWriter);
@@ -53,6 +54,7 @@ public final class WorkflowStore implements Partition {
     pipeline = new TransitionPipeline(session, context, gate, queues, writer);
     timerService = new TimerService(this, timerIndex);
     historyReader = new HistoryReader(this);
+    loadQueue = new LoadQueue(session, context, cache);
   }
 
   public void start() {
@@ -65,6 +67,8 @@ public final class WorkflowStore implements Partition {
     queues.close();
     waiters.close();
     pacer.close();
+    loadQueue.close();
+    historyReader.close();
   }
 
   @Override
@@ -85,6 +89,11 @@ public final class WorkflowStore implements Partition {
   @Override
   public BackgroundPacer getPacer() {
     return pacer;
+  }
+
+  @Override
+  public LoadQueue getLoadQueue() {
+    return loadQueue;
   }
 
   public PartitionContext getContext() {

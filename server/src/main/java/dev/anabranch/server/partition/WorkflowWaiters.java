@@ -3,6 +3,7 @@ package dev.anabranch.server.partition;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.WorkflowKey;
@@ -10,27 +11,31 @@ import io.temporal.api.enums.v1.ResourceExhaustedCause;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Requests that wait for a committed change of a workflow. They do not keep it in the cache. */
 final class WorkflowWaiters {
   private static final int MAX_WAITER_COUNT = 100_000;
 
   private final LeaderSession session;
+  private final Function<WorkflowKey, CompletableFuture<WorkflowSnapshot>> workflowReader;
   private final Multimap<WorkflowKey, Waiter> waiters = LinkedHashMultimap.create();
 
   private static final class Waiter {
     final Predicate<WorkflowSnapshot> condition;
     final CompletableFuture<WorkflowSnapshot> result = new CompletableFuture<>();
-    WorkflowSnapshot latest;
 
-    Waiter(Predicate<WorkflowSnapshot> condition, WorkflowSnapshot snapshot) {
+    /** Null for a large workflow, which is read again at the timeout. */
+    @Nullable WorkflowSnapshot latest;
+
+    Waiter(Predicate<WorkflowSnapshot> condition) {
       this.condition = condition;
-      this.latest = snapshot;
     }
 
-    void offerSnapshot(WorkflowSnapshot snapshot) {
-      latest = snapshot;
+    void offerSnapshot(WorkflowSnapshot snapshot, boolean isLarge) {
+      latest = isLarge ? null : snapshot;
       try {
         if (condition.test(snapshot)) {
           result.complete(snapshot);
@@ -41,7 +46,10 @@ final class WorkflowWaiters {
     }
   }
 
-  WorkflowWaiters(LeaderSession session) {
+  WorkflowWaiters(
+      LeaderSession session,
+      Function<WorkflowKey, CompletableFuture<WorkflowSnapshot>> workflowReader) {
+    this.workflowReader = workflowReader;
     this.session = session;
   }
 
@@ -56,17 +64,16 @@ final class WorkflowWaiters {
     }
     WorkflowKey key = entry.getKey();
     WorkflowSnapshot snapshot = entry.createSnapshot();
-    Waiter waiter = new Waiter(condition, snapshot);
+    Waiter waiter = new Waiter(condition);
     CompletableFuture<Void> confirmation = session.confirmLeadership();
     waiters.put(key, waiter);
-    ScheduledTask expiry =
-        session.getLoop().schedule(timeout, () -> waiter.result.complete(waiter.latest));
+    ScheduledTask expiry = session.getLoop().schedule(timeout, () -> expireWaiter(key, waiter));
     waiter.result.whenComplete(
         (_, _) -> {
           waiters.remove(key, waiter);
           expiry.cancel();
         });
-    waiter.offerSnapshot(snapshot);
+    waiter.offerSnapshot(snapshot, entry.isLarge());
     // The first snapshot can be uncommitted, so no result leaves before the confirmation.
     return confirmation.thenCompose(_ -> waiter.result);
   }
@@ -78,7 +85,18 @@ final class WorkflowWaiters {
     // A waiter that arrives later has seen this snapshot already, and must not go back to it.
     List<Waiter> present = List.copyOf(waiters.get(entry.getKey()));
     WorkflowSnapshot snapshot = entry.createSnapshot();
-    session.awaitCommit().thenRun(() -> present.forEach(waiter -> waiter.offerSnapshot(snapshot)));
+    boolean isLarge = entry.isLarge();
+    session
+        .awaitCommit()
+        .thenRun(() -> present.forEach(waiter -> waiter.offerSnapshot(snapshot, isLarge)));
+  }
+
+  private void expireWaiter(WorkflowKey key, Waiter waiter) {
+    if (waiter.latest != null) {
+      waiter.result.complete(waiter.latest);
+    } else {
+      Futures.forwardResult(workflowReader.apply(key), waiter.result);
+    }
   }
 
   void close() {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * state. The index is therefore right after a rollback, a rebuild or a deletion, at every site.
  */
 final class PartitionVisibility implements GroupLeader {
-  /** A list stops after the run that takes it past this size. */
-  static final int MAX_LIST_BYTES = 1024 * 1024;
-
   private final LeaderSession session;
   private final NodeClock clock;
   private final RunCounters counters;
@@ -52,9 +50,10 @@ final class PartitionVisibility implements GroupLeader {
             request,
             run -> {
               byteCount[0] += run.getSerializedSize();
-              list.addRuns(run);
-              list.setTruncated(
-                  list.getRunsCount() >= request.getLimit() || byteCount[0] >= MAX_LIST_BYTES);
+              boolean isFull = byteCount[0] > request.getMaxBytes();
+              list.addRuns(
+                  isFull && request.getMaxBytes() > 0 ? run.toBuilder().clearInfo().build() : run);
+              list.setTruncated(list.getRunsCount() >= request.getLimit() || isFull);
               return !list.getTruncated();
             });
     return runScan(scan, request).thenApply(_ -> list.build());
@@ -64,7 +63,7 @@ final class PartitionVisibility implements GroupLeader {
     if (Filters.dependsOnlyOnStatus(request.getFilter())) {
       return session
           .confirmLeadership()
-          .thenCompose(_ -> session.read(reader -> readCounters(reader, request)));
+          .thenCompose(_ -> session.readScan(reader -> readCounters(reader, request)));
     }
     Map<Integer, Long> counts = new TreeMap<>();
     IndexScan scan =
@@ -101,15 +100,16 @@ final class PartitionVisibility implements GroupLeader {
     return session.confirmLeadership().thenCompose(_ -> runSlices(scan, deadlineNanos));
   }
 
-  /** Each slice queues behind the reads that live traffic has started since the last one. */
+  /** Each slice queues behind the slices of other scans, and is dropped after the deadline. */
   private CompletableFuture<Boolean> runSlices(IndexScan scan, long deadlineNanos) {
-    if (clock.getMonotonicNanos() - deadlineNanos > 0) {
+    BooleanSupplier isExpired = () -> clock.getMonotonicNanos() - deadlineNanos > 0;
+    if (isExpired.getAsBoolean()) {
       throw new ApiException(
           Code.DEADLINE_EXCEEDED,
           "The query timed out. Add a condition on an indexed attribute or on StartTime.");
     }
     return session
-        .read(scan::runSlice)
+        .readScan(reader -> !isExpired.getAsBoolean() && scan.runSlice(reader))
         .thenCompose(
             ended ->
                 ended ? CompletableFuture.completedFuture(true) : runSlices(scan, deadlineNanos));

@@ -1,5 +1,6 @@
 package dev.anabranch.server.visibility;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.anabranch.cluster.consensus.GroupId;
@@ -28,7 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 
 /**
  * Runs a query on every partition of the local site and merges the answers. It fails if a partition
@@ -43,6 +44,13 @@ final class VisibilityClient {
           "visibility.count", TrafficClass.DATA, ScanRequest.parser(), RunCounts.parser());
   private static final int TOKEN_FORMAT_VERSION = 1;
   private static final int MAX_PAGE_SIZE = 1_000;
+
+  /** A page ends after the run that takes it past this size. */
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+
+  /** What all partitions together return in one round, besides one run of any size. */
+  private static final int MAX_ROUND_BYTES = 4 << 20;
+
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
   private final NodeRuntime runtime;
@@ -66,7 +74,7 @@ final class VisibilityClient {
   /** Parses {@code text} off the network thread. */
   CompletableFuture<VisibilityQuery> parseQuery(NamespaceRecord namespace, String text) {
     return CompletableFuture.supplyAsync(
-        () -> QueryParser.parseQuery(namespace, text), runtime.getBackgroundExecutor());
+        () -> QueryParser.parseQuery(namespace, text), runtime.getScanExecutor());
   }
 
   CompletableFuture<RunPage> listRuns(
@@ -86,7 +94,7 @@ final class VisibilityClient {
 
   /** Returns the counts that are not zero, by the number of the status. */
   CompletableFuture<Map<Integer, Long>> countRuns(VisibilityQuery query, CallContext context) {
-    return callAllPartitions(COUNT, createRequest(query), context)
+    return callAllPartitions(COUNT, _ -> createRequest(query), context)
         .thenApply(
             partitions -> {
               Map<Integer, Long> counts = new TreeMap<>();
@@ -109,7 +117,12 @@ final class VisibilityClient {
         createRequest(query)
             .setCursor(page.cursor)
             .setLimit(Math.min(partitionLimit, missingCount));
-    return callAllPartitions(LIST, request, context)
+    int partitionBytes = MAX_ROUND_BYTES / topology.getPartitionCount();
+    return callAllPartitions(
+            LIST,
+            group ->
+                request.setMaxBytes(group.index() == page.largeRunPartition ? 0 : partitionBytes),
+            context)
         .thenCompose(
             lists ->
                 page.mergeLists(lists)
@@ -126,22 +139,23 @@ final class VisibilityClient {
   }
 
   private <R extends MessageLite> CompletableFuture<List<R>> callAllPartitions(
-      PeerMethod<ScanRequest, R> method, ScanRequest.Builder builder, CallContext context) {
-    ScanRequest request = builder.setTimeoutMillis(context.getReplyTime().toMillis()).build();
+      PeerMethod<ScanRequest, R> method,
+      Function<GroupId, ScanRequest.Builder> requestFactory,
+      CallContext context) {
     String site = topology.getLocalNode().site();
-    return Futures.collectAll(
-        IntStream.range(0, topology.getPartitionCount())
-            .mapToObj(GroupId::forPartition)
-            .map(
-                group ->
-                    Futures.retryWhileUnavailable(
-                        runtime.getDataLoops().getFirst(),
-                        RETRY_INTERVAL,
-                        context::getReplyTime,
-                        () ->
-                            router.callLeader(
-                                site, group, method, request, context.getReplyTime())))
-            .toList());
+    List<CompletableFuture<R>> responses = new ArrayList<>();
+    for (int index = 0; index < topology.getPartitionCount(); index++) {
+      GroupId group = GroupId.forPartition(index);
+      ScanRequest request =
+          requestFactory.apply(group).setTimeoutMillis(context.getReplyTime().toMillis()).build();
+      responses.add(
+          Futures.retryWhileUnavailable(
+              runtime.getDataLoops().getFirst(),
+              RETRY_INTERVAL,
+              context::getReplyTime,
+              () -> router.callLeader(site, group, method, request, context.getReplyTime())));
+    }
+    return Futures.collectAll(responses);
   }
 
   /** One page of runs. {@code nextPageToken} is empty on the last page. */
@@ -155,6 +169,9 @@ final class VisibilityClient {
     private ByteString cursor;
     private int byteCount;
 
+    /** The partition whose next run exceeded its share of the last round, or -1. */
+    private int largeRunPartition = -1;
+
     PageBuilder(VisibilityQuery query, int limit, ByteString cursor) {
       this.query = query;
       this.limit = limit;
@@ -163,6 +180,7 @@ final class VisibilityClient {
 
     /** Returns the page, or empty if it needs another round. */
     Optional<RunPage> mergeLists(List<RunList> lists) {
+      largeRunPartition = -1;
       Comparator<ListedRun> order =
           Comparator.comparing(ListedRun::getSortKey, IndexScan.getKeyOrder(query.order()));
       // After the last run of a truncated list, the merged order can have gaps.
@@ -178,8 +196,12 @@ final class VisibilityClient {
               .sorted(order)
               .toList();
       for (ListedRun run : merged) {
-        if (runs.size() == limit || byteCount >= PartitionVisibility.MAX_LIST_BYTES) {
+        if (runs.size() == limit || byteCount >= MAX_PAGE_BYTES) {
           return Optional.of(new RunPage(runs, createToken()));
+        }
+        if (!run.hasInfo()) {
+          largeRunPartition = Iterables.indexOf(lists, list -> list.getRunsList().contains(run));
+          return Optional.empty();
         }
         runs.add(run.getInfo());
         byteCount += run.getSerializedSize();

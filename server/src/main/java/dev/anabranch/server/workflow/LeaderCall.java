@@ -98,6 +98,11 @@ public final class LeaderCall {
   }
 
   CompletableFuture<WorkflowReply> buildReply(Message response) {
+    int responseBytes = response.getSerializedSize();
+    if (call.getMaxResponseBytes() > 0 && responseBytes > call.getMaxResponseBytes()) {
+      return completedFuture(
+          WorkflowReply.newBuilder().setWithheldResponseBytes(responseBytes).build());
+    }
     WorkflowReply.Builder reply = WorkflowReply.newBuilder().setResponse(response.toByteString());
     CompletableFuture<WorkflowReply.Builder> result = completedFuture(reply);
     for (CompletableFuture<StartedTask> task : startedTasks) {

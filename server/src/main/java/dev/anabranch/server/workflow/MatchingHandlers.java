@@ -20,6 +20,7 @@ import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
@@ -31,6 +32,11 @@ import java.util.function.Function;
 
 /** Serves the calls that nodes make for their polls. */
 final class MatchingHandlers {
+  /**
+   * Below the caller's timeout, after which it looks for the task and must not miss a later start.
+   */
+  private static final long MAX_LOAD_WAIT_MILLIS = 2_000;
+
   private MatchingHandlers() {}
 
   static CompletableFuture<StartedTask> startTask(WorkflowLeader leader, StartTaskRequest request) {
@@ -45,9 +51,16 @@ final class MatchingHandlers {
       return leader.queries().startQueryTask(key, hint.getQueryId(), poller);
     }
     leader.matcher().getBacklogWaits().recordWait(request);
-    return leader
-        .partition()
-        .updateWorkflow(key, update -> leader.taskStarter().startHintedTask(update, hint, poller))
+    Partition partition = leader.partition();
+    Function<WorkflowTransaction, CompletableFuture<StartedTask>> start =
+        update -> leader.taskStarter().startHintedTask(update, hint, poller);
+    return partition
+        .getLoadQueue()
+        .submitCall(
+            key,
+            /* addsWork= */ false,
+            MAX_LOAD_WAIT_MILLIS,
+            () -> partition.updateWorkflow(key, start))
         .thenCompose(Function.identity())
         .whenComplete(
             (task, failure) -> {

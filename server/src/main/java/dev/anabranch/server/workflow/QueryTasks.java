@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.DispatchableTasks;
 import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.TokenCodec;
 import dev.anabranch.protocol.frontend.QueryToken;
 import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.state.RunState;
@@ -85,7 +86,7 @@ final class QueryTasks {
       WorkflowQuery query) {
     PollWorkflowTaskQueueResponse.Builder task =
         PollWorkflowTaskQueueResponse.newBuilder()
-            .setTaskToken(token.toByteString())
+            .setTaskToken(TokenCodec.encodeToken(token))
             .setWorkflowExecution(Runs.toExecution(token.getWorkflowId(), run.getRunId()))
             .setWorkflowType(run.getStart().getWorkflowType())
             .setWorkflowExecutionTaskQueue(run.getStart().getTaskQueue())

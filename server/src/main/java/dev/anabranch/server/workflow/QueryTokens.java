@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.TokenCodec;
 import dev.anabranch.protocol.frontend.QueryToken;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.store.WorkflowKey;
@@ -15,7 +16,7 @@ public final class QueryTokens {
   /** Throws {@code INVALID_ARGUMENT} unless {@code bytes} is a query token. */
   public static QueryToken parseToken(ByteString bytes) {
     try {
-      QueryToken token = QueryToken.parseFrom(bytes);
+      QueryToken token = TokenCodec.decodeToken(QueryToken.parser(), bytes);
       if (token.getNamespaceId().isEmpty() || token.getQueryId().isEmpty()) {
         throw Errors.createInvalidArgument("The task token does not name a query");
       }

@@ -203,12 +203,17 @@ final class TaskStarter {
     Decision decision = update.getDecision();
     String claimId = poller.getClaimId();
     if (task.type() == TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY) {
-      StartedTask activity =
+      Optional<PollActivityTaskQueueResponse> activity =
           ActivityTaskHandler.startAttempt(
-                  decision, task.scheduledEventId(), poller.getIdentity(), claimId)
-              .map(response -> StartedTasks.forActivity(claimId, response))
-              .orElse(StartedTasks.NONE);
-      return update.getCommit().thenApply(snapshot -> activity);
+              decision, task.scheduledEventId(), poller.getIdentity(), claimId);
+      // Until it is serialized, the response shares its input with the workflow's state.
+      return update
+          .getCommit()
+          .thenApply(
+              _ ->
+                  activity
+                      .map(response -> StartedTasks.forActivity(claimId, response))
+                      .orElse(StartedTasks.NONE));
     }
     boolean isSticky = task.stickyQueue().equals(poller.getQueue().getName());
     CompletableFuture<StartedTask> evictionTask =

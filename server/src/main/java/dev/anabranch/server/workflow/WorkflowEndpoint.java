@@ -3,15 +3,26 @@ package dev.anabranch.server.workflow;
 import com.google.protobuf.Message;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
 import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.server.leader.PartitionHost;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.MatchingMethods;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /** Serves workflow calls and task starts on every partition that this node leads. */
 public final class WorkflowEndpoint {
+  /** Each node bounds its own clients' requests, but all nodes can call the same leader. */
+  private static final long MAX_LARGE_REQUEST_BYTES = 48 << 20;
+
+  private static final int MAX_SMALL_REQUEST_BYTES = 8 << 10;
+
+  private final AtomicLong largeRequestBytes = new AtomicLong();
+  private final AtomicLong largeLongPollBytes = new AtomicLong();
   private final LeaderEndpoint<WorkflowLeader> endpoint;
   private final LagWindowErrors lagWindowErrors;
 
@@ -44,7 +55,9 @@ public final class WorkflowEndpoint {
         method.peerMethod(),
         (leader, envelope) -> {
           LeaderCall call = new LeaderCall(leader, envelope);
-          CompletableFuture<R> response = handler.apply(call, method.parseRequest(envelope));
+          CompletableFuture<R> response =
+              admitCall(
+                  call, method, envelope, () -> handler.apply(call, method.parseRequest(envelope)));
           if (!method.isTaskResult()) {
             response =
                 response.exceptionallyCompose(
@@ -54,5 +67,32 @@ public final class WorkflowEndpoint {
           }
           return response.thenCompose(call::buildReply);
         });
+  }
+
+  private <R> CompletableFuture<R> admitCall(
+      LeaderCall call,
+      WorkflowMethod<?, ?> method,
+      WorkflowCall envelope,
+      Supplier<CompletableFuture<R>> handler) {
+    int requestBytes = envelope.getRequest().size();
+    boolean isLarge = requestBytes > MAX_SMALL_REQUEST_BYTES;
+    AtomicLong totalBytes = method.isLongPoll() ? largeLongPollBytes : largeRequestBytes;
+    if (isLarge) {
+      Errors.requireBelowLimit(
+          "bytes of requests at this node's partitions", totalBytes.get(), MAX_LARGE_REQUEST_BYTES);
+    }
+    CompletableFuture<R> response =
+        call.getPartition()
+            .getLoadQueue()
+            .submitCall(
+                call.getKey(),
+                method.kind() == CallKind.CLIENT_WRITE,
+                envelope.getTimeoutMillis(),
+                handler);
+    if (isLarge) {
+      totalBytes.addAndGet(requestBytes);
+      response.whenComplete((_, _) -> totalBytes.addAndGet(-requestBytes));
+    }
+    return response;
   }
 }

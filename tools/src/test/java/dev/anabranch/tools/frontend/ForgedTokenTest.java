@@ -36,9 +36,7 @@ class ForgedTokenTest {
   @Test
   void mutatedTokenIsRefusedAndChangesNothing() {
     var description = worker.getClient().describeRun("shipment", "");
-    // The queue in a token is only a hint, so it is left out of the mutations.
-    byte[] original =
-        TaskTokens.parseToken(token).toBuilder().clearWorkflowTaskQueue().build().toByteArray();
+    byte[] original = token.toByteArray();
     Random random = new Random(1);
 
     for (int round = 0; round < 500; round++) {
@@ -56,6 +54,23 @@ class ForgedTokenTest {
 
     assertThat(worker.getClient().describeRun("shipment", "")).isEqualTo(description);
     worker.completeActivity(token);
+  }
+
+  @Test
+  void tokenWithAnyOneBitChangedIsRefused() {
+    for (int bitIndex = 0; bitIndex < token.size() * Byte.SIZE; bitIndex++) {
+      byte[] bytes = token.toByteArray();
+      bytes[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+      requireRefusal(() -> worker.completeActivity(ByteString.copyFrom(bytes)));
+    }
+    worker.completeActivity(token);
+  }
+
+  @Test
+  void tokenWithoutChecksumFromTheFirstReleaseIsAccepted() {
+    worker.completeActivity(TaskTokens.parseToken(token).toByteString());
+
+    assertThat(worker.getClient().describeRun("shipment", "").getPendingActivitiesList()).isEmpty();
   }
 
   @Test

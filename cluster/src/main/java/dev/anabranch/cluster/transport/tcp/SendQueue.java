@@ -1,6 +1,7 @@
 package dev.anabranch.cluster.transport.tcp;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.transport.PeerNetwork;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.Queue;
@@ -17,6 +18,7 @@ final class SendQueue {
   private static final int SMALL_FRAME_RESERVE_BYTES = 16 << 20;
 
   private static final int MAX_SMALL_FRAME_BYTES = 256 << 10;
+  private static final int PRIORITY_FRAME_RESERVE_BYTES = 4 << 20;
   private static final int BATCH_BYTES = 64 << 10;
 
   private final Queue<ByteString> frames = new ConcurrentLinkedQueue<>();
@@ -24,6 +26,9 @@ final class SendQueue {
 
   boolean offerFrame(ByteString frame) {
     int reserveBytes = frame.size() <= MAX_SMALL_FRAME_BYTES ? SMALL_FRAME_RESERVE_BYTES : 0;
+    if (frame.size() <= PeerNetwork.MAX_PRIORITY_FRAME_BYTES) {
+      reserveBytes += PRIORITY_FRAME_RESERVE_BYTES;
+    }
     if (queuedBytes.get() >= MAX_QUEUED_BYTES + reserveBytes) {
       return false;
     }

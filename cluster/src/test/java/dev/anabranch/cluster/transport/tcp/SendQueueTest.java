@@ -12,6 +12,7 @@ class SendQueueTest {
   void queueThatIsFullOfLargeFramesAcceptsBoundedNumberOfSmallFrames() {
     assertThat(offerUntilRefused(2 << 20)).isEqualTo(16);
     assertThat(offerUntilRefused(64 << 10)).isEqualTo(256);
+    assertThat(offerUntilRefused(4 << 10)).isBetween(1000, 1024);
   }
 
   private int offerUntilRefused(int frameBytes) {

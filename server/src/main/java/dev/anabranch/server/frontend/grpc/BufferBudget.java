@@ -1,8 +1,6 @@
 package dev.anabranch.server.frontend.grpc;
 
 import dev.anabranch.engine.state.Errors;
-import io.grpc.Attributes;
-import io.grpc.ServerTransportFilter;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -10,12 +8,13 @@ import java.util.concurrent.atomic.AtomicLong;
  * that stop sending or reading cannot fill the node's memory. Thread-safe.
  */
 final class BufferBudget {
-  static final Attributes.Key<BufferBudget> REQUESTS = Attributes.Key.create("request-budget");
-  static final Attributes.Key<BufferBudget> RESPONSES = Attributes.Key.create("response-budget");
-  static final long MAX_CONNECTION_BYTES = 32 << 20;
+  static final long MAX_CONNECTION_BYTES = 96 << 20;
 
-  /** Above this total, a connection is limited to {@link #GUARANTEED_CONNECTION_BYTES}. */
-  static final long MAX_NODE_BYTES = 128 << 20;
+  /** Above this total, only a connection with few buffered bytes can add a message. */
+  static final long MAX_NODE_BYTES = 192 << 20;
+
+  /** Above this total, that message must also fit into {@link #GUARANTEED_CONNECTION_BYTES}. */
+  private static final long CRITICAL_NODE_BYTES = 288 << 20;
 
   private static final long GUARANTEED_CONNECTION_BYTES = 64 << 10;
 
@@ -23,36 +22,25 @@ final class BufferBudget {
   private final AtomicLong nodeBytes;
   private final AtomicLong connectionBytes = new AtomicLong();
 
-  private BufferBudget(String description, AtomicLong nodeBytes) {
+  BufferBudget(String description, AtomicLong nodeBytes) {
     this.description = description;
     this.nodeBytes = nodeBytes;
   }
 
-  /** Returns the filter that gives each connection of one server its two budgets. */
-  static ServerTransportFilter createTransportFilter() {
-    AtomicLong requestBytes = new AtomicLong();
-    AtomicLong responseBytes = new AtomicLong();
-    return new ServerTransportFilter() {
-      @Override
-      public Attributes transportReady(Attributes attributes) {
-        return attributes.toBuilder()
-            .set(
-                REQUESTS,
-                new BufferBudget("bytes of incomplete requests on this connection", requestBytes))
-            .set(
-                RESPONSES,
-                new BufferBudget(
-                    "bytes of responses that this connection has not read", responseBytes))
-            .build();
-      }
-    };
-  }
-
-  /** Throws {@code RESOURCE_EXHAUSTED} if the connection has too many buffered bytes. */
-  void requireCapacity() {
+  /** Throws {@code RESOURCE_EXHAUSTED} unless a new message of {@code byteCount} bytes fits. */
+  void requireCapacity(long byteCount) {
     long limit =
         nodeBytes.get() < MAX_NODE_BYTES ? MAX_CONNECTION_BYTES : GUARANTEED_CONNECTION_BYTES;
     Errors.requireBelowLimit(description, connectionBytes.get(), limit);
+    requireCapacityToContinue(byteCount);
+  }
+
+  /** Like {@link #requireCapacity}, for further bytes of a message, whose end frees memory. */
+  void requireCapacityToContinue(long byteCount) {
+    if (nodeBytes.get() >= CRITICAL_NODE_BYTES) {
+      Errors.requireBelowLimit(
+          description, connectionBytes.get() + byteCount, GUARANTEED_CONNECTION_BYTES);
+    }
   }
 
   /** Adds buffered bytes, or removes them if {@code byteCount} is negative. */

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.SystemSockets;
 import dev.anabranch.server.frontend.ApiDispatcher;
@@ -55,7 +56,7 @@ public final class GrpcListener implements AutoCloseable {
     services.add(WorkflowServiceGrpc.getServiceDescriptor());
     services.add(OperatorServiceGrpc.getServiceDescriptor());
     services.addAll(extraServices);
-    NettyServerBuilder builder = createBuilder(address, eventLoops).sslContext(sslContext);
+    NettyServerBuilder builder = createBuilder(address, eventLoops, sslContext);
     for (ServiceDescriptor service : services) {
       builder.addService(bindService(service, dispatcher, clock));
     }
@@ -124,8 +125,12 @@ public final class GrpcListener implements AutoCloseable {
     }
   }
 
-  private NettyServerBuilder createBuilder(InetSocketAddress address, EventLoopGroup eventLoops) {
+  private NettyServerBuilder createBuilder(
+      InetSocketAddress address, EventLoopGroup eventLoops, @Nullable SslContext sslContext) {
+    MemoryBudget receivingBudget = new MemoryBudget(ConnectionMemory.NODE_RECEIVING_BYTES);
     return NettyServerBuilder.forAddress(address)
+        .protocolNegotiator(new FlowControlNegotiator(sslContext, receivingBudget))
+        .flowControlWindow(RequestFlowController.STREAM_WINDOW_BYTES)
         .bossEventLoopGroup(eventLoops)
         .workerEventLoopGroup(eventLoops)
         .channelType(SystemSockets.getServerChannelClass())
@@ -133,7 +138,7 @@ public final class GrpcListener implements AutoCloseable {
         .decompressorRegistry(
             DecompressorRegistry.getDefaultInstance()
                 .with(new GzipDecompressor(), /* advertised= */ true))
-        .addTransportFilter(BufferBudget.createTransportFilter())
+        .addTransportFilter(ConnectionMemory.createTransportFilter(receivingBudget))
         .addStreamTracerFactory(RequestMeter.FACTORY)
         .maxInboundMessageSize(MAX_FRAME_BYTES)
         .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)

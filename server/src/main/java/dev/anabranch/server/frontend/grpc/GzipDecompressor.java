@@ -1,5 +1,7 @@
 package dev.anabranch.server.frontend.grpc;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Decompressor;
 import io.grpc.KnownLength;
 import java.io.ByteArrayInputStream;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Decompresses requests, which SDKs gzip by default. Creating a {@link GZIPInputStream} costs more
  * than inflating a small request, so the usual form, one small member without optional fields, uses
  * the thread's own inflater. Every other input, an invalid one included, goes to the JDK's stream.
+ *
+ * <p>A request that declares a large size stays compressed, and {@link RequestFrame} inflates it
+ * once memory is reserved. No protobuf message starts with the magic number of gzip.
  */
 final class GzipDecompressor implements Decompressor {
   /** The magic number, the method "deflate", and no flags. */
@@ -38,17 +43,36 @@ final class GzipDecompressor implements Decompressor {
   /** {@code source} is a complete message that grpc-java has buffered. */
   @Override
   public InputStream decompress(InputStream source) throws IOException {
-    if (!(source instanceof KnownLength) || source.available() > MAX_SMALL_REQUEST_BYTES) {
-      return new GZIPInputStream(source, STREAM_BUFFER_BYTES);
-    }
     byte[] compressed;
     try (source) {
-      compressed = source.readNBytes(source.available());
+      compressed =
+          source instanceof KnownLength
+              ? source.readNBytes(source.available())
+              : source.readAllBytes();
     }
     byte[] request = tryInflate(compressed);
-    return request != null
-        ? new ByteArrayInputStream(request)
-        : new GZIPInputStream(new ByteArrayInputStream(compressed), STREAM_BUFFER_BYTES);
+    if (request != null) {
+      return new ByteArrayInputStream(request);
+    }
+    ByteString message = UnsafeByteOperations.unsafeWrap(compressed);
+    return getDeclaredSize(message) > MAX_SMALL_REQUEST_BYTES
+            && message.size() <= RequestFrame.MAX_REQUEST_BYTES
+        ? message.newInput()
+        : openStream(message);
+  }
+
+  static InputStream openStream(ByteString compressed) throws IOException {
+    return new GZIPInputStream(compressed.newInput(), STREAM_BUFFER_BYTES);
+  }
+
+  /** Returns the size in the gzip trailer of {@code message}, or 0 if it is not compressed. */
+  static long getDeclaredSize(ByteString message) {
+    if (message.size() < HEADER_BYTES + TRAILER_BYTES
+        || message.byteAt(0) != PLAIN_HEADER_PREFIX[0]) {
+      return 0;
+    }
+    ByteBuffer size = message.substring(message.size() - Integer.BYTES).asReadOnlyByteBuffer();
+    return Integer.toUnsignedLong(size.order(ByteOrder.LITTLE_ENDIAN).getInt());
   }
 
   private static byte @Nullable [] tryInflate(byte[] compressed) {

@@ -33,7 +33,9 @@ sealed interface RequestFrame {
         @Override
         public RequestFrame parse(InputStream stream) {
           try {
-            return readFrame(stream);
+            // The length of a compressed request is unknown.
+            return readFrame(
+                stream, stream instanceof KnownLength ? stream.available() : TYPICAL_REQUEST_BYTES);
           } catch (IOException failure) {
             return new Refused(createMalformedError(failure));
           }
@@ -57,10 +59,28 @@ sealed interface RequestFrame {
     }
   }
 
-  private static RequestFrame readFrame(InputStream stream) throws IOException {
-    // The length of a compressed request is unknown. The extra byte reveals the end of the stream.
-    int expectedBytes = stream instanceof KnownLength ? stream.available() : TYPICAL_REQUEST_BYTES;
-    byte[] bytes = new byte[Math.min(expectedBytes, MAX_REQUEST_BYTES) + 1];
+  /** Returns the expected size of the request after {@link #inflateFrame}. */
+  default long getInflatedSize() {
+    ByteString bytes = getBytes();
+    return Math.clamp(GzipDecompressor.getDeclaredSize(bytes), bytes.size(), MAX_REQUEST_BYTES);
+  }
+
+  /** Decompresses a request that {@link GzipDecompressor} has left compressed. */
+  default RequestFrame inflateFrame() {
+    long declaredSize = GzipDecompressor.getDeclaredSize(getBytes());
+    if (declaredSize == 0) {
+      return this;
+    }
+    try (InputStream stream = GzipDecompressor.openStream(getBytes())) {
+      return readFrame(stream, declaredSize);
+    } catch (IOException failure) {
+      return new Refused(createMalformedError(failure));
+    }
+  }
+
+  private static RequestFrame readFrame(InputStream stream, long expectedBytes) throws IOException {
+    // The extra byte reveals the end of the stream.
+    byte[] bytes = new byte[(int) Math.min(expectedBytes, MAX_REQUEST_BYTES) + 1];
     int byteCount = stream.readNBytes(bytes, 0, bytes.length);
     while (byteCount == bytes.length && byteCount <= MAX_REQUEST_BYTES) {
       bytes = Arrays.copyOf(bytes, Math.min(2 * byteCount, MAX_REQUEST_BYTES + 1));

@@ -5,6 +5,7 @@ import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.grpc.protobuf.StatusProto;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,8 @@ final class RequestMeter extends ServerStreamTracer {
 
   @Override
   public void serverCallStarted(ServerCallInfo<?, ?> call) {
-    budget = call.getAttributes().get(BufferBudget.REQUESTS);
+    budget =
+        Objects.requireNonNull(call.getAttributes().get(ConnectionMemory.KEY)).requestBuffers();
     buffersCompleteMessage = call.getMethodDescriptor().getType().clientSendsOneMessage();
   }
 
@@ -41,7 +43,11 @@ final class RequestMeter extends ServerStreamTracer {
       return;
     }
     try {
-      budget.requireCapacity();
+      if (chargedBytes == 0) {
+        budget.requireCapacity(byteCount);
+      } else {
+        budget.requireCapacityToContinue(byteCount);
+      }
     } catch (ApiException error) {
       releaseBytes();
       throw StatusProto.toStatusRuntimeException(error.getStatus());

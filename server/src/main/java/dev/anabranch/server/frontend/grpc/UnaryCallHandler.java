@@ -3,6 +3,8 @@ package dev.anabranch.server.frontend.grpc;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
@@ -23,6 +25,7 @@ import io.grpc.protobuf.StatusProto;
 import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,9 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
    * smaller.
    */
   private static final int SMALL_RESPONSE_BYTES = 256;
+
+  /** A request or response up to this size uses no {@link MemoryBudget}. */
+  private static final int UNRESERVED_MESSAGE_BYTES = 8 << 10;
 
   /** The headers and trailers of a reply. */
   private static final long REPLY_OVERHEAD_BYTES = 64;
@@ -72,8 +78,12 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
     // grpc-java buffers data that nobody has requested, and no tracer sees it.
     call.request(Integer.MAX_VALUE);
     SocketAddress clientAddress = call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
-    return new CallListener(
-        call, new CallContext(clock, getTimeout(), parseHeaders(metadata), clientAddress));
+    ConnectionMemory memory =
+        Objects.requireNonNull(call.getAttributes().get(ConnectionMemory.KEY));
+    CallContext context =
+        new CallContext(
+            clock, getTimeout(), parseHeaders(metadata), clientAddress, memory.responses());
+    return new CallListener(call, context, memory);
   }
 
   private static Duration getTimeout() {
@@ -100,17 +110,19 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
   private final class CallListener extends ServerCall.Listener<RequestFrame> {
     private final ServerCall<RequestFrame, ByteString> call;
     private final CallContext context;
-    private final BufferBudget budget;
+    private final ConnectionMemory memory;
 
     /** The size of the unread response, or {@link #CALL_CLOSED}. */
     private final AtomicLong unreadBytes = new AtomicLong();
 
+    private volatile MemoryBudget.@Nullable Reservation responseReservation;
     private boolean hasRequest;
 
-    CallListener(ServerCall<RequestFrame, ByteString> call, CallContext context) {
+    CallListener(
+        ServerCall<RequestFrame, ByteString> call, CallContext context, ConnectionMemory memory) {
       this.call = call;
       this.context = context;
-      this.budget = Objects.requireNonNull(call.getAttributes().get(BufferBudget.RESPONSES));
+      this.memory = memory;
     }
 
     @Override
@@ -121,14 +133,44 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
       }
       hasRequest = true;
       try {
-        budget.requireCapacity();
-        Q request = frame.parseRequest(requestParser);
-        openCalls
-            .trackCall(dispatcher.callSerialized(method, request, frame.getBytes(), context))
-            .whenComplete(this::endCall);
+        memory.responseBuffers().requireCapacity(0);
+        CompletableFuture<ByteString> response =
+            frame.getInflatedSize() <= UNRESERVED_MESSAGE_BYTES
+                ? dispatchRequest(frame)
+                : dispatchLargeRequest(frame);
+        openCalls.trackCall(response).whenComplete(this::endCall);
       } catch (ApiException error) {
         sendError(error);
       }
+    }
+
+    private CompletableFuture<ByteString> dispatchRequest(RequestFrame wireFrame) {
+      RequestFrame frame = wireFrame.inflateFrame();
+      Q request = frame.parseRequest(requestParser);
+      return dispatcher.callSerialized(method, request, frame.getBytes(), context);
+    }
+
+    /** While the request waits here, it keeps further large requests in their clients. */
+    private CompletableFuture<ByteString> dispatchLargeRequest(RequestFrame frame) {
+      int wireBytes = frame.getBytes().size();
+      Errors.requireBelowLimit(
+          "bytes of requests that wait on this node",
+          memory.nodeReceiving().getReservedBytes(),
+          2 * ConnectionMemory.NODE_RECEIVING_BYTES);
+      MemoryBudget.Reservation received = memory.nodeReceiving().chargeBytes(wireBytes);
+      MemoryBudget.Reservation processing =
+          memory.nodeProcessing().reserveBytes(frame.getInflatedSize());
+      processing.getGrant().thenRun(received::releaseBytes);
+      return context.runWithReservation(
+          processing,
+          () -> {
+            CompletableFuture<ByteString> response = dispatchRequest(frame);
+            if (context.isLongPoll()) {
+              // It can wait for a worker's result, which needs the same budget.
+              processing.releaseBytes();
+            }
+            return response;
+          });
     }
 
     @Override
@@ -146,7 +188,15 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
 
     @Override
     public void onComplete() {
-      budget.addBytes(-Math.max(0, unreadBytes.getAndSet(CALL_CLOSED)));
+      memory.responseBuffers().addBytes(-Math.max(0, unreadBytes.getAndSet(CALL_CLOSED)));
+      releaseResponseReservation();
+    }
+
+    private void releaseResponseReservation() {
+      MemoryBudget.Reservation reservation = responseReservation;
+      if (reservation != null) {
+        reservation.releaseBytes();
+      }
     }
 
     private void endCall(ByteString response, @Nullable Throwable failure) {
@@ -157,19 +207,27 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
       try {
         sendResponse(response);
       } catch (ApiException error) {
-        sendError(error);
+        context.discardResponse();
+        // RESOURCE_EXHAUSTED would tell the client that the call had no effect.
+        sendError(new ApiException(Code.UNAVAILABLE, error.getStatus().getMessage()));
       }
     }
 
     private void sendResponse(ByteString response) {
       int size = response.size();
       if (size > SMALL_RESPONSE_BYTES) {
-        budget.requireCapacity();
+        memory.responseBuffers().requireCapacity(size);
+      }
+      if (size > UNRESERVED_MESSAGE_BYTES) {
+        responseReservation = memory.responses().chargeBytes(size);
       }
       if (claimReply(size)) {
         call.sendHeaders(new Metadata());
         call.sendMessage(response);
         call.close(Status.OK, new Metadata());
+      } else {
+        releaseResponseReservation();
+        context.discardResponse();
       }
     }
 
@@ -186,7 +244,7 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
       long byteCount = REPLY_OVERHEAD_BYTES + size;
       boolean isFirst = unreadBytes.compareAndSet(0, byteCount);
       if (isFirst) {
-        budget.addBytes(byteCount);
+        memory.responseBuffers().addBytes(byteCount);
       }
       return isFirst;
     }

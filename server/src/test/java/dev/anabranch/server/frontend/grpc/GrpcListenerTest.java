@@ -53,7 +53,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class GrpcListenerTest {
-  private static final int INCOMPLETE_REQUEST_BYTES = 2 << 20;
+  /** Within the initial stream window, so that flow control does not keep it in the client. */
+  private static final int INCOMPLETE_REQUEST_BYTES = 60 << 10;
 
   private final ApiDispatcher dispatcher = new ApiDispatcher(new SimpleMeterRegistry());
   private GrpcListener listener;
@@ -256,7 +257,7 @@ class GrpcListenerTest {
     assertThat(stub.describeNamespace(createRequest("freight"))).isNotNull();
 
     connections.forEach(RawConnection::close);
-    while (!isAccepted(createRequest("x".repeat(INCOMPLETE_REQUEST_BYTES)))) {
+    while (!isAccepted(createRequest("x".repeat(2 << 20)))) {
       Thread.onSpinWait();
     }
   }
@@ -291,7 +292,9 @@ class GrpcListenerTest {
       RawConnection connection, long minBytes) {
     String methodName = WorkflowServiceGrpc.getDescribeNamespaceMethod().getFullMethodName();
     CompletableFuture<Http2Headers> firstTrailers = new CompletableFuture<>();
-    for (long bytes = 0; bytes <= minBytes; bytes += INCOMPLETE_REQUEST_BYTES) {
+    for (long bytes = 0;
+        bytes <= minBytes + 2 * INCOMPLETE_REQUEST_BYTES;
+        bytes += INCOMPLETE_REQUEST_BYTES) {
       connection
           .sendBody(methodName, RawConnection.createIncompleteMessage(INCOMPLETE_REQUEST_BYTES))
           .thenAccept(firstTrailers::complete);

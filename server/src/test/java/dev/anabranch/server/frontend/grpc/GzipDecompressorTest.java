@@ -3,6 +3,7 @@ package dev.anabranch.server.frontend.grpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
 import io.grpc.KnownLength;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -64,7 +65,11 @@ final class GzipDecompressorTest {
   }
 
   private InputStream decompress(byte[] compressed) throws IOException {
-    return decompressor.decompress(new BufferedMessage(compressed));
+    ByteString output =
+        ByteString.readFrom(decompressor.decompress(new BufferedMessage(compressed)));
+    return GzipDecompressor.getDeclaredSize(output) > 0
+        ? GzipDecompressor.openStream(output)
+        : output.newInput();
   }
 
   private static byte[] createRequest(int byteCount) {

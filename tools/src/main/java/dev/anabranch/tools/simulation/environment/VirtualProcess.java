@@ -119,6 +119,11 @@ public final class VirtualProcess implements NodeRuntime {
   }
 
   @Override
+  public Executor getScanExecutor() {
+    return getBackgroundExecutor();
+  }
+
+  @Override
   public Executor getBackgroundExecutor() {
     return task -> backgroundThreads.get(random.nextInt(BACKGROUND_THREAD_COUNT)).execute(task);
   }
