@@ -6,6 +6,7 @@ import dev.anabranch.tools.check.record.CheckRecord;
 import dev.anabranch.tools.check.record.Observation.SavedStep;
 import dev.anabranch.tools.check.record.Observation.StepDispatch;
 import dev.anabranch.tools.check.record.SdkPayloads;
+import dev.anabranch.tools.check.rule.ActivePeriods.ActivePeriod;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.stream.Collectors;
 /**
  * The result of each acknowledged completion is in the final history, and no site dispatches the
  * step afterwards. The only exception is a step that a rollback record lists, and even then the
- * site that saved it must not dispatch it again under the same failover version.
+ * site that saved it must not dispatch it again, not even after a failback.
  */
 final class SavedStepsRule implements Rule {
   @Override
@@ -62,14 +63,20 @@ final class SavedStepsRule implements Rule {
         && dispatch.startedMillis() >= saved.dispatch().startedMillis();
   }
 
+  /**
+   * A standby relays a completion, so the site that saved a step can differ from the called one.
+   */
   private static boolean isExplainedByFailover(
       CheckRecord record, SavedStep saved, StepDispatch repetition) {
+    List<ActivePeriod> savingPeriods =
+        ActivePeriods.listActivePeriods(record).stream()
+            .filter(period -> period.overlaps(saved.call().startMillis(), saved.call().endMillis()))
+            .toList();
+    long latestFailoverMillis =
+        repetition.call().endMillis() + 2 * record.clockTolerance().toMillis();
     return Rollbacks.isStepRolledBack(record, saved.dispatch())
-        && ActivePeriods.listActivePeriods(record).stream()
-            .anyMatch(
-                period ->
-                    period.endMillis() >= saved.call().startMillis()
-                        && period.endMillis() - 2 * record.clockTolerance().toMillis()
-                            <= repetition.call().endMillis());
+        && savingPeriods.stream()
+            .filter(period -> !period.site().equals(repetition.call().site()))
+            .anyMatch(period -> period.endMillis() <= latestFailoverMillis);
   }
 }

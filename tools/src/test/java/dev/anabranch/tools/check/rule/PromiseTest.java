@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.namespace.FailoverKind;
+import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.tools.check.record.CheckRecord;
 import dev.anabranch.tools.check.record.Isolation;
 import dev.anabranch.tools.check.record.Observation;
@@ -44,6 +45,29 @@ class PromiseTest {
   void detectsRepetitionBeforeTheFailoverThatRollsTheStepBack() {
     addObservations(createRetry(record.lostStep, "east", 3_300));
     assertViolated(Promise.SAVED_STEPS);
+  }
+
+  @Test
+  void detectsRepetitionAtTheSiteThatSavedTheStepAfterAFailback() {
+    record
+        .namespace
+        .getNamespaceBuilder()
+        .setActiveSite("east")
+        .setFailoverVersion(30)
+        .addFailoversBuilder()
+        .setKind(FailoverKind.FAILOVER_KIND_FORCED)
+        .setState(FailoverState.FAILOVER_STATE_COMPLETED)
+        .setSourceSite("west")
+        .setSourceVersion(22)
+        .setTargetSite("east")
+        .setTargetVersion(30)
+        .setStartTime(Timestamps.fromMillis(12_000))
+        .setEndTime(Timestamps.fromMillis(17_000));
+    addObservations(createRetry(record.lostStep, "east", 18_000));
+    assertThat(Promise.SAVED_STEPS.findViolations(record.build(true)))
+        .singleElement()
+        .asString()
+        .contains("lost-result", "ran again");
   }
 
   @Test
