@@ -3,6 +3,7 @@ package dev.anabranch.engine.activity;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_FAILED;
 import static io.temporal.api.enums.v1.RetryState.RETRY_STATE_IN_PROGRESS;
 
+import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.DecisionContext;
 import dev.anabranch.engine.state.Errors;
@@ -47,6 +48,7 @@ public final class ActivityTaskHandler {
     PendingActivity activity = Activities.findActivity(decision.getRun(), scheduledEventId);
     if (activity == null
         || !Activities.isDispatchable(activity)
+        || Suspensions.isSuspended(decision.getState())
         || ActivityTimeouts.getDeadlineMillis(activity) <= decision.getTimeMillis()) {
       return Optional.empty();
     }

@@ -7,6 +7,7 @@ import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunStateOrBuilder;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.ChildOrphaned;
 import io.temporal.api.history.v1.HistoryEvent;
 
 /** Applies a parent's events about its children. */
@@ -53,6 +54,17 @@ public final class ChildApplier {
     if (index >= 0) {
       run.removeChildren(index);
     }
+  }
+
+  /** A later start with the content of the orphan creates a new child instead of adopting it. */
+  public static void applyOrphanTerminated(WorkflowState.Builder state, String messageId) {
+    ChildOrphaned orphan =
+        Runs.findFirst(
+            state.getOrphanedChildrenList(), each -> each.getMessageId().equals(messageId));
+    if (orphan != null && Runs.isOpen(state.getRunOrBuilder())) {
+      state.getRunBuilder().addTerminatedOrphanIds(messageId);
+    }
+    removeOrphan(state, messageId);
   }
 
   /** Forgets an orphan once it has been adopted or has been sent its parent-close policy. */

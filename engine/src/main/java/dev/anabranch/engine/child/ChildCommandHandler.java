@@ -1,5 +1,6 @@
 package dev.anabranch.engine.child;
 
+import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_RUNNING;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED;
 import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE;
 import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_UNSPECIFIED;
@@ -16,17 +17,14 @@ import dev.anabranch.engine.run.StartRequests;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Fields;
-import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Priorities;
 import dev.anabranch.engine.state.RetryPolicies;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.task.CommandContext;
 import dev.anabranch.engine.task.CommandException;
-import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.ChildStart;
-import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.command.v1.StartChildWorkflowExecutionCommandAttributes;
@@ -34,7 +32,6 @@ import io.temporal.api.enums.v1.ParentClosePolicy;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.history.v1.StartChildWorkflowExecutionInitiatedEventAttributes;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
-import java.util.List;
 
 /** Handles the command that starts a child workflow. */
 public final class ChildCommandHandler {
@@ -64,59 +61,45 @@ public final class ChildCommandHandler {
                     .setWorkflowTaskCompletedEventId(context.completedEventId()));
     StartRequests.checkRequest(toStartRequest(run, event.build()).build(), decision.getLimits());
     String messageId = MessageIds.getNextId(run, MessageIds.getFingerprint(event.build()));
+
+    boolean isAdoption = Orphans.findOrphan(decision.getState(), messageId) != null;
     TransitionRecord.Builder record = TransitionRecord.newBuilder();
-    // The initiation is an input, so that a winning branch learns of the loser's children.
-    if (ParentClosePolicies.findOrphan(decision.getState(), messageId) == null) {
-      record.setInput(
-          InputReceipt.newBuilder()
-              .setInputId(InputIds.forChild(messageId))
-              .setChildMessageId(messageId)
-              .setParentLineage(run.getOrigin().getLineage()));
+    if (!isAdoption) {
+      record.setInput(Orphans.createInitiationReceipt(run, messageId));
+      // An orphan with the same workflow ID would make the start fail.
+      Orphans.terminateOrphans(
+          decision,
+          orphan ->
+              Suspensions.isSupported(decision)
+                  && orphan.getWorkflowId().equals(command.getWorkflowId()));
     }
     decision.appendEvent(event, record);
-    enqueueStart(decision, messageId, event.build(), /* adoptOnly= */ false);
-  }
-
-  /**
-   * Starts or adopts each child that was pending at the end of {@code events}, after a reset. The
-   * reply brings the result of a child that has closed since.
-   */
-  public static void resendPendingStarts(Decision decision, List<HistoryEvent> events) {
-    for (PendingChild child : decision.getRun().getChildrenList()) {
-      boolean isStartConfirmed =
-          !child.getRunId().isEmpty()
-              && Outbox.findIndex(decision.getState(), child.getMessageId()) < 0;
-      enqueueStart(
-          decision,
-          child.getMessageId(),
-          events.get((int) child.getInitiatedEventId() - 1),
-          isStartConfirmed);
+    enqueueStart(decision, messageId, event.build(), ChildStart.newBuilder());
+    if (isAdoption) {
+      ChildModes.sendCommand(decision, command.getWorkflowId(), messageId, CHILD_MODE_RUNNING);
     }
   }
 
-  private static void enqueueStart(
-      Decision decision, String messageId, HistoryEvent initiated, boolean adoptOnly) {
+  /** Enqueues {@code start}, completed with the request that {@code initiated} describes. */
+  static void enqueueStart(
+      Decision decision, String messageId, HistoryEvent initiated, ChildStart.Builder start) {
     RunState run = decision.getRun();
     // The ID of a child that a reset inherits derives from an earlier run, of unknown version.
     boolean isInherited = initiated.getEventId() <= run.getOrigin().getBaseEventId();
-    long rootVersion = isInherited ? 0 : run.getOrigin().getRootVersion();
-    StartWorkflowExecutionRequest.Builder request =
-        toStartRequest(run, initiated).setRequestId(messageId);
+    start
+        .setRequest(toStartRequest(run, initiated).setRequestId(messageId))
+        .setRootVersion(isInherited ? 0 : run.getOrigin().getRootVersion())
+        .setRootExecution(
+            run.getStart().hasRootWorkflowExecution()
+                ? run.getStart().getRootWorkflowExecution()
+                : decision.getExecution());
     Outbox.enqueueMessage(
         decision,
         WorkflowMessage.newBuilder()
             .setId(messageId)
-            .setTarget(Runs.toExecution(request.getWorkflowId(), ""))
+            .setTarget(Runs.toExecution(start.getRequest().getWorkflowId(), ""))
             .setInitiatedEventId(initiated.getEventId())
-            .setChildStart(
-                ChildStart.newBuilder()
-                    .setRequest(request)
-                    .setAdoptOnly(adoptOnly)
-                    .setRootVersion(rootVersion)
-                    .setRootExecution(
-                        run.getStart().hasRootWorkflowExecution()
-                            ? run.getStart().getRootWorkflowExecution()
-                            : decision.getExecution())));
+            .setChildStart(start));
   }
 
   private static StartChildWorkflowExecutionInitiatedEventAttributes.Builder createAttributes(

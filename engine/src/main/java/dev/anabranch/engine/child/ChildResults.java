@@ -115,6 +115,9 @@ public final class ChildResults {
               : createStartFailedEvent(decision, child));
     } else if (isAccepted) {
       return;
+    } else if (message.getChildStart().hasRecordedResultEvent()) {
+      HistoryEvent result = message.getChildStart().getRecordedResultEvent();
+      addResult(decision, child, result, TransitionRecord.newBuilder());
     } else {
       // The child was deleted, or its start rolled back and another workflow has taken its ID.
       HistoryEvent result =
@@ -129,7 +132,7 @@ public final class ChildResults {
   }
 
   /** The result can overtake the reply to the start. */
-  private static void addResult(
+  static void addResult(
       Decision decision, PendingChild child, HistoryEvent result, TransitionRecord.Builder record) {
     long startedEventId =
         child.getRunId().isEmpty()

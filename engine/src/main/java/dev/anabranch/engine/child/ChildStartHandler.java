@@ -1,5 +1,7 @@
 package dev.anabranch.engine.child;
 
+import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_SUSPENDED;
+
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StartRequests;
 import dev.anabranch.engine.state.Decision;
@@ -26,6 +28,10 @@ public final class ChildStartHandler {
   public static MessageReply startChild(
       Decision decision, WorkflowMessage message, InputReceipt receipt, boolean isDuplicate) {
     if (isStartedBy(decision.getRun(), message)) {
+      if (Suspensions.isSuspended(decision.getState())) {
+        // The sender's branch can lack the command that suspended the child.
+        ChildModes.sendReport(decision, message.getSender(), message.getId(), CHILD_MODE_SUSPENDED);
+      }
       return adoptChild(decision.getWorkflowId(), decision.getRun());
     }
     StartWorkflowExecutionRequest request = message.getChildStart().getRequest();

@@ -1,5 +1,11 @@
 package dev.anabranch.engine.message;
 
+import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_RUNNING;
+import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_TERMINATED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_EXTERNAL_WORKFLOW_EXECUTION_CANCEL_REQUESTED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_EXTERNAL_WORKFLOW_EXECUTION_SIGNALED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_SIGNAL_EXTERNAL_WORKFLOW_EXECUTION_FAILED;
+
 import dev.anabranch.engine.child.ChildApplier;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.state.PendingExternalRequest;
@@ -17,8 +23,13 @@ public final class MessageApplier {
   public static void applyEnqueued(WorkflowState.Builder state, WorkflowMessage message) {
     removeEntry(state, message.getId());
     state.addOutbox(message);
-    if (!message.hasChildResultEvent()) {
+    boolean isAdoption =
+        message.hasChildModeCommand()
+            && message.getChildModeCommand().getMode() == CHILD_MODE_RUNNING;
+    if (message.hasRequestEvent() || isAdoption) {
       ChildApplier.removeOrphan(state, message.getChildMessageId());
+    } else if (message.getChildModeCommand().getMode() == CHILD_MODE_TERMINATED) {
+      ChildApplier.applyOrphanTerminated(state, message.getChildMessageId());
     }
   }
 

@@ -6,6 +6,7 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunStateOrBuilder;
 import dev.anabranch.protocol.transition.Lineage;
 import io.temporal.api.history.v1.HistoryEvent;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.UUID;
 
@@ -45,7 +46,11 @@ public final class MessageIds {
             .putLong(lineage.getRunIndex())
             .putLong(fingerprint)
             .putInt(repetitionCount);
-    return UUID.nameUUIDFromBytes(hasher.hash().asBytes()).toString();
+    String id = UUID.nameUUIDFromBytes(hasher.hash().asBytes()).toString();
+    while (run.getTerminatedOrphanIdsList().contains(id)) {
+      id = UUID.nameUUIDFromBytes(id.getBytes(StandardCharsets.UTF_8)).toString();
+    }
+    return id;
   }
 
   /** A child that is reset or rolled back closes again, and that result is another message. */
@@ -53,9 +58,21 @@ public final class MessageIds {
     return child.getRunId() + "/result/" + child.getCloseEvent().getVersion();
   }
 
-  /** The ID of the message that applies the parent-close policy to a child. */
-  public static String forParentClose(String startMessageId) {
-    return startMessageId + "/close";
+  /**
+   * The ID of the message that applies the parent-close policy to a child. A reset parent closes
+   * again, and its child can have been reset too, so that is another message.
+   */
+  public static String forParentClose(RunState parent, String startMessageId) {
+    boolean isReset = !parent.getOrigin().getBaseRunId().isEmpty();
+    return startMessageId + "/close" + (isReset ? "/" + parent.getRunId() : "");
+  }
+
+  public static String forModeCommand(String startId) {
+    return startId + "/mode";
+  }
+
+  public static String forModeReport(String startId) {
+    return startId + "/mode-report";
   }
 
   /** The ID of the message that reports that the start of a child was rolled back. */

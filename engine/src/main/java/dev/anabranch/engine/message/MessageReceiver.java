@@ -2,6 +2,7 @@ package dev.anabranch.engine.message;
 
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 
+import dev.anabranch.engine.child.ChildModes;
 import dev.anabranch.engine.child.ChildResults;
 import dev.anabranch.engine.child.ChildStartHandler;
 import dev.anabranch.engine.run.CancelHandler;
@@ -44,6 +45,11 @@ public final class MessageReceiver {
       case REQUEST_EVENT ->
           toReply(
               isDuplicate ? Outcome.OUTCOME_ACCEPTED : receiveRequest(decision, message, receipt));
+      case CHILD_MODE_COMMAND -> {
+        boolean isFound = ChildModes.receiveCommand(decision, message);
+        yield toReply(isFound ? Outcome.OUTCOME_ACCEPTED : Outcome.OUTCOME_NOT_FOUND);
+      }
+      case CHILD_MODE_REPORT -> receiveModeReport(decision, message);
       case BODY_NOT_SET ->
           throw Errors.createInvalidArgument("Message %s has no body.", message.getId());
     };
@@ -56,6 +62,14 @@ public final class MessageReceiver {
   public static void recordUnawaitedResult(Decision decision, WorkflowMessage message) {
     recordRefusal(decision, message.getChildResultEvent(), createReceipt(message));
     Outbox.confirmChildStart(decision, message.getChildMessageId());
+  }
+
+  private static MessageReply receiveModeReport(Decision decision, WorkflowMessage report) {
+    if (!decision.getState().hasTipId()) {
+      return toReply(Outcome.OUTCOME_NOT_FOUND);
+    }
+    ChildModes.receiveReport(decision, report);
+    return toReply(Outcome.OUTCOME_ACCEPTED);
   }
 
   private static InputReceipt.Builder createReceipt(WorkflowMessage message) {
@@ -116,8 +130,13 @@ public final class MessageReceiver {
     }
     String senderId = message.getSender().getWorkflowId();
     String runId = message.getTarget().getRunId();
+    // A parent knows only the first run ID of its child, which a reset of the child replaces.
+    boolean isResetChild =
+        message.getChildOnly()
+            && runId.equals(run.getOrigin().getParentMessageId())
+            && !runId.equals(run.getOrigin().getLineage().getOriginRunId());
     return !senderId.equals(decision.getWorkflowId())
-        && (runId.isEmpty() || runId.equals(run.getRunId()))
+        && (runId.isEmpty() || runId.equals(run.getRunId()) || isResetChild)
         && (!message.getChildOnly()
             || senderId.equals(run.getStart().getParentWorkflowExecution().getWorkflowId()));
   }

@@ -5,7 +5,7 @@ import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITI
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 
 import dev.anabranch.engine.child.ChildResults;
-import dev.anabranch.engine.child.ParentClosePolicies;
+import dev.anabranch.engine.child.Orphans;
 import dev.anabranch.engine.run.CancelHandler;
 import dev.anabranch.engine.run.ResetHandler;
 import dev.anabranch.engine.run.StartHandler;
@@ -104,7 +104,7 @@ public final class ReinjectionHandler {
     HistoryEvent event = input.getEvent();
     InputReceipt receipt = copyReceipt(input);
     if (event.hasStartChildWorkflowExecutionInitiatedEventAttributes()) {
-      ParentClosePolicies.recordOrphan(decision, input);
+      Orphans.recordOrphan(decision, input);
       return false;
     }
     if (event.hasWorkflowExecutionStartedEventAttributes()) {

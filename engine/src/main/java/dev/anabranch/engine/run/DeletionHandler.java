@@ -1,5 +1,7 @@
 package dev.anabranch.engine.run;
 
+import dev.anabranch.engine.child.ChildModes;
+import dev.anabranch.engine.child.Orphans;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.transition.RunDeleted;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -18,8 +20,12 @@ public final class DeletionHandler {
     if (decision.hasOpenRun() && deletedRunId.equals(decision.getRun().getRunId())) {
       TerminateHandler.terminateByServer(decision, "Delete workflow execution");
     }
+    if (deletedRunId.equals(decision.getRun().getRunId())) {
+      ChildModes.terminateSuspendedChildren(decision);
+    }
     decision.appendRecord(
         TransitionRecord.newBuilder()
             .setRunDeleted(RunDeleted.newBuilder().setRunId(deletedRunId)));
+    Orphans.terminateUnadoptableOrphans(decision);
   }
 }

@@ -8,18 +8,22 @@ import static io.temporal.api.enums.v1.ResetReapplyType.RESET_REAPPLY_TYPE_SIGNA
 import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_FORCE_CLOSE_COMMAND;
 import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_RESET_WORKFLOW;
 
-import dev.anabranch.engine.child.ChildCommandHandler;
+import com.google.rpc.Code;
 import dev.anabranch.engine.child.ChildResults;
+import dev.anabranch.engine.child.InheritedChildren;
 import dev.anabranch.engine.child.ParentClosePolicies;
+import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.message.ExternalCommandHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
 import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.engine.update.UpdateHandler;
 import dev.anabranch.engine.update.Updates;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Lineage;
@@ -31,6 +35,7 @@ import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Starts a new run from a prefix of an earlier run's history.
@@ -76,7 +81,8 @@ public final class ResetHandler {
     beginRun(
         decision,
         base.run(),
-        base.events().subList(0, inheritedCount),
+        base.events(),
+        inheritedCount,
         request.getRequestId(),
         request.getReason());
     reapplyEvents(decision, request, skippedEvents);
@@ -103,7 +109,8 @@ public final class ResetHandler {
   }
 
   /**
-   * Resets the closed current run to its last workflow task. The caller schedules the next task.
+   * Resets the closed current run to its last workflow task, or starts it again if it had none. The
+   * caller schedules the next task.
    *
    * @param events the whole history of the run
    */
@@ -119,12 +126,46 @@ public final class ResetHandler {
     while (inheritedCount > 0 && !isUnfinishedTask(events.get(inheritedCount - 1))) {
       inheritedCount--;
     }
-    beginRun(
-        decision, run, events.subList(0, inheritedCount), run.getOrigin().getRequestId(), reason);
+    if (inheritedCount == 0) {
+      restartRun(decision, events.getFirst());
+      reapplyEvents(decision, ResetWorkflowExecutionRequest.getDefaultInstance(), events);
+      return;
+    }
+    beginRun(decision, run, events, inheritedCount, run.getOrigin().getRequestId(), reason);
     reapplyEvents(
         decision,
         ResetWorkflowExecutionRequest.getDefaultInstance(),
         events.subList(inheritedCount, events.size()));
+  }
+
+  /** Starts a copy of the current run, which closed during its start delay. The delay continues. */
+  private static void restartRun(Decision decision, HistoryEvent startedEvent) {
+    RunState closedRun = decision.getRun();
+    String runId = decision.generateUuid();
+    decision.appendRecord(
+        TransitionRecord.newBuilder()
+            .setRunStarted(
+                createOrigin(decision, closedRun, runId, closedRun.getOrigin().getRequestId())));
+    long delayMillis =
+        Math.max(0, Runs.getExecutionTimeMillis(closedRun) - decision.getTimeMillis());
+    HistoryEvent.Builder event = decision.stampEvent(startedEvent.toBuilder());
+    var attributes =
+        event
+            .getWorkflowExecutionStartedEventAttributesBuilder()
+            .setOriginalExecutionRunId(runId)
+            .setFirstWorkflowTaskBackoff(Times.toDuration(delayMillis));
+    RunTimeouts.setExpirationTime(attributes, decision.getTimeMillis() + delayMillis);
+    decision.appendEvent(event);
+  }
+
+  private static RunStarted.Builder createOrigin(
+      Decision decision, RunState baseRun, String runId, String requestId) {
+    return RunStarted.newBuilder()
+        .setRunId(runId)
+        .setRequestId(requestId)
+        .setRootVersion(decision.getFailoverVersion())
+        .setLineage(Lineage.newBuilder().setOriginRunId(runId))
+        .setParentMessageId(baseRun.getOrigin().getParentMessageId());
   }
 
   private static boolean isUnfinishedTask(HistoryEvent event) {
@@ -135,9 +176,18 @@ public final class ResetHandler {
   private static void beginRun(
       Decision decision,
       RunState baseRun,
-      List<HistoryEvent> inheritedEvents,
+      List<HistoryEvent> baseEvents,
+      int inheritedCount,
       String requestId,
       String reason) {
+    if (Suspensions.isSuspended(decision.getState())
+        || Suspensions.isSuspended(decision.getState(), Suspensions.getStartId(baseRun))) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "Workflow %s cannot be reset while it is suspended: its start was rolled back after a failover."
+              .formatted(decision.getWorkflowId()));
+    }
+    List<HistoryEvent> inheritedEvents = baseEvents.subList(0, inheritedCount);
     long inheritedBytes = inheritedEvents.stream().mapToLong(HistoryEvent::getSerializedSize).sum();
     if (inheritedBytes > MAX_INHERITED_BYTES) {
       throw Errors.createInvalidArgument(
@@ -149,12 +199,7 @@ public final class ResetHandler {
     decision.appendRecord(
         TransitionRecord.newBuilder()
             .setRunStarted(
-                RunStarted.newBuilder()
-                    .setRunId(runId)
-                    .setRequestId(requestId)
-                    .setRootVersion(decision.getFailoverVersion())
-                    .setLineage(Lineage.newBuilder().setOriginRunId(runId))
-                    .setParentMessageId(baseRun.getOrigin().getParentMessageId())
+                createOrigin(decision, baseRun, runId, requestId)
                     .setBaseRunId(baseRun.getRunId())
                     .setBaseEventId(inheritedEvents.size())));
     for (HistoryEvent event : inheritedEvents) {
@@ -162,7 +207,9 @@ public final class ResetHandler {
     }
     failInheritedTask(decision, inheritedEvents, reason);
     ParentClosePolicies.closeChildrenExceptPending(decision, abandonedChildren);
-    ChildCommandHandler.resendPendingStarts(decision, inheritedEvents);
+    InheritedChildren.reconnectChildren(
+        decision,
+        Stream.concat(baseEvents.stream(), baseRun.getBufferedEventsList().stream()).toList());
     ExternalCommandHandler.resendPendingRequests(decision, inheritedEvents);
   }
 

@@ -1,10 +1,17 @@
 package dev.anabranch.engine.run;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_UPSERT_WORKFLOW_SEARCH_ATTRIBUTES;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_OPTIONS_UPDATED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_STARTED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_PROPERTIES_MODIFIED;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.activity.StandaloneActivityHandler;
+import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
@@ -53,7 +60,11 @@ public final class RunApplier {
     if (!started.getBaseRunId().isEmpty()) {
       run.setResetTimeMillis(state.getTimestampMillis());
     }
+    if (started.getLineage().getRunIndex() > 0) {
+      run.addAllTerminatedOrphanIds(state.getRunOrBuilder().getTerminatedOrphanIdsList());
+    }
     state.setRun(run).clearDeletedRunId();
+    Suspensions.trimDetachedChildren(state);
   }
 
   public static void applyRunDeleted(WorkflowState.Builder state, RunDeleted deleted) {
@@ -62,6 +73,7 @@ public final class RunApplier {
           .setDeletedParentMessageId(state.getRunOrBuilder().getOrigin().getParentMessageId())
           .setDeletedRun(summarizeRun(state.getRun()))
           .clearRun()
+          .clearDetachedChildren()
           .setDeletedRunId(deleted.getRunId());
     }
   }

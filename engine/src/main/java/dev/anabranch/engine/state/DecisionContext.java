@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
  * Everything that a decision depends on besides the state and the request.
  *
  * @param transitionId the ID that the resulting transition will have
+ * @param formatVersion the deployment's format version, which limits the kinds of record
  * @param nowMillis the wall clock, which may be behind the workflow's time
  * @param random the source of run IDs
  * @param searchAttributeValidator adds the registered type to each value, and throws {@code
@@ -20,6 +21,7 @@ public record DecisionContext(
     String namespaceName,
     String workflowId,
     TransitionId transitionId,
+    int formatVersion,
     long nowMillis,
     RandomGenerator random,
     WorkflowLimits limits,

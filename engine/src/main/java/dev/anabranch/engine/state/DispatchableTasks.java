@@ -4,6 +4,7 @@ import static io.temporal.api.enums.v1.TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY;
 import static io.temporal.api.enums.v1.TaskQueueType.TASK_QUEUE_TYPE_WORKFLOW;
 
 import dev.anabranch.engine.activity.Activities;
+import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.PendingWorkflowTask;
 import dev.anabranch.protocol.state.RunState;
@@ -21,6 +22,9 @@ public final class DispatchableTasks {
    * @param failoverVersion the current version. A sticky queue of an earlier one is not used.
    */
   public static List<DispatchableTask> getTasks(WorkflowState state, long failoverVersion) {
+    if (Suspensions.isSuspended(state)) {
+      return List.of();
+    }
     RunState run = state.getRun();
     List<DispatchableTask> tasks = new ArrayList<>();
     if (run.hasWorkflowTask() && !Runs.hasStartedTask(run)) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.anabranch.engine.activity.ActivityApplier;
 import dev.anabranch.engine.activity.CompletedInputs;
+import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.message.MessageApplier;
 import dev.anabranch.engine.run.RunApplier;
 import dev.anabranch.engine.task.WorkflowTaskApplier;
@@ -147,6 +148,8 @@ public final class TransitionApplier {
 
       case MESSAGE_CONFIRMED -> MessageApplier.applyConfirmed(state, record.getMessageConfirmed());
       case CHILD_ORPHANED -> state.addOrphanedChildren(record.getChildOrphaned());
+      case SUSPENSION_CHANGED -> Suspensions.applyChanged(state, record.getSuspensionChanged());
+      case CHILD_DETACHED -> state.addDetachedChildren(record.getChildDetached());
       case UNDELIVERED_EVENT, VERSION_CLAIMED -> {}
       case KIND_NOT_SET ->
           throw new IllegalStateException(

@@ -6,6 +6,7 @@ import static io.temporal.api.enums.v1.SuggestContinueAsNewReason.SUGGEST_CONTIN
 import static io.temporal.api.enums.v1.SuggestContinueAsNewReason.SUGGEST_CONTINUE_AS_NEW_REASON_TOO_MANY_UPDATES;
 import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_GRPC_MESSAGE_TOO_LARGE;
 
+import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.run.TerminateHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
@@ -38,7 +39,9 @@ public final class WorkflowTaskHandler {
   public static Optional<StartedWorkflowTask> startTask(
       Decision decision, String identity, String requestId, boolean fromStickyQueue) {
     RunState run = decision.getRun();
-    if (!run.hasWorkflowTask() || Runs.hasStartedTask(run)) {
+    if (!run.hasWorkflowTask()
+        || Runs.hasStartedTask(run)
+        || Suspensions.isSuspended(decision.getState())) {
       return Optional.empty();
     }
     if (!fromStickyQueue) {

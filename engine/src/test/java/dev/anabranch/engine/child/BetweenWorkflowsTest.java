@@ -18,6 +18,7 @@ import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.testing.TestBranch;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.command.v1.Command;
 import org.junit.jupiter.api.Test;
@@ -102,8 +103,9 @@ class BetweenWorkflowsTest {
   }
 
   @Test
-  void appliesTheParentClosePolicyToTheLosersChild() {
+  void appliesTheParentClosePolicyToTheLosersChildUnderFormatVersion1() {
     TestBranch winner = parent.fork();
+    winner.setFormatVersion(FormatVersions.VERSION_1);
     parent.completeTask(START_CHILD);
     parent.deliverMessagesTo(child);
     winner.reinjectFrom(parent);

@@ -35,6 +35,7 @@ import dev.anabranch.engine.task.WorkflowTaskCompletionHandler;
 import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.engine.update.UpdateHandler;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.state.RunState;
@@ -86,6 +87,8 @@ public final class TestBranch {
   private long failoverVersion = 1;
   private long nowMillis = START_MILLIS;
 
+  private int formatVersion = FormatVersions.CURRENT;
+
   public TestBranch(String workflowId) {
     this.workflowId = workflowId;
   }
@@ -124,6 +127,7 @@ public final class TestBranch {
                 "default",
                 workflowId,
                 id,
+                formatVersion,
                 nowMillis,
                 random,
                 limits,
@@ -325,8 +329,19 @@ public final class TestBranch {
     this.settings = settings;
   }
 
+  /** Removes every message from the outbox, as after its effect has been replicated. */
+  public void confirmMessages() {
+    state
+        .getOutboxList()
+        .forEach(message -> execute(decision -> Outbox.confirmMessage(decision, message)));
+  }
+
   public void setLimits(WorkflowLimits limits) {
     this.limits = limits;
+  }
+
+  public void setFormatVersion(int formatVersion) {
+    this.formatVersion = formatVersion;
   }
 
   public WorkflowState getState() {

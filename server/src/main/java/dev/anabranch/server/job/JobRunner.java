@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class JobRunner implements GroupLeader {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobRunner.class);
   private static final int MAX_RUNNING_STEP_COUNT = 8;
+  private static final long OVERDUE_TIME_MILLIS = 1;
 
   /** The delay after a step that failed or left the wake time unchanged. */
   private static final long POLL_INTERVAL_MILLIS = 1_000;
@@ -110,7 +111,13 @@ public final class JobRunner implements GroupLeader {
 
   private static long getWakeTimeMillis(WorkflowState state) {
     Job job = Job.findInOpenRun(state.getRun());
-    return job == null ? 0 : job.progress().getWakeTimeMillis();
+    if (job == null) {
+      return 0;
+    }
+    // A step adopts or terminates the workflows that a losing branch has started.
+    return state.getOrphanedChildrenCount() > 0
+        ? OVERDUE_TIME_MILLIS
+        : job.progress().getWakeTimeMillis();
   }
 
   private void queueNamespace(String namespaceId) {

@@ -11,6 +11,7 @@ import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.outbox.DeliverMessageRequest;
 import dev.anabranch.protocol.outbox.DeliverMessageResponse;
 import dev.anabranch.protocol.state.RunState;
@@ -19,6 +20,7 @@ import dev.anabranch.protocol.transition.MessageReply.Outcome;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.store.WorkflowKey;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +34,8 @@ import java.util.concurrent.Future;
  * reports.
  */
 final class MessageDelivery {
+  private static final Duration STRANDED_CHILD_TIMEOUT = Duration.ofSeconds(1);
+
   private final Partition partition;
   private final DeliverMessageRequest request;
   private final WorkflowMessage message;
@@ -45,6 +49,30 @@ final class MessageDelivery {
   }
 
   CompletableFuture<DeliverMessageResponse> deliverMessage() {
+    if (!message.hasChildModeCommand()) {
+      return deliverOnce();
+    }
+    // A stranded child dispatches its tasks when it arrives, so the command is a long poll.
+    return partition
+        .readWorkflow(key)
+        .thenCompose(
+            before ->
+                deliverOnce()
+                    .thenCompose(
+                        response ->
+                            response.getTargetMayBeStranded()
+                                ? deliverAfterChange(before.state().getTipId())
+                                : completedFuture(response)));
+  }
+
+  private CompletableFuture<DeliverMessageResponse> deliverAfterChange(TransitionId tipId) {
+    return partition
+        .awaitWorkflow(
+            key, snapshot -> !snapshot.state().getTipId().equals(tipId), STRANDED_CHILD_TIMEOUT)
+        .thenCompose(_ -> deliverOnce());
+  }
+
+  private CompletableFuture<DeliverMessageResponse> deliverOnce() {
     String inputId = InputIds.forMessage(message.getId());
     return findAddressedRun()
         .thenCompose(
@@ -65,7 +93,8 @@ final class MessageDelivery {
     return switch (message.getBodyCase()) {
       case CHILD_START -> findLastRun(message.getId());
       case CHILD_RESULT_EVENT -> findRun(message.getTarget().getRunId());
-      case REQUEST_EVENT, BODY_NOT_SET -> completedFuture(Optional.empty());
+      case REQUEST_EVENT, CHILD_MODE_COMMAND, CHILD_MODE_REPORT, BODY_NOT_SET ->
+          completedFuture(Optional.empty());
     };
   }
 
@@ -77,6 +106,7 @@ final class MessageDelivery {
     boolean isEarlierChild =
         message.hasChildStart()
             && closedRun.isPresent()
+            && !message.getChildStart().hasRecordedResultEvent()
             && !ChildStartHandler.isStartedBy(decision.getRun(), message);
     MessageReply reply =
         isEarlierChild

@@ -143,13 +143,28 @@ final class OutboxSender {
         .thenCompose(
             response -> {
               long elapsedNanos = runtime.getClock().getMonotonicNanos() - startNanos;
-              return response.getTargetMayBeStranded()
-                      && message.getInitiatedEventId() != 0
-                      && elapsedNanos < MAX_STRANDED_TARGET_WAIT.toNanos()
-                  ? awaitDelay(MAX_RETRY_DELAY)
-                      .thenCompose(_ -> deliverMessage(message, startNanos))
-                  : completedFuture(response);
+              if (!response.getTargetMayBeStranded()
+                  || elapsedNanos >= MAX_STRANDED_TARGET_WAIT.toNanos()) {
+                return completedFuture(response);
+              }
+              return awaitRedelivery(message)
+                  .thenCompose(
+                      isDue ->
+                          isDue ? deliverMessage(message, startNanos) : completedFuture(response));
             });
+  }
+
+  /** Completes with whether this sender repeats a message whose target may be stranded. */
+  private CompletableFuture<Boolean> awaitRedelivery(WorkflowMessage message) {
+    if (message.hasChildModeCommand()) {
+      // The target's leader has already waited for the child.
+      return partition
+          .readWorkflow(key)
+          .thenApply(snapshot -> snapshot.state().getOutboxList().contains(message));
+    }
+    return message.getInitiatedEventId() == 0
+        ? completedFuture(false)
+        : awaitDelay(MAX_RETRY_DELAY).thenApply(_ -> true);
   }
 
   private CompletableFuture<Void> handleResponse(

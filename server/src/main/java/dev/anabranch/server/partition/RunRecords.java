@@ -2,13 +2,18 @@ package dev.anabranch.server.partition;
 
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.partition.RunFate;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.server.store.WorkflowRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +37,27 @@ public final class RunRecords {
       records.add(createRecord(RunFate.RUN_FATE_DELETED, id, run));
     }
     return records;
+  }
+
+  /** Reads a run that is not current in {@code snapshot}. */
+  static Optional<RunRecord> findRecord(
+      WorkflowRows rows, WorkflowSnapshot snapshot, String runId) {
+    Branch winner = snapshot.getBranch();
+    return Optional.ofNullable(
+            selectRecord(rows.readRunRecords(runId), winner, snapshot.purgeBoundaryId()))
+        .filter(
+            record ->
+                record.getFate() != RunFate.RUN_FATE_LOST || !hasStartedChild(rows, winner, runId));
+  }
+
+  /**
+   * A child has the same run ID on every branch. A purge frees the winner's rows of the run, but
+   * keeps the input ID of its start for as long as a lost copy is visible.
+   */
+  private static boolean hasStartedChild(WorkflowRows rows, Branch winner, String runId) {
+    InputOccurrence start =
+        InputLookup.selectOccurrence(rows.readInputOccurrences(InputIds.forMessage(runId)), winner);
+    return start != null && start.getDisposition() == InputDisposition.INPUT_DISPOSITION_DELIVERED;
   }
 
   /** Returns the superseded or lost run that the rows of one run ID describe on {@code branch}. */

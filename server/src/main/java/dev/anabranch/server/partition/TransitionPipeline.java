@@ -145,6 +145,7 @@ public final class TransitionPipeline {
             namespace.getName(),
             key.workflowId(),
             id,
+            context.getDirectory().getFormatVersion(),
             context.getWallClockMillis(),
             context.getRuntime().getRandom(),
             WorkflowLimits.DEFAULTS,

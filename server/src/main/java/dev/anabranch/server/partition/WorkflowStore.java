@@ -159,23 +159,13 @@ public final class WorkflowStore implements Partition {
     if (snapshot.state().hasRun() && (runId.isEmpty() || runId.equals(currentRun.getRunId()))) {
       return CompletableFuture.completedFuture(RunRecord.newBuilder().setRun(currentRun).build());
     }
-    // A losing branch can have a child of the same run ID, and a purge removes the deletion's
-    // record.
-    boolean isDeleted = runId.equals(snapshot.state().getDeletedRunId());
-    if (runId.isEmpty() || isDeleted || snapshot.tree().isEmpty()) {
+    if (runId.isEmpty() || snapshot.tree().isEmpty()) {
       return CompletableFuture.failedFuture(Failures.createNotFoundError(snapshot.key(), runId));
     }
-    return readRows(snapshot.key(), rows -> rows.readRunRecords(runId))
+    return readRows(snapshot.key(), rows -> RunRecords.findRecord(rows, snapshot, runId))
         .thenApply(
-            records -> {
-              RunRecord record =
-                  RunRecords.selectRecord(
-                      records, snapshot.getBranch(), snapshot.purgeBoundaryId());
-              if (record == null) {
-                throw Failures.createNotFoundError(snapshot.key(), runId);
-              }
-              return record;
-            });
+            record ->
+                record.orElseThrow(() -> Failures.createNotFoundError(snapshot.key(), runId)));
   }
 
   @Override

@@ -37,9 +37,7 @@ final class ScheduleActions {
   /** Decides, for each buffered action in order, whether it starts, waits or is skipped. */
   static void selectStarts(ScheduleEditor schedule) {
     ScheduleProgress.Builder progress = schedule.getProgress();
-    if (progress.getStartingActionsCount() > 0) {
-      return;
-    }
+
     List<ScheduledAction> buffered = List.copyOf(progress.getBufferedActionsList());
     progress.clearBufferedActions();
     boolean isRunning = progress.getInfo().getRunningWorkflowsCount() > 0;
@@ -93,7 +91,23 @@ final class ScheduleActions {
     }
     if (action.getOverlapPolicy() != SCHEDULE_OVERLAP_POLICY_ALLOW_ALL) {
       info.addRunningWorkflows(execution);
+      progress.setRunningAction(action);
     }
+  }
+
+  /** Moves the running action, whose run {@code execution} is stranded, back to starting. */
+  static void revertStart(ScheduleEditor schedule, WorkflowExecution execution) {
+    ScheduleProgress.Builder progress = schedule.getProgress();
+    ScheduleInfo.Builder info = progress.getInfoBuilder();
+    List<ScheduleActionResult> otherResults =
+        info.getRecentActionsList().stream()
+            .filter(result -> !result.getStartWorkflowResult().equals(execution))
+            .toList();
+    info.clearRunningWorkflows()
+        .setActionCount(info.getActionCount() - 1)
+        .clearRecentActions()
+        .addAllRecentActions(otherResults);
+    progress.addStartingActions(progress.getRunningAction()).clearRunningAction();
   }
 
   /** Records that the running workflow has closed, unless that has been recorded already. */
@@ -102,7 +116,7 @@ final class ScheduleActions {
     if (!progress.getInfo().getRunningWorkflowsList().contains(closed.execution())) {
       return;
     }
-    progress.getInfoBuilder().clearRunningWorkflows();
+    progress.clearRunningAction().getInfoBuilder().clearRunningWorkflows();
     for (ScheduleActionResult.Builder action :
         progress.getInfoBuilder().getRecentActionsBuilderList()) {
       if (action.getStartWorkflowResult().equals(closed.execution())) {

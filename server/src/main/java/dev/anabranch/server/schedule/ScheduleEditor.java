@@ -25,6 +25,7 @@ import io.temporal.api.schedule.v1.Schedule;
 import io.temporal.api.schedule.v1.SchedulePatch;
 import io.temporal.api.schedule.v1.ScheduleState;
 import io.temporal.api.schedule.v1.TriggerImmediatelyRequest;
+import java.time.Instant;
 import java.util.List;
 
 /** A mutable copy of one schedule. It turns the spec's times and the patches into actions. */
@@ -65,6 +66,12 @@ final class ScheduleEditor {
 
   ScheduleProgress.Builder getProgress() {
     return progress;
+  }
+
+  /** Returns the ID of the request that starts {@code action}, which is equal on all branches. */
+  String getStartRequestId(ScheduledAction action) {
+    Instant nominalTime = Instant.ofEpochMilli(action.getNominalTimeMillis());
+    return job.deriveRequestId(nominalTime + "/" + action.getManualRequestId());
   }
 
   SpecTimes getTimes() {
@@ -237,7 +244,7 @@ final class ScheduleEditor {
     }
   }
 
-  private void bufferAction(
+  void bufferAction(
       long nominalMillis, long dueMillis, ScheduleOverlapPolicy policy, String manualRequestId) {
     if (progress.getBufferedActionsCount() >= MAX_BUFFERED_ACTION_COUNT) {
       progress.getInfoBuilder().setBufferDropped(progress.getInfo().getBufferDropped() + 1);

@@ -3,10 +3,10 @@ package dev.anabranch.server.schedule;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_CANCEL_OTHER;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_TERMINATE_OTHER;
 
-import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.job.ScheduledAction;
+import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.partition.Partition;
@@ -34,27 +34,42 @@ public final class ScheduleStep implements JobStep {
 
   @Override
   public CompletableFuture<?> runStep(Partition partition, WorkflowKey key) {
-    EventLoop loop = partition.getSession().getLoop();
     String namespace = calls.getNamespaceName(key.namespaceId());
     return partition
         .readWorkflow(key)
-        .thenApply(snapshot -> ScheduleEditor.loadSchedule(snapshot.state().getRun()))
-        .thenCompose(
-            stored -> new ScheduledWorkflows(calls, namespace, stored).findClosedWorkflow())
-        .thenComposeAsync(
-            closed ->
-                partition.updateWorkflow(key, update -> planActions(update.getDecision(), closed)),
-            loop)
+        .thenCompose(snapshot -> commitPlan(partition, key, namespace, snapshot.state()))
         .thenCompose(
             planned ->
                 runActions(partition, key, new ScheduledWorkflows(calls, namespace, planned)));
   }
 
-  private static ScheduleEditor planActions(Decision decision, Optional<ClosedWorkflow> closed) {
+  private CompletableFuture<ScheduleEditor> commitPlan(
+      Partition partition, WorkflowKey key, String namespace, WorkflowState state) {
+    ScheduleEditor stored = ScheduleEditor.loadSchedule(state.getRun());
+    return new ScheduledWorkflows(calls, namespace, stored)
+        .findClosedWorkflow()
+        .thenComposeAsync(
+            closed ->
+                partition.updateWorkflow(
+                    key, update -> planActions(update.getDecision(), closed, state)),
+            partition.getSession().getLoop());
+  }
+
+  private static ScheduleEditor planActions(
+      Decision decision, Optional<ClosedWorkflow> closed, WorkflowState stateBeforeLookup) {
     ScheduleEditor schedule = ScheduleEditor.loadSchedule(decision.getRun());
-    closed.ifPresent(workflow -> ScheduleActions.recordClose(schedule, workflow));
+    ScheduleRollbacks rollbacks = new ScheduleRollbacks(decision, schedule);
+    if (closed.isPresent()) {
+      rollbacks.repeatStrandedStart(closed.get(), stateBeforeLookup);
+      ScheduleActions.recordClose(schedule, closed.get());
+    }
+    rollbacks.bufferOrphanedActions();
     schedule.bufferDueActions(decision.getTimeMillis());
-    ScheduleActions.selectStarts(schedule);
+    if (schedule.getProgress().getStartingActionsCount() == 0) {
+      ScheduleActions.selectStarts(schedule);
+      schedule.getProgress().getStartingActionsList().forEach(rollbacks::recordInitiation);
+    }
+    rollbacks.terminateSkippedOrphans();
     schedule.saveSchedule(decision);
     decision.claimVersion();
     return schedule;
@@ -77,9 +92,12 @@ public final class ScheduleStep implements JobStep {
   private static ScheduleEditor recordStarts(
       Decision decision, List<ScheduledAction> actions, List<Optional<WorkflowExecution>> runs) {
     ScheduleEditor schedule = ScheduleEditor.loadSchedule(decision.getRun());
+    ScheduleRollbacks rollbacks = new ScheduleRollbacks(decision, schedule);
     for (int index = 0; index < actions.size(); index++) {
+      ScheduledAction action = actions.get(index);
+      runs.get(index).ifPresent(execution -> rollbacks.confirmStart(action, execution));
       ScheduleActions.recordStart(
-          schedule, actions.get(index), runs.get(index).orElse(null), decision.getTimeMillis());
+          schedule, action, runs.get(index).orElse(null), decision.getTimeMillis());
     }
     schedule.saveSchedule(decision);
     return schedule;

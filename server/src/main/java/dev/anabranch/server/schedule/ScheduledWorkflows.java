@@ -78,8 +78,7 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
         createStartRequest(
                 schedule.getDefinition().getSchedule().getAction().getStartWorkflow(), nominalTime)
             .setNamespace(namespace)
-            .setRequestId(
-                schedule.getJob().deriveRequestId(nominalTime + "/" + action.getManualRequestId()))
+            .setRequestId(schedule.getStartRequestId(action))
             .setLastCompletionResult(schedule.getProgress().getLastCompletionResult())
             .setContinuedFailure(schedule.getProgress().getLastFailure());
     request

@@ -92,6 +92,8 @@ public final class Coverage {
         winners,
         TransitionRecord::hasRunDeleted);
     addCount("history.scheduled-workflows", tree.getWorkflowId().contains("-schedule-") ? 1 : 0);
+    countRecords(
+        "history.suspensions", winners, record -> record.getSuspensionChanged().getSuspended());
     countRecords("history.steps", winners, TransitionRecord::hasStep);
     countRecords("history.steps-salvaged", winners, record -> record.getStep().getSalvaged());
     countRecords("history.inputs", winners, TransitionRecord::hasInput);

@@ -23,6 +23,7 @@ public final class VirtualMachine {
   private final List<Throwable> haltCauses = new ArrayList<>();
   private Predicate<Throwable> isHaltExpected = cause -> false;
   private @Nullable VirtualProcess process;
+  private @Nullable BackgroundTaskHold backgroundHold;
   private boolean isPowered = true;
 
   VirtualMachine(NodeId nodeId, Scheduler scheduler, VirtualNetwork network) {
@@ -84,6 +85,18 @@ public final class VirtualMachine {
     if (process != null) {
       logAction("is paused");
       process.setPaused(true);
+    }
+  }
+
+  /** Holds the background task number {@code taskIndex}, from 0, that the named class submits. */
+  public BackgroundTaskHold holdBackgroundTask(String submitterName, int taskIndex) {
+    backgroundHold = new BackgroundTaskHold(submitterName, taskIndex);
+    return backgroundHold;
+  }
+
+  void submitUnlessHeld(Runnable submission) {
+    if (backgroundHold == null || !backgroundHold.tryHold(submission)) {
+      submission.run();
     }
   }
 

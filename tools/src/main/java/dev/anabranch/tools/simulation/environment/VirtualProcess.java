@@ -125,7 +125,10 @@ public final class VirtualProcess implements NodeRuntime {
 
   @Override
   public Executor getBackgroundExecutor() {
-    return task -> backgroundThreads.get(random.nextInt(BACKGROUND_THREAD_COUNT)).execute(task);
+    return task -> {
+      TaskQueue thread = backgroundThreads.get(random.nextInt(BACKGROUND_THREAD_COUNT));
+      machine.submitUnlessHeld(() -> thread.execute(task));
+    };
   }
 
   @Override

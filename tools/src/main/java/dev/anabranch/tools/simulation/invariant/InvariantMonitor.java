@@ -54,6 +54,7 @@ public final class InvariantMonitor implements WorkerListener {
             dispatchInvariant,
             new SingleActiveSiteInvariant(ledger, relays, new ActivationLog(scheduler), sites),
             new SingleEffectInvariant(),
+            new OrphanDispatchInvariant(),
             new VisibilityInvariant(),
             new WellFormedHistoryInvariant(),
             new StateFoldInvariant(ledger),

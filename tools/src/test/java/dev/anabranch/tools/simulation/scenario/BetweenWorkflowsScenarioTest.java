@@ -1,5 +1,7 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_STARTED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_TERMINATED;
@@ -10,18 +12,18 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_T
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.anabranch.cluster.consensus.GroupId;
-import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.server.store.WorkflowKey;
+import com.google.common.collect.ObjectArrays;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
-import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.enums.v1.EventType;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Failovers that strand only one side of an exchange between two workflows. The two are in
@@ -36,6 +38,7 @@ class BetweenWorkflowsScenarioTest {
       Scenario.start(ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT));
   private final ScenarioClient east = scenario.getSite("east").getClient();
   private final ScenarioClient west = scenario.getSite("west").getClient();
+  private final PartitionLeaders leaders = new PartitionLeaders(scenario, PARTITION_COUNT);
   private String parentId;
   private String childId;
 
@@ -45,7 +48,8 @@ class BetweenWorkflowsScenarioTest {
     parentId =
         IntStream.range(0, 100)
             .mapToObj(index -> "shipment-" + index)
-            .filter(id -> !findLeader(id).equals(findLeader(id + "/1")))
+            .filter(id -> !leaders.findLeader(id).equals(leaders.findLeader(id + "/1")))
+            .filter(id -> !leaders.findLeader(id).equals(leaders.findLeader(id + "/2")))
             .findFirst()
             .orElseThrow();
     childId = parentId + "/1";
@@ -56,7 +60,7 @@ class BetweenWorkflowsScenarioTest {
   @Test
   void reissuedStartAdoptsAChildWhoseInitiationIsStranded() {
     startParent(new Step.RunChild(List.of(AWAIT_ARRIVAL)));
-    NetworkFault hold = holdReplicationOf(parentId);
+    NetworkFault hold = leaders.holdReplicationOf(parentId);
     String childRunId = startChild();
     failOver();
 
@@ -73,7 +77,7 @@ class BetweenWorkflowsScenarioTest {
   @Test
   void childWhoseStartIsStrandedIsCreatedAgainOnce() {
     startParent(new Step.RunChild(List.of(new Step.Sleep(Duration.ofSeconds(20)))));
-    NetworkFault hold = holdReplicationOf(childId);
+    NetworkFault hold = leaders.holdReplicationOf(childId);
     String childRunId = startChild();
     failOver();
 
@@ -108,7 +112,7 @@ class BetweenWorkflowsScenarioTest {
     startParent(new Step.RunChild(List.of(AWAIT_ARRIVAL)));
     startChild();
     scenario.awaitReplication();
-    NetworkFault hold = holdReplicationOf(parentId);
+    NetworkFault hold = leaders.holdReplicationOf(parentId);
     east.signalWorkflow(childId, "arrived");
     east.awaitResult(parentId);
     failOver();
@@ -122,7 +126,7 @@ class BetweenWorkflowsScenarioTest {
   @Test
   void resultWaitsForAParentWhoseInitiationArrivesLate() {
     startParent(new Step.RunChild(List.of(AWAIT_ARRIVAL)));
-    NetworkFault hold = holdReplicationOf(parentId);
+    NetworkFault hold = leaders.holdReplicationOf(parentId);
     startChild();
     failOver();
     west.signalWorkflow(childId, "arrived");
@@ -136,9 +140,9 @@ class BetweenWorkflowsScenarioTest {
   }
 
   @Test
-  void childOfALosingBranchGetsTheParentClosePolicy() {
+  void childOfALosingBranchIsTerminatedWhenItsParentCloses() {
     startParent(new Step.RunChild(List.of(AWAIT_ARRIVAL)));
-    NetworkFault hold = holdReplicationOf(parentId);
+    NetworkFault hold = leaders.holdReplicationOf(parentId);
     startChild();
     failOver();
     west.terminateWorkflow(parentId);
@@ -149,12 +153,44 @@ class BetweenWorkflowsScenarioTest {
     assertThat(countEvents(parentId, EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void descendantsOfALosingBranchDispatchNothingUntilTheyAreAdopted(boolean areStranded) {
+    int stepCount = 60;
+    List<Step> steps = Collections.nCopies(stepCount, Step.runActivity(Duration.ofMillis(500)));
+    Step parentDelay = new Step.Sleep(Duration.ofSeconds(50));
+    startParent(parentDelay, new Step.RunChild(List.of(new Step.RunChild(steps))));
+    childId = parentId + "/2";
+    String grandchildId = childId + "/0";
+    NetworkFault hold =
+        areStranded
+            ? scenario.getSite("east").holdReplication()
+            : leaders.holdReplicationOf(parentId);
+    startChild();
+    failOver();
+    west.signalWorkflow(parentId, "rival");
+    hold.heal();
+    scenario.runFor(Duration.ofSeconds(5));
+
+    long startedCount = countEvents(grandchildId, EVENT_TYPE_ACTIVITY_TASK_STARTED);
+    scenario.runFor(Duration.ofSeconds(40));
+    assertThat(countEvents(grandchildId, EVENT_TYPE_ACTIVITY_TASK_STARTED))
+        .isEqualTo(startedCount)
+        .isLessThan(stepCount);
+
+    // The re-injected signal makes the parent start the same child after its delay.
+
+    west.awaitResult(parentId);
+    scenario.finish();
+    assertThat(countEvents(grandchildId, EVENT_TYPE_ACTIVITY_TASK_COMPLETED)).isEqualTo(stepCount);
+  }
+
   @Test
   void parentWhoseCloseRollsBackLearnsThatItsChildWasTerminated() {
     startParent(new Step.RunChild(List.of(AWAIT_ARRIVAL)));
     startChild();
     scenario.awaitReplication();
-    NetworkFault hold = holdReplicationOf(parentId);
+    NetworkFault hold = leaders.holdReplicationOf(parentId);
     east.terminateWorkflow(parentId);
     east.awaitEvents(childId, EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED, 1);
     failOver();
@@ -169,7 +205,7 @@ class BetweenWorkflowsScenarioTest {
   void signalIsDeliveredOnceWhenItsSenderRollsBackAndSendsItAgain() {
     east.startWorkflow(childId, AWAIT_ARRIVAL);
     startParent(new Step.SendSignal(childId, "scanned"));
-    NetworkFault hold = holdReplicationOf(parentId);
+    NetworkFault hold = leaders.holdReplicationOf(parentId);
     east.signalWorkflow(parentId, "departed");
     east.awaitResult(parentId);
     failOver();
@@ -184,7 +220,7 @@ class BetweenWorkflowsScenarioTest {
   @Test
   void senderRetriesWhileTheStartOfItsTargetMayBeStranded() {
     startParent(new Step.SendSignal(childId, "arrived"));
-    NetworkFault hold = holdReplicationOf(childId);
+    NetworkFault hold = leaders.holdReplicationOf(childId);
     east.startWorkflow(childId, AWAIT_ARRIVAL);
     failOver();
     west.signalWorkflow(parentId, "departed");
@@ -197,9 +233,9 @@ class BetweenWorkflowsScenarioTest {
     scenario.finish();
   }
 
-  /** Starts a workflow that waits for the signal {@code departed} and then runs {@code step}. */
-  private void startParent(Step step) {
-    east.startWorkflow(parentId, AWAIT_DEPARTURE, step);
+  /** Starts a workflow that waits for the signal {@code departed} and then runs {@code steps}. */
+  private void startParent(Step... steps) {
+    east.startWorkflow(parentId, ObjectArrays.concat(AWAIT_DEPARTURE, steps));
     east.awaitEvents(parentId, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 1);
     scenario.awaitReplication();
   }
@@ -213,26 +249,6 @@ class BetweenWorkflowsScenarioTest {
   private void failOver() {
     scenario.runFor(Duration.ofSeconds(2));
     west.failOverByForce();
-  }
-
-  private NetworkFault holdReplicationOf(String workflowId) {
-    NodeId leader = findLeader(workflowId);
-    return scenario
-        .getNetwork()
-        .holdFrames(Route.matchReplication().and(route -> route.source().equals(leader)));
-  }
-
-  private NodeId findLeader(String workflowId) {
-    String namespaceId = east.describeNamespace().getNamespace().getId();
-    GroupId group = new WorkflowKey(namespaceId, workflowId).getGroupId(PARTITION_COUNT);
-    return scenario
-        .getSite("east")
-        .getNodes()
-        .getFirst()
-        .findNode()
-        .getMembership()
-        .getRouter()
-        .findLeader("east", group);
   }
 
   private String getRunId(String workflowId) {

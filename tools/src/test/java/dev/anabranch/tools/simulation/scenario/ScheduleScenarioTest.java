@@ -5,6 +5,7 @@ import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_PO
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_BUFFER_ALL;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_TERMINATE_OTHER;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,12 +14,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.Timestamp;
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
+import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
 import io.temporal.api.schedule.v1.Schedule;
 import io.temporal.api.schedule.v1.SchedulePatch;
+import io.temporal.api.schedule.v1.TriggerImmediatelyRequest;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
 import io.temporal.api.workflowservice.v1.DeleteScheduleRequest;
@@ -31,11 +34,13 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class ScheduleScenarioTest {
   private static final String SCHEDULE_ID = "nightly";
   private static final int INTERVAL_SECONDS = 2;
+  private static final int PARTITION_COUNT = 3;
   private static final ScenarioOptions ONE_SITE = SMALL.withSites(List.of("east"));
 
   @Test
@@ -68,6 +73,70 @@ final class ScheduleScenarioTest {
     assertThat(
             scenario.getLedger().getTree("temporal-sys-scheduler:nightly").getLosingTransitions())
         .isNotEmpty();
+  }
+
+  @Test
+  void workflowOfALostTriggerIsTerminatedIfAnotherIsRunning() {
+    Scenario scenario = Scenario.start(SMALL);
+    ScenarioClient west = loseTriggerToAnother(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+
+    assertThat(listRuns(scenario, west))
+        .extracting(WorkflowExecutionInfo::getStatus)
+        .containsExactlyInAnyOrder(
+            WORKFLOW_EXECUTION_STATUS_RUNNING, WORKFLOW_EXECUTION_STATUS_TERMINATED);
+    scenario.finish();
+  }
+
+  @Test
+  void workflowOfALostTriggerWaitsInTheBuffer() {
+    Scenario scenario = Scenario.start(SMALL);
+    ScenarioClient west = loseTriggerToAnother(scenario, SCHEDULE_OVERLAP_POLICY_BUFFER_ALL);
+    scenario.getSite("west").startWorker();
+    scenario.runFor(Duration.ofSeconds(15));
+
+    List<WorkflowExecutionInfo> runs = listRuns(scenario, west);
+    assertThat(runs)
+        .extracting(WorkflowExecutionInfo::getStatus)
+        .containsExactly(WORKFLOW_EXECUTION_STATUS_COMPLETED, WORKFLOW_EXECUTION_STATUS_COMPLETED);
+    long gapMillis =
+        Durations.toMillis(
+            Timestamps.between(runs.getFirst().getCloseTime(), runs.getLast().getCloseTime()));
+    assertThat(Math.abs(gapMillis)).isGreaterThanOrEqualTo(3_000);
+    scenario.finish();
+  }
+
+  @Test
+  void skipPolicyHoldsWhenOnlyTheStartedWorkflowIsStranded() {
+    Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT));
+    ScenarioClient west = scenario.getSite("west").getClient();
+    scenario.runFor(Duration.ofSeconds(15));
+    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    PartitionLeaders leaders = new PartitionLeaders(scenario, PARTITION_COUNT);
+    NodeId scheduleLeader = leaders.findLeader("temporal-sys-scheduler:" + SCHEDULE_ID);
+    Instant time =
+        LongStream.range(1, 100)
+            .mapToObj(Instant::ofEpochSecond)
+            .filter(each -> !leaders.findLeader("shipment-" + each).equals(scheduleLeader))
+            .findFirst()
+            .orElseThrow();
+    NetworkFault hold = leaders.holdReplicationOf("shipment-" + time);
+    SchedulePatch.Builder trigger = createTrigger();
+    trigger
+        .getTriggerImmediatelyBuilder()
+        .setScheduledTime(Timestamps.fromMillis(time.toEpochMilli()));
+    patchSchedule(scenario.getSite("east").getClient(), trigger);
+    scenario.runFor(Duration.ofSeconds(2));
+
+    west.failOverByForce();
+    patchSchedule(west, createTrigger());
+    scenario.runFor(Duration.ofSeconds(5));
+    hold.heal();
+    scenario.finish();
+
+    assertThat(listRuns(scenario, west))
+        .extracting(run -> run.getExecution().getWorkflowId())
+        .containsExactly("shipment-" + time);
+    assertThat(describeSchedule(west).getInfo().getActionCount()).isOne();
   }
 
   @Test
@@ -212,6 +281,35 @@ final class ScheduleScenarioTest {
                     WorkflowServiceGrpc.getUpdateScheduleMethod(),
                     update.setRequestId("second").build()))
         .hasMessageContaining("conflict token");
+  }
+
+  /** Triggers the schedule on two branches, and returns the client of the winning site. */
+  private static ScenarioClient loseTriggerToAnother(
+      Scenario scenario, ScheduleOverlapPolicy policy) {
+    SimulatedSite east = scenario.getSite("east");
+    ScenarioClient west = scenario.getSite("west").getClient();
+    createPausedSchedule(scenario, policy);
+    NetworkFault hold = east.holdReplication();
+    patchSchedule(east.getClient(), createTrigger());
+    scenario.runFor(Duration.ofSeconds(2));
+    west.failOverByForce();
+    patchSchedule(west, createTrigger());
+    scenario.runFor(Duration.ofSeconds(2));
+    hold.heal();
+    scenario.runFor(Duration.ofSeconds(10));
+    return west;
+  }
+
+  private static void createPausedSchedule(Scenario scenario, ScheduleOverlapPolicy policy) {
+    Schedule.Builder schedule = createDefinition(scenario, policy);
+    schedule.getStateBuilder().setPaused(true);
+    createSchedule(scenario, schedule);
+    scenario.awaitReplication();
+  }
+
+  private static SchedulePatch.Builder createTrigger() {
+    return SchedulePatch.newBuilder()
+        .setTriggerImmediately(TriggerImmediatelyRequest.getDefaultInstance());
   }
 
   private static Schedule.Builder createDefinition(

@@ -9,7 +9,10 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_U
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Timestamp;
+import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
@@ -26,6 +29,7 @@ import dev.anabranch.tools.simulation.environment.Scheduler;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.util.List;
@@ -143,6 +147,37 @@ class InputCasesTest extends ThreeSiteFixture {
     assertThat(central.getClient().awaitResult(WORKFLOW_ID)).isEqualTo(stranded);
     assertThat(getCurrentRunId(central)).isNotEqualTo(firstRunId);
     assertThat(getEvents(central, EVENT_TYPE_ACTIVITY_TASK_SCHEDULED)).hasSize(1);
+  }
+
+  @Test
+  void lateSignalIsDeliveredToARunThatWasTerminatedDuringItsStartDelay() {
+    Payloads script = scenario.getScripts().registerScript(List.of(AWAIT_RELEASE));
+    var start =
+        scenario.getRequests().createStart(WORKFLOW_ID, script).toBuilder()
+            .setWorkflowStartDelay(Durations.fromSeconds(60));
+    east.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start.build());
+    scenario.awaitReplication();
+    Timestamp executionTime = describeRun(east, "").getExecutionTime();
+    east.holdReplication();
+    String stranded = sendSignal(east, "release");
+    central.getClient().failOverByForce();
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    finishScenario();
+
+    central
+        .getClient()
+        .call(
+            AdminServiceGrpc.getDeliverLateSignalMethod(),
+            DeliverLateSignalRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setWorkflowId(WORKFLOW_ID)
+                .setInputId(InputIds.forSignal(stranded))
+                .build());
+    central.startWorker();
+
+    assertThat(describeRun(central, "").getExecutionTime()).isEqualTo(executionTime);
+    assertThat(central.getClient().awaitResult(WORKFLOW_ID)).isEqualTo(stranded);
+    finishScenario();
   }
 
   @Test

@@ -1,0 +1,200 @@
+package dev.anabranch.engine.child;
+
+import static com.google.common.base.Preconditions.checkState;
+import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_RUNNING;
+import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_SUSPENDED;
+import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_TERMINATED;
+import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_FAILOVER_CLOSE_COMMAND;
+
+import dev.anabranch.engine.message.MessageIds;
+import dev.anabranch.engine.message.Outbox;
+import dev.anabranch.engine.run.TerminateHandler;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.task.WorkflowTaskFailures;
+import dev.anabranch.engine.task.WorkflowTaskScheduler;
+import dev.anabranch.protocol.state.PendingChild;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.ChildDetached;
+import dev.anabranch.protocol.transition.ChildMode;
+import dev.anabranch.protocol.transition.ChildModeMessage;
+import dev.anabranch.protocol.transition.SuspensionChanged;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.protocol.transition.WorkflowMessage;
+import io.temporal.api.common.v1.WorkflowExecution;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Suspends, resumes and terminates a child together with its descendants.
+ *
+ * <p>The parent's winning branch determines the mode, and commands it. The command can roll back
+ * while its effect stays, so the child reports each change, and the parent corrects a mode that its
+ * branch does not require. The report leaves the child's outbox only after a second site stores the
+ * parent's branch. A site that takes over therefore has that branch, or sends the report again.
+ */
+public final class ChildModes {
+  public static final String TERMINATION_REASON =
+      "Rolled back after a failover: only a losing branch started this workflow or its ancestor.";
+
+  private static final String SCHEDULED_BY_ATTRIBUTE = "TemporalScheduledById";
+
+  private ChildModes() {}
+
+  /**
+   * Enqueues a command for the chain {@code startId}. It replaces any earlier one in the outbox.
+   */
+  public static void sendCommand(
+      Decision decision, String workflowId, String startId, ChildMode mode) {
+    if (Suspensions.isSupported(decision)) {
+      enqueueCommand(decision, workflowId, startId, mode);
+    }
+  }
+
+  /** Returns the command for {@code startId} whose effect no second site is known to store. */
+  public static @Nullable ChildMode findUnconfirmedCommand(WorkflowState state, String startId) {
+    int index = Outbox.findIndex(state, MessageIds.forModeCommand(startId));
+    return index < 0 ? null : state.getOutbox(index).getChildModeCommand().getMode();
+  }
+
+  /** Applies a command at the child. Returns false if this branch does not have its chain. */
+  public static boolean receiveCommand(Decision decision, WorkflowMessage command) {
+    String startId = command.getChildMessageId();
+    ChildMode mode = command.getChildModeCommand().getMode();
+    checkState(mode != ChildMode.UNRECOGNIZED, "Message %s has an unknown mode", command.getId());
+    WorkflowState state = decision.getState();
+    boolean isCurrent = startId.equals(Suspensions.getStartId(state.getRun()));
+    boolean isOpen = isCurrent && decision.hasOpenRun();
+    boolean wasSuspended = Suspensions.isSuspended(state, startId);
+    Map<String, String> children = listChildren(state, startId);
+    if (!isOpen && !wasSuspended && children.isEmpty()) {
+      return isCurrent || startId.equals(Suspensions.getStartId(state.getDeletedRun()));
+    }
+    boolean isSuspended = mode == CHILD_MODE_SUSPENDED;
+    if (isSuspended != wasSuspended) {
+      recordSuspension(decision, startId, isSuspended);
+    } else if (mode != CHILD_MODE_TERMINATED) {
+      return true;
+    }
+    children.forEach(
+        (childStartId, workflowId) -> enqueueCommand(decision, workflowId, childStartId, mode));
+    if (mode != CHILD_MODE_TERMINATED) {
+      sendReport(decision, command.getSender(), startId, mode);
+    } else if (isOpen) {
+      TerminateHandler.terminateByServer(decision, TERMINATION_REASON);
+    }
+    if (isOpen && isSuspended && decision.hasStartedTask()) {
+      // The task's commands would otherwise start children and send signals.
+      WorkflowTaskFailures.failTask(decision, WORKFLOW_TASK_FAILED_CAUSE_FAILOVER_CLOSE_COMMAND);
+      WorkflowTaskScheduler.scheduleTask(decision);
+    }
+    return true;
+  }
+
+  /** Compares a child's reported mode with the one that the parent's branch requires. */
+  public static void receiveReport(Decision decision, WorkflowMessage report) {
+    String startId = report.getChildMessageId();
+    ChildMode requiredMode = getRequiredMode(decision.getState(), startId);
+    if (requiredMode != report.getChildModeReport().getMode()) {
+      enqueueCommand(decision, report.getSender().getWorkflowId(), startId, requiredMode);
+    }
+  }
+
+  /** Terminates the children of suspended chains, which no command reaches after a deletion. */
+  public static void terminateSuspendedChildren(Decision decision) {
+    WorkflowState state = decision.getState();
+    for (String startId : state.getSuspendedStartIdsList()) {
+      listChildren(state, startId)
+          .forEach(
+              (childStartId, workflowId) ->
+                  enqueueCommand(decision, workflowId, childStartId, CHILD_MODE_TERMINATED));
+      recordSuspension(decision, startId, /* isSuspended= */ false);
+    }
+  }
+
+  /** Records a child that outlives the current run, if that run can receive a command. */
+  static void detachChild(Decision decision, PendingChild child) {
+    RunState run = decision.getRun();
+    boolean hasParent =
+        !run.getOrigin().getParentMessageId().isEmpty()
+            || run.getSearchAttributes().containsIndexedFields(SCHEDULED_BY_ATTRIBUTE);
+    if (hasParent && Suspensions.isSupported(decision)) {
+      decision.appendRecord(
+          TransitionRecord.newBuilder()
+              .setChildDetached(
+                  ChildDetached.newBuilder()
+                      .setMessageId(child.getMessageId())
+                      .setWorkflowId(child.getWorkflowId())
+                      .setParentStartId(Suspensions.getStartId(run))));
+    }
+  }
+
+  static void sendReport(
+      Decision decision, WorkflowExecution parent, String startId, ChildMode mode) {
+    Outbox.enqueueMessage(
+        decision,
+        WorkflowMessage.newBuilder()
+            .setId(MessageIds.forModeReport(startId))
+            .setTarget(Runs.toExecution(parent.getWorkflowId(), ""))
+            .setChildMessageId(startId)
+            .setChildModeReport(createBody(decision, mode)));
+  }
+
+  private static void enqueueCommand(
+      Decision decision, String workflowId, String startId, ChildMode mode) {
+    if (findUnconfirmedCommand(decision.getState(), startId) == CHILD_MODE_TERMINATED) {
+      return;
+    }
+    Outbox.enqueueMessage(
+        decision,
+        WorkflowMessage.newBuilder()
+            .setId(MessageIds.forModeCommand(startId))
+            .setTarget(Runs.toExecution(workflowId, ""))
+            .setChildMessageId(startId)
+            .setChildModeCommand(createBody(decision, mode)));
+  }
+
+  private static ChildModeMessage.Builder createBody(Decision decision, ChildMode mode) {
+    return ChildModeMessage.newBuilder()
+        .setMode(mode)
+        .setTransitionId(decision.getContext().transitionId());
+  }
+
+  private static ChildMode getRequiredMode(WorkflowState parent, String startId) {
+    ChildMode unconfirmedMode = findUnconfirmedCommand(parent, startId);
+    if (unconfirmedMode != null) {
+      return unconfirmedMode;
+    }
+    boolean hasSuspendedParent =
+        parent.getSuspendedStartIdsList().stream()
+            .anyMatch(parentStartId -> listChildren(parent, parentStartId).containsKey(startId));
+    return hasSuspendedParent || Orphans.findOrphan(parent, startId) != null
+        ? CHILD_MODE_SUSPENDED
+        : CHILD_MODE_RUNNING;
+  }
+
+  /** Returns the workflow IDs of the pending and detached children of a chain, by start ID. */
+  private static Map<String, String> listChildren(WorkflowState state, String startId) {
+    Map<String, String> children = new LinkedHashMap<>();
+    if (startId.equals(Suspensions.getStartId(state.getRun()))) {
+      for (PendingChild child : state.getRun().getChildrenList()) {
+        children.put(child.getMessageId(), child.getWorkflowId());
+      }
+    }
+    for (ChildDetached child : state.getDetachedChildrenList()) {
+      if (child.getParentStartId().equals(startId)) {
+        children.put(child.getMessageId(), child.getWorkflowId());
+      }
+    }
+    return children;
+  }
+
+  private static void recordSuspension(Decision decision, String startId, boolean isSuspended) {
+    decision.appendRecord(
+        TransitionRecord.newBuilder()
+            .setSuspensionChanged(
+                SuspensionChanged.newBuilder().setStartId(startId).setSuspended(isSuspended)));
+  }
+}

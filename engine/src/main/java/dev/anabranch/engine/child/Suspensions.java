@@ -1,0 +1,63 @@
+package dev.anabranch.engine.child;
+
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.ChildDetached;
+import dev.anabranch.protocol.transition.RunStarted;
+import dev.anabranch.protocol.transition.SuspensionChanged;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The state of suspended chains of runs. A chain is identified by its start ID: the ID of the
+ * parent's message or of the schedule's request that started it.
+ */
+public final class Suspensions {
+  /** How many detached children of earlier runs a new run retains. */
+  private static final int MAX_RETAINED_DETACHED_COUNT = 256;
+
+  private Suspensions() {}
+
+  /** Returns whether every site can read the records and messages of a suspension. */
+  public static boolean isSupported(Decision decision) {
+    return decision.getContext().formatVersion() >= FormatVersions.VERSION_2;
+  }
+
+  /** Returns whether the current run must not dispatch a task. */
+  public static boolean isSuspended(WorkflowState state) {
+    return state.getSuspendedStartIdsCount() > 0 && isSuspended(state, getStartId(state.getRun()));
+  }
+
+  public static boolean isSuspended(WorkflowState state, String startId) {
+    return state.getSuspendedStartIdsList().contains(startId);
+  }
+
+  public static String getStartId(RunState run) {
+    RunStarted origin = run.getOrigin();
+    return origin.getParentMessageId().isEmpty()
+        ? origin.getRequestId()
+        : origin.getParentMessageId();
+  }
+
+  public static void applyChanged(WorkflowState.Builder state, SuspensionChanged change) {
+    List<String> startIds = new ArrayList<>(state.getSuspendedStartIdsList());
+    startIds.remove(change.getStartId());
+    if (change.getSuspended()) {
+      startIds.add(change.getStartId());
+    }
+    state.clearSuspendedStartIds().addAllSuspendedStartIds(startIds);
+  }
+
+  /** Bounds the list of a workflow ID that detaches children in run after run. */
+  public static void trimDetachedChildren(WorkflowState.Builder state) {
+    int excessCount = state.getDetachedChildrenCount() - MAX_RETAINED_DETACHED_COUNT;
+    // The children of a suspended chain are suspended too, and must get its next mode.
+    if (excessCount > 0 && state.getSuspendedStartIdsCount() == 0) {
+      List<ChildDetached> retained =
+          state.getDetachedChildrenList().stream().skip(excessCount).toList();
+      state.clearDetachedChildren().addAllDetachedChildren(retained);
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package dev.anabranch.engine.child;
+
+import static dev.anabranch.engine.testing.Commands.completeRun;
+import static dev.anabranch.engine.testing.Commands.startChild;
+import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.rpc.Code;
+import dev.anabranch.engine.run.DeletionHandler;
+import dev.anabranch.engine.task.StartedWorkflowTask;
+import dev.anabranch.engine.task.WorkflowTaskHandler;
+import dev.anabranch.engine.testing.TestBranch;
+import dev.anabranch.protocol.FormatVersions;
+import io.temporal.api.command.v1.Command;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code loser} starts {@code child} after {@code winner} has forked from it. */
+class OrphansTest {
+  private static final Command START_CHILD = startChild("leg", PARENT_CLOSE_POLICY_ABANDON);
+  private static final Command START_GRANDCHILD = startChild("stop", PARENT_CLOSE_POLICY_ABANDON);
+
+  private final TestBranch loser = TestBranch.createStarted();
+  private final TestBranch winner = loser.fork();
+  private final TestBranch child = new TestBranch("leg");
+  private final TestBranch grandchild = new TestBranch("stop");
+
+  @BeforeEach
+  void startChildOnTheLosingBranch() {
+    loser.completeTask(START_CHILD);
+    deliverMessages(loser, child);
+  }
+
+  @Test
+  void orphanDispatchesNothingUntilItIsAdopted() {
+    suspendChild();
+
+    assertThat(child.getTasks()).isEmpty();
+    Optional<StartedWorkflowTask> task =
+        child.decide(decision -> WorkflowTaskHandler.startTask(decision, "worker", "", false));
+    assertThat(task).isEmpty();
+
+    winner.completeTask(START_CHILD);
+    deliverMessages(winner, child);
+
+    assertThat(child.getTasks()).hasSize(1);
+  }
+
+  @Test
+  void suspensionFailsTheStartedWorkflowTask() {
+    child.startTask();
+    suspendChild();
+
+    assertThat(child.getEventTypes(4)).startsWith("WorkflowTaskFailed");
+    assertThat(child.getTasks()).isEmpty();
+    TestBranch.assertFailsWith(Code.FAILED_PRECONDITION, () -> child.reset(4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void grandchildIsSuspendedAndResumedWithTheOrphan(boolean isChildClosed) {
+    startAndSuspendGrandchild(isChildClosed);
+    assertThat(grandchild.getTasks()).isEmpty();
+
+    winner.completeTask(START_CHILD);
+    deliverMessages(winner, child);
+    deliverMessages(child, grandchild);
+
+    assertThat(grandchild.getTasks()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void descendantsAreTerminatedWhenTheParentClosesWhateverTheirPolicy(boolean isChildClosed) {
+    startAndSuspendGrandchild(isChildClosed);
+
+    winner.completeTask(completeRun("done"));
+    deliverMessages(winner, child);
+    deliverMessages(child, grandchild);
+
+    assertThat(child.getRun().hasCloseEvent()).isTrue();
+    assertThat(grandchild.getRun().getStatus()).isEqualTo(WORKFLOW_EXECUTION_STATUS_TERMINATED);
+    assertThat(child.getState().getSuspendedStartIdsList()).isEmpty();
+  }
+
+  @Test
+  void deletionOfAnOrphanTerminatesItsSuspendedChildren() {
+    startAndSuspendGrandchild(/* isChildClosed= */ true);
+
+    child.execute(decision -> DeletionHandler.deleteRun(decision, ""));
+    deliverMessages(child, grandchild);
+
+    assertThat(grandchild.getRun().getStatus()).isEqualTo(WORKFLOW_EXECUTION_STATUS_TERMINATED);
+  }
+
+  @Test
+  void orphanReleasesItsWorkflowIdToAnotherChildAndIsNotAdoptedAfterwards() {
+    suspendChild();
+    Command.Builder otherStart = START_CHILD.toBuilder();
+    otherStart
+        .getStartChildWorkflowExecutionCommandAttributesBuilder()
+        .getWorkflowTypeBuilder()
+        .setName("OtherType");
+
+    winner.completeTask(otherStart.build());
+    deliverMessages(winner, child);
+    assertThat(child.getRun().getStart().getWorkflowType().getName()).isEqualTo("OtherType");
+    child.completeTask(completeRun("arrived"));
+    deliverMessages(child, winner);
+    winner.completeTask(START_CHILD);
+    deliverMessages(winner, child);
+
+    assertThat(child.getTasks()).hasSize(1);
+  }
+
+  @Test
+  void childResumesWhenTheBranchThatStartedItWinsAgain() {
+    suspendChild();
+
+    deliverMessages(child, loser);
+    deliverMessages(loser, child);
+
+    assertThat(child.getTasks()).hasSize(1);
+  }
+
+  @Test
+  void childIsSuspendedAgainWhenItsAdoptionRollsBack() {
+    suspendChild();
+    TestBranch nextWinner = winner.fork();
+    winner.completeTask(START_CHILD);
+    deliverMessages(winner, child);
+
+    deliverMessages(child, nextWinner);
+    deliverMessages(nextWinner, child);
+
+    assertThat(child.getTasks()).isEmpty();
+  }
+
+  @Test
+  void formatVersion1SendsNoCommand() {
+    winner.setFormatVersion(FormatVersions.VERSION_1);
+
+    winner.reinjectFrom(loser);
+    winner.completeTask(completeRun("done"));
+
+    assertThat(winner.getState().getOutboxList()).isEmpty();
+  }
+
+  private void startAndSuspendGrandchild(boolean isChildClosed) {
+    child.completeTask(START_GRANDCHILD);
+    deliverMessages(child, grandchild);
+    if (isChildClosed) {
+      child.completeTask(completeRun("arrived"));
+    }
+    suspendChild();
+    deliverMessages(child, grandchild);
+  }
+
+  private void suspendChild() {
+    winner.reinjectFrom(loser);
+    deliverMessages(winner, child);
+  }
+
+  private static void deliverMessages(TestBranch sender, TestBranch target) {
+    sender.deliverMessagesTo(target);
+    sender.confirmMessages();
+  }
+}

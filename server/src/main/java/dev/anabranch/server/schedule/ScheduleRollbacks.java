@@ -1,0 +1,143 @@
+package dev.anabranch.server.schedule;
+
+import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_RUNNING;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED;
+import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON;
+import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_ALLOW_ALL;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_UNSPECIFIED;
+
+import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.child.ChildModes;
+import dev.anabranch.engine.child.Orphans;
+import dev.anabranch.engine.child.Suspensions;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.protocol.job.ScheduleProgress;
+import dev.anabranch.protocol.job.ScheduledAction;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.ChildOrphaned;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflow.v1.NewWorkflowExecutionInfo;
+import java.time.Instant;
+import java.util.stream.Stream;
+
+/**
+ * Keeps a schedule's overlap policy through forced failovers. A schedule and its workflows are in
+ * different partitions, so either side of a start can be stranded.
+ *
+ * <p>If the schedule's side is lost, the workflow is an orphan, and is suspended until the schedule
+ * starts or skips its action. If the workflow's side is missing, the start is repeated, so that the
+ * stranded run loses. Actions that allow any overlap need neither.
+ */
+record ScheduleRollbacks(Decision decision, ScheduleEditor schedule) {
+  /** Starts the running workflow again if it was not found and no second site has stored it. */
+  void repeatStrandedStart(ClosedWorkflow closed, WorkflowState stateBeforeLookup) {
+    ScheduleProgress.Builder progress = schedule.getProgress();
+    String requestId = schedule.getStartRequestId(progress.getRunningAction());
+    if (closed.status() == WORKFLOW_EXECUTION_STATUS_UNSPECIFIED
+        && progress.getInfo().getRunningWorkflowsList().contains(closed.execution())
+        && ChildModes.findUnconfirmedCommand(stateBeforeLookup, requestId) != null) {
+      ScheduleActions.revertStart(schedule, closed.execution());
+    }
+  }
+
+  /** Buffers the action of each orphan whose trigger or backfill was rolled back. */
+  void bufferOrphanedActions() {
+    for (ChildOrphaned orphan : decision.getState().getOrphanedChildrenList()) {
+      ScheduledAction action = parseAction(orphan);
+      if (!action.getManualRequestId().isEmpty()
+          && matchesDefinition(orphan)
+          && !isPending(action)) {
+        schedule.bufferAction(
+            action.getNominalTimeMillis(),
+            action.getDueTimeMillis(),
+            action.getOverlapPolicy(),
+            action.getManualRequestId());
+      }
+    }
+  }
+
+  /** Records that {@code action} will start, as an input that a winning branch learns of. */
+  void recordInitiation(ScheduledAction action) {
+    String requestId = schedule.getStartRequestId(action);
+    if (action.getOverlapPolicy() == SCHEDULE_OVERLAP_POLICY_ALLOW_ALL
+        || !Suspensions.isSupported(decision)
+        || Orphans.findOrphan(decision.getState(), requestId) != null) {
+      return;
+    }
+    HistoryEvent.Builder event =
+        decision.createEvent(EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED);
+    event
+        .getStartChildWorkflowExecutionInitiatedEventAttributesBuilder()
+        .setWorkflowId(getWorkflowId(action))
+        .setParentClosePolicy(PARENT_CLOSE_POLICY_ABANDON);
+    decision.appendRecord(
+        TransitionRecord.newBuilder()
+            .setUndeliveredEvent(event)
+            .setInput(
+                Orphans.createInitiationReceipt(decision.getRun(), requestId)
+                    .setScheduledAction(action.toByteString())));
+  }
+
+  /**
+   * Adopts the started workflow if it is an orphan. In any case the command stays in the outbox
+   * until a second site stores the workflow.
+   */
+  void confirmStart(ScheduledAction action, WorkflowExecution execution) {
+    String requestId = schedule.getStartRequestId(action);
+    Orphans.terminateOrphans(
+        decision,
+        orphan ->
+            orphan.getMessageId().equals(requestId)
+                && !orphan.getWorkflowId().equals(execution.getWorkflowId()));
+    if (action.getOverlapPolicy() != SCHEDULE_OVERLAP_POLICY_ALLOW_ALL
+        || Orphans.findOrphan(decision.getState(), requestId) != null) {
+      ChildModes.sendCommand(decision, execution.getWorkflowId(), requestId, CHILD_MODE_RUNNING);
+    }
+  }
+
+  /** Terminates each orphan whose action this branch will not start. */
+  void terminateSkippedOrphans() {
+    Orphans.terminateOrphans(
+        decision, orphan -> !matchesDefinition(orphan) || !isPending(parseAction(orphan)));
+  }
+
+  private boolean matchesDefinition(ChildOrphaned orphan) {
+    ScheduledAction action = parseAction(orphan);
+    return orphan.getMessageId().equals(schedule.getStartRequestId(action))
+        && orphan.getWorkflowId().equals(getWorkflowId(action));
+  }
+
+  /** Returns whether {@code action} is buffered or starting, or has yet to be buffered. */
+  private boolean isPending(ScheduledAction action) {
+    ScheduleProgress.Builder progress = schedule.getProgress();
+    String manualRequestId = action.getManualRequestId();
+    boolean isQueued =
+        Stream.concat(
+                progress.getBufferedActionsList().stream(),
+                progress.getStartingActionsList().stream())
+            .filter(queued -> queued.getNominalTimeMillis() == action.getNominalTimeMillis())
+            .anyMatch(queued -> queued.getManualRequestId().equals(manualRequestId));
+    if (isQueued) {
+      return true;
+    }
+    if (manualRequestId.isEmpty()) {
+      long nextTimeMillis = schedule.getTimes().getNextTime(progress.getProcessedThroughMillis());
+      return schedule.isEnabled() && nextTimeMillis <= action.getNominalTimeMillis();
+    }
+    return progress.getBackfillsList().stream()
+        .anyMatch(backfill -> backfill.getRequestId().equals(manualRequestId));
+  }
+
+  private String getWorkflowId(ScheduledAction action) {
+    NewWorkflowExecutionInfo workflow =
+        schedule.getDefinition().getSchedule().getAction().getStartWorkflow();
+    Instant nominalTime = Instant.ofEpochMilli(action.getNominalTimeMillis());
+    return ScheduledWorkflows.createStartRequest(workflow, nominalTime).getWorkflowId();
+  }
+
+  private static ScheduledAction parseAction(ChildOrphaned orphan) {
+    return StoredRows.parseRow(ScheduledAction.parser(), orphan.getScheduledAction().toByteArray());
+  }
+}

@@ -1,0 +1,173 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.tools.simulation.environment.BackgroundTaskHold;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.ledger.WorkflowTree;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A purged run stays deleted, whatever arrives later from a site that was behind the log. */
+class PurgeCasesTest extends ThreeSiteFixture {
+  private static final String CHILD_ID = WORKFLOW_ID + "/1";
+
+  PurgeCasesTest() {
+    super(
+        OPTIONS
+            .withConfigValue("replication.log-limit", "1KiB")
+            .withConfigValue("reconciliation.tombstone-retention", "1m"));
+  }
+
+  @Test
+  void earlierPurgedChildIsNotFoundAlthoughALaterVersionStartedItAndLost() {
+    startParent();
+    NetworkFault eastHold = east.holdReplication();
+    central.holdReplication();
+    String childRunId = runChild(east);
+    deleteRun(east, CHILD_ID, childRunId);
+    east.getClient().startWorkflow(CHILD_ID, AWAIT_RELEASE);
+    central.getClient().failOverByForce();
+    assertThat(runChild(central)).isEqualTo(childRunId);
+    central.killNodes();
+    eastHold.heal();
+    east.getClient().failOverByForce();
+    east.getClient().signalWorkflow(CHILD_ID, "wins");
+    trimLogAndAwaitPurge(east);
+
+    finishScenario();
+    assertNotFound(childRunId);
+    scenario.runFor(Duration.ofMinutes(2));
+    assertNotFound(childRunId);
+  }
+
+  @Test
+  void snapshotTransferHidesTheLostRunsBeforeItsPurgeBoundary() {
+    startParent();
+    east.holdReplication();
+    String childRunId = runChild(east);
+    String lostRunId = east.getClient().startWorkflow(CHILD_ID, AWAIT_RELEASE);
+    central.getClient().failOverByForce();
+    runChild(central);
+    finishScenario();
+    west.killNodes();
+    deleteRun(central, CHILD_ID, childRunId);
+    trimLogAndAwaitPurge(central);
+
+    finishScenario();
+
+    assertNotFound(childRunId);
+    assertNotFound(lostRunId);
+  }
+
+  @Test
+  void purgeBoundaryThatArrivesDuringASnapshotTransferDoesNotHideTheSendersTail() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    NetworkFault eastCut =
+        scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchSite("east")));
+    sendSignal(east, "stranded");
+    fillLog(east);
+    central.getClient().failOverByForce();
+    deleteRun(central, runId);
+    trimLogAndAwaitPurge(central);
+    west.killNodes();
+    BackgroundTaskHold page =
+        east.getNodes().getFirst().getMachine().holdBackgroundTask("NamespaceSnapshotReader", 0);
+    BackgroundTaskHold centralPage =
+        central.getNodes().getFirst().getMachine().holdBackgroundTask("NamespaceSnapshotReader", 0);
+
+    eastCut.heal();
+    scenario.waitUntil("both transfers", () -> page.hasTask() && centralPage.hasTask());
+    centralPage.releaseTask();
+    WorkflowTree tree = scenario.getLedger().getTree(WORKFLOW_ID);
+    scenario.waitUntil(
+        "the boundary at east", () -> tree.getWinningTip().equals(tree.findTip("east")));
+    page.releaseTask();
+
+    central
+        .getClient()
+        .pollUntil(
+            "a late signal", () -> getStatus(central), status -> status.getLateSignalCount() == 1);
+    finishScenario();
+  }
+
+  @Test
+  void standbyStopsListingADeletedRunThatStartedAndEndedInOneTransition() {
+    String firstRunId = startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    sendSignal(east, "reopens the run");
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    Payloads script = scenario.getScripts().registerScript(List.of(AWAIT_RELEASE));
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(),
+            scenario
+                .getRequests()
+                .createSignalWithStart(WORKFLOW_ID, script, "starts a third run"));
+    central.getClient().failOverByForce();
+    central.startWorker();
+    sendSignal(central, "release");
+    central.getClient().awaitResult(WORKFLOW_ID);
+    finishScenario();
+    List<String> runIds =
+        List.copyOf(scenario.getLedger().getTree(WORKFLOW_ID).getWinningTip().getRuns().keySet());
+    assertThat(runIds).hasSize(3);
+
+    deleteRun(central, firstRunId);
+    scenario.getSites().forEach(this::awaitPurge);
+    deleteRun(central, runIds.get(1));
+
+    finishScenario();
+    assertThat(west.getClient().listRuns()).hasSize(1);
+  }
+
+  private void startParent() {
+    startReplicatedWithWorker(AWAIT_RELEASE, new Step.RunChild(List.of()));
+    central.startWorker();
+  }
+
+  private static String runChild(SimulatedSite site) {
+    sendSignal(site, "release");
+    awaitEvents(site, EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED, 1);
+    return site.getClient()
+        .describeRun(CHILD_ID, "")
+        .getWorkflowExecutionInfo()
+        .getExecution()
+        .getRunId();
+  }
+
+  private static void fillLog(SimulatedSite site) {
+    String workflowId = "filler-" + site.getName();
+    site.getClient().startWorkflow(workflowId, AWAIT_RELEASE);
+    IntStream.range(0, 20).forEach(_ -> site.getClient().signalWorkflow(workflowId, "filler"));
+  }
+
+  private void trimLogAndAwaitPurge(SimulatedSite site) {
+    fillLog(site);
+    scenario.runFor(Duration.ofSeconds(65));
+    awaitPurge(site);
+  }
+
+  private void awaitPurge(SimulatedSite site) {
+    scenario.waitUntil(
+        "a purge at " + site.getName(),
+        () -> site.getCounterTotal("anabranch.retention.purges") > 0);
+  }
+
+  private void assertNotFound(String runId) {
+    for (SimulatedSite site : scenario.getSites()) {
+      ApiException error = catchApiException(() -> site.getClient().describeRun(CHILD_ID, runId));
+      assertThat(error.getCode()).isEqualTo(Code.NOT_FOUND);
+    }
+  }
+}
