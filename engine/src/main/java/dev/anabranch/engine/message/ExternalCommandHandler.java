@@ -10,6 +10,7 @@ import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAI
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Fields;
+import dev.anabranch.engine.state.ReservedIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.CommandContext;
 import dev.anabranch.engine.task.CommandException;
@@ -90,6 +91,7 @@ public final class ExternalCommandHandler {
   /** Throws {@code INVALID_ARGUMENT} unless the target is a workflow ID of the same namespace. */
   public static void checkTarget(Decision decision, String namespaceName, String workflowId) {
     decision.getLimits().checkRequiredId("WorkflowId", workflowId);
+    ReservedIds.checkNotReserved(workflowId);
     String ownName = decision.getContext().namespaceName();
     if (!namespaceName.isEmpty() && !namespaceName.equals(ownName)) {
       throw Errors.createInvalidArgument(

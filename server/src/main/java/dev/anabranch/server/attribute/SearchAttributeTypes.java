@@ -34,6 +34,8 @@ public final class SearchAttributeTypes {
   public static final ImmutableSet<String> HIDDEN_RUN_KEYWORDS =
       ImmutableSet.of(SCHEDULE_ID, ACTIVITY_ID, ACTIVITY_TYPE);
 
+  private static final String SERVER_DIVISION_PREFIX = "Temporal";
+
   /** The attributes that SDKs and the server set without registration. */
   private static final ImmutableMap<String, IndexedValueType> PREDEFINED_TYPES =
       ImmutableMap.<String, IndexedValueType>builder()
@@ -119,7 +121,18 @@ public final class SearchAttributeTypes {
       throw Errors.createInvalidArgument(
           "invalid value for search attribute %s of type %s", name, formatType(type));
     }
+    if (name.equals(DIVISION)) {
+      AttributeValues.parseElements(payload).forEach(value -> checkDivision(value.asText()));
+    }
     return payload.containsMetadata("type") ? payload : addTypeMetadata(payload, type);
+  }
+
+  private static void checkDivision(String division) {
+    if (division.startsWith(SERVER_DIVISION_PREFIX)) {
+      throw Errors.createInvalidArgument(
+          "%s '%s' is reserved: only the server sets values that start with '%s'.",
+          DIVISION, division, SERVER_DIVISION_PREFIX);
+    }
   }
 
   private static boolean hasType(JsonNode value, IndexedValueType type) {

@@ -29,11 +29,11 @@ final class BatchJobs {
   /** The request has no ID, so a retry is recognized by being equal to the stored request. */
   static StartBatchOperationResponse startBatch(
       Decision decision, StartBatchOperationRequest request, boolean isRetry) {
-    Job existing = Job.findInMemo(decision.getRun().getMemo());
+    Job existing = Job.findInRun(decision.getRun());
     if (isRetry && existing != null && existing.definition().getBatch().equals(request)) {
       return StartBatchOperationResponse.getDefaultInstance();
     }
-    if (decision.hasOpenRun()) {
+    if (existing != null && decision.hasOpenRun()) {
       throw new ApiException(
           Code.ALREADY_EXISTS, "Batch operation " + request.getJobId() + " is already running.");
     }
@@ -85,7 +85,7 @@ final class BatchJobs {
   }
 
   static Job loadJob(RunState run) {
-    Job job = Job.findInMemo(run.getMemo());
+    Job job = Job.findInRun(run);
     if (job == null || !job.definition().hasBatch()) {
       throw Errors.createNotFound("batch operation not found");
     }

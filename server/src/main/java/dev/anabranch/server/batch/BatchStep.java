@@ -48,7 +48,7 @@ public final class BatchStep implements JobStep {
             })
         .thenCompose(
             job ->
-                processPage(job)
+                processPage(job, calls.getNamespaceName(key.namespaceId()))
                     .thenComposeAsync(
                         progress ->
                             partition.updateWorkflow(
@@ -56,9 +56,18 @@ public final class BatchStep implements JobStep {
                         partition.getSession().getLoop()));
   }
 
-  private CompletableFuture<BatchProgress> processPage(Job job) {
+  private CompletableFuture<BatchProgress> processPage(Job job, String namespace) {
     StartBatchOperationRequest batch = job.definition().getBatch();
     BatchProgress progress = job.progress().getBatch();
+    if (!batch.getNamespace().equals(namespace)) {
+      LOGGER.warn(
+          "Batch operation {} of namespace {} failed: it names the namespace {}",
+          batch.getJobId(),
+          namespace,
+          batch.getNamespace());
+      return CompletableFuture.completedFuture(
+          progress.toBuilder().setState(BATCH_OPERATION_STATE_FAILED).build());
+    }
     BatchTargets targets = new BatchTargets(calls, batch);
     CompletableFuture<Long> totalCount =
         progress.getTotalCount() == 0

@@ -35,7 +35,19 @@ public record Job(JobDefinition definition, JobProgress progress) {
 
   /** Returns the job of {@code run}, or null if the run is closed or is not a job. */
   public static @Nullable Job findInOpenRun(RunState run) {
-    return Runs.isOpen(run) ? findInMemo(run.getMemo()) : null;
+    return Runs.isOpen(run) ? findInRun(run) : null;
+  }
+
+  /**
+   * Returns the job of {@code run}, or null if a client started the run or a worker has changed it,
+   * which release 0.1.0 allowed. A client could also imitate the server's start exactly, so a step
+   * must act only in the namespace that stores the job.
+   */
+  public static @Nullable Job findInRun(RunState run) {
+    boolean isWrittenByServer =
+        run.getStart().getIdentity().equals(Runs.SERVER_IDENTITY)
+            && run.getPreviousStartedEventId() == 0;
+    return isWrittenByServer ? findInMemo(run.getMemo()) : null;
   }
 
   /** Returns a request ID that depends only on this job's creation and on {@code purpose}. */

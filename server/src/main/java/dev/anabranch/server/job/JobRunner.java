@@ -183,7 +183,7 @@ public final class JobRunner implements GroupLeader {
     if (failure != null && failure.getCause() instanceof ApiException error) {
       LOGGER.debug("A step of job {} failed: {}", key, error.getMessage());
     } else if (failure != null) {
-      // A client can start a run that looks like a job, so its failure must not halt the node.
+      // Release 0.1.0 let clients store malformed jobs, so a failure must not halt the node.
       LOGGER.error("Unexpected failure in a step of job {}", key, failure);
     }
     boolean madeProgress =

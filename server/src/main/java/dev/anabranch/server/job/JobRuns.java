@@ -41,15 +41,17 @@ public final class JobRuns {
             .build();
     decision.getLimits().checkPayloadSize("The job", job.definition());
     RunState run = decision.getRun();
+    Job storedJob = Job.findInOpenRun(run);
     if (!Runs.isOpen(run)) {
       startRun(decision, type, job, attributes);
-    } else if (run.getNextEventId() > MAX_EVENT_COUNT
+    } else if (storedJob == null
+        || run.getNextEventId() > MAX_EVENT_COUNT
         || run.getHistorySizeBytes() > MAX_HISTORY_BYTES
         || !run.getSearchAttributes().equals(attributes)) {
       TerminateHandler.terminateByServer(decision, "The job continues in a new run.");
       startRun(decision, type, job, attributes);
     } else {
-      upsertMemo(decision, job.createMemo(Job.findInMemo(run.getMemo())));
+      upsertMemo(decision, job.createMemo(storedJob));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.anabranch.server.job;
 
+import dev.anabranch.engine.state.ReservedIds;
 import dev.anabranch.server.attribute.SearchAttributeTypes;
 import org.jspecify.annotations.Nullable;
 
@@ -7,8 +8,6 @@ import org.jspecify.annotations.Nullable;
 public enum JobType {
   SCHEDULE("temporal-sys-scheduler", "TemporalScheduler"),
   BATCH("temporal-sys-batch", "TemporalBatcher");
-
-  private static final String COMMON_PREFIX = "temporal-sys-";
 
   private final String prefix;
   private final String division;
@@ -20,7 +19,7 @@ public enum JobType {
 
   /** Returns the type whose jobs have workflow IDs like {@code workflowId}, if there is one. */
   static @Nullable JobType findByWorkflowId(String workflowId) {
-    if (workflowId.startsWith(COMMON_PREFIX)) {
+    if (workflowId.startsWith(ReservedIds.PREFIX)) {
       for (JobType type : values()) {
         if (workflowId.startsWith(type.getWorkflowId(""))) {
           return type;
@@ -36,7 +35,8 @@ public enum JobType {
 
   /** Returns a list query for the runs of this type that also match {@code condition}. */
   public String createQuery(String condition) {
-    return "%s = '%s' AND %s".formatted(SearchAttributeTypes.DIVISION, division, condition);
+    return "%s = '%s' AND WorkflowId STARTS_WITH '%s' AND %s"
+        .formatted(SearchAttributeTypes.DIVISION, division, getWorkflowId(""), condition);
   }
 
   String getWorkflowType() {

@@ -69,8 +69,11 @@ public record WorkflowMethod<Q extends Message, R extends Message>(
     return (Parser<M>) requireNonNull(prototype).getParserForType();
   }
 
+  /** Throws {@code INVALID_ARGUMENT} if the request would write to a run of the server. */
   public Q parseRequest(WorkflowCall call) {
-    return parseMessage(requestParser, call.getRequest());
+    Q request = parseMessage(requestParser, call.getRequest());
+    SystemRunGuard.checkRequest(call.getWorkflowId(), request);
+    return request;
   }
 
   public R parseResponse(ByteString response) {

@@ -1,0 +1,199 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.Message;
+import dev.anabranch.protocol.frontend.WorkflowCall;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.server.attribute.SearchAttributeTypes;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.workflow.CallKind;
+import dev.anabranch.server.workflow.WorkflowMethod;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.worker.Step;
+import io.grpc.MethodDescriptor;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.enums.v1.BatchOperationState;
+import io.temporal.api.enums.v1.CommandType;
+import io.temporal.api.enums.v1.IndexedValueType;
+import io.temporal.api.workflowservice.v1.DescribeBatchOperationRequest;
+import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Clients cannot write the runs that store schedules, batches and standalone activities. */
+final class SystemRunScenarioTest {
+  private final Scenario scenario = Scenario.start(SMALL.withSites(List.of("east")));
+  private final ScenarioClient client = scenario.getSite("east").getClient();
+  private final RequestFactory requests = scenario.getRequests();
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"temporal-sys-batch:1", "temporal-sys-scheduler:1", "temporal-sys-activity:1"})
+  void workflowCallsRefuseAReservedId(String workflowId) {
+    StartWorkflowExecutionRequest start =
+        requests.createStart(workflowId, Payloads.getDefaultInstance());
+    var update = requests.createUpdate(workflowId, "change");
+    var multiOperation = ExecuteMultiOperationRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
+    multiOperation.addOperationsBuilder().setStartWorkflow(start);
+    multiOperation.addOperationsBuilder().setUpdateWorkflow(update);
+
+    assertRefused(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
+    assertRefused(WorkflowServiceGrpc.getExecuteMultiOperationMethod(), multiOperation.build());
+    assertRefused(
+        WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(),
+        SignalWithStartWorkflowExecutionRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setWorkflowId(workflowId)
+            .setWorkflowType(start.getWorkflowType())
+            .setTaskQueue(start.getTaskQueue())
+            .setSignalName("wake")
+            .build());
+    assertRefused(
+        WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(),
+        requests.createSignal(workflowId, "wake"));
+    assertRefused(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), update);
+    assertRefused(
+        WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
+        requests.createCancel(workflowId));
+    assertRefused(
+        WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+        requests.createReset(RequestFactory.createExecution(workflowId, ""), 3));
+  }
+
+  static List<Command> listCommandsWithAReservedTarget() {
+    String workflowId = "temporal-sys-batch:1";
+    Command.Builder child =
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_START_CHILD_WORKFLOW_EXECUTION);
+    child
+        .getStartChildWorkflowExecutionCommandAttributesBuilder()
+        .setWorkflowId(workflowId)
+        .getWorkflowTypeBuilder()
+        .setName("child");
+    Command.Builder signal =
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_SIGNAL_EXTERNAL_WORKFLOW_EXECUTION);
+    signal
+        .getSignalExternalWorkflowExecutionCommandAttributesBuilder()
+        .setSignalName("wake")
+        .setExecution(RequestFactory.createExecution(workflowId, ""));
+    Command.Builder cancel =
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_REQUEST_CANCEL_EXTERNAL_WORKFLOW_EXECUTION);
+    cancel
+        .getRequestCancelExternalWorkflowExecutionCommandAttributesBuilder()
+        .setWorkflowId(workflowId);
+    return List.of(child.build(), signal.build(), cancel.build());
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCommandsWithAReservedTarget")
+  void commandsRefuseAReservedId(Command command) {
+    client.startWorkflow("parent", new Step.AwaitSignal("arrived"));
+    var task =
+        client.call(
+            WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(),
+            PollWorkflowTaskQueueRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskQueue(RequestFactory.TASK_QUEUE)
+                .build());
+
+    assertRefused(
+        WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(),
+        RespondWorkflowTaskCompletedRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskToken(task.getTaskToken())
+            .addCommands(command)
+            .build());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TemporalBatcher", "TemporalScheduler", "TemporalActivity"})
+  void workflowCannotJoinADivisionOfTheServer(String division) {
+    var start = requests.createStart("shipment", Payloads.getDefaultInstance()).toBuilder();
+    start
+        .getSearchAttributesBuilder()
+        .putIndexedFields(
+            SearchAttributeTypes.DIVISION,
+            SearchAttributeTypes.createPayload(
+                IndexedValueType.INDEXED_VALUE_TYPE_KEYWORD, division));
+
+    assertRefused(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start.build());
+  }
+
+  @Test
+  void storedBatchThatNamesAnotherNamespaceFailsWithoutEffect() {
+    scenario.createNamespace("billing", "east", SettingsUpdate.getDefaultInstance());
+    ScenarioClient billing = scenario.createClient("east", "billing");
+    billing.startWorkflow("invoice", new Step.AwaitSignal("paid"));
+    var batch =
+        StartBatchOperationRequest.newBuilder()
+            .setNamespace("billing")
+            .setJobId("1")
+            .setVisibilityQuery("ExecutionStatus = 'Running'");
+    batch.getTerminationOperationBuilder();
+
+    storeBatchInDefaultNamespace(batch.build());
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(billing.describeRun("invoice", "").getWorkflowExecutionInfo().hasCloseTime())
+        .isFalse();
+    var describe =
+        DescribeBatchOperationRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setJobId("1")
+            .build();
+    assertThat(
+            client.call(WorkflowServiceGrpc.getDescribeBatchOperationMethod(), describe).getState())
+        .isEqualTo(BatchOperationState.BATCH_OPERATION_STATE_FAILED);
+  }
+
+  /** Calls the partition directly, to store a run that release 0.1.0 accepted from a client. */
+  private void storeBatchInDefaultNamespace(StartBatchOperationRequest batch) {
+    var membership = requireNonNull(scenario.getNodes().getFirst().findNode()).getMembership();
+    var key =
+        new WorkflowKey(
+            client.describeNamespace().getNamespace().getId(),
+            "temporal-sys-batch:" + batch.getJobId());
+    var method =
+        WorkflowMethod.forGrpcMethod(
+            WorkflowServiceGrpc.getStartBatchOperationMethod(), CallKind.CLIENT_WRITE);
+    WorkflowCall call =
+        WorkflowCall.newBuilder()
+            .setNamespaceId(key.namespaceId())
+            .setWorkflowId(key.workflowId())
+            .setRequest(batch.toByteString())
+            .build();
+    var reply =
+        membership
+            .getRouter()
+            .callLeader(
+                "east",
+                key.getGroupId(membership.getTopology().getPartitionCount()),
+                method.peerMethod(),
+                call,
+                Duration.ofSeconds(5));
+    scenario.waitUntil("the commit of the batch", reply::isDone);
+    assertThat(reply).isCompleted();
+  }
+
+  private <Q extends Message, R extends Message> void assertRefused(
+      MethodDescriptor<Q, R> method, Q request) {
+    assertThatThrownBy(() -> client.call(method, request)).hasMessageContaining("is reserved");
+  }
+}
