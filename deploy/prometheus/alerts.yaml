@@ -61,6 +61,13 @@ groups:
         annotations:
           summary: "Acknowledged updates, cancellations or terminations have no effect at {{ $labels.site }}"
           description: "Run `anabranch rollback dropped-inputs`, and tell their senders."
+      - alert: AnabranchStepsStalled
+        expr: sum by (site) (anabranch_reconciliation_steps_stalled) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} steps at {{ $labels.site }} started before a failover, and time out in over 5 minutes"
+          description: "If the old site's workers are gone, run `anabranch workflow retry-steps --started-at SITE`."
       - alert: AnabranchRebuildBacklog
         expr: sum by (site) (anabranch_reconciliation_backlog) > 0
         for: 10m

@@ -126,6 +126,9 @@ final class RepeatedStepsPrinter {
           "%d local activities rolled back, and can have run again"
               .formatted(report.getLostLocalActivityCount()));
     }
+    if (report.getLostChildCount() > 0) {
+      omissions.add("the starts of %d children rolled back; `anabranch rollback list` shows their steps".formatted(report.getLostChildCount()));
+    }
     return omissions;
   }
 

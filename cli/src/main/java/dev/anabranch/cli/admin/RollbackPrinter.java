@@ -1,5 +1,8 @@
 package dev.anabranch.cli.admin;
 
+import dev.anabranch.protocol.reconciliation.InputOutcome;
+import dev.anabranch.protocol.reconciliation.LostChildStep;
+import dev.anabranch.protocol.reconciliation.LostChild;
 import static dev.anabranch.cli.admin.TextFormats.formatEnum;
 import static dev.anabranch.cli.admin.TextFormats.formatTime;
 import static dev.anabranch.cli.admin.TextFormats.formatTransitionId;
@@ -102,6 +105,16 @@ final class RollbackPrinter {
               : input.getSignalName(),
           input.getInputId(),
           formatEnum(input.getOutcome()));
+      if (input.hasChild() && input.getOutcome() != InputOutcome.INPUT_OUTCOME_ACCEPTED) {
+        printChild(input.getChild(), output);
+      }
+    }
+  }
+
+  private static void printChild(LostChild child, PrintWriter output) {
+    output.printf("    child %s has started %d steps%n", child.getWorkflowId(), child.getStepCount());
+    for (LostChildStep step : child.getStepsList()) {
+      output.printf("    step  %s (activity ID %s): %s%n", step.getActivityType(), step.getActivityId(), formatEnum(step.getStatus()));
     }
   }
 }

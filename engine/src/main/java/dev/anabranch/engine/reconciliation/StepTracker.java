@@ -1,5 +1,9 @@
 package dev.anabranch.engine.reconciliation;
 
+import dev.anabranch.protocol.transition.RunStarted;
+import dev.anabranch.protocol.transition.InputDisposition;
+import java.util.HashSet;
+import java.util.Set;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_CANCELED;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_COMPLETED;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_FAILED;
@@ -54,6 +58,9 @@ public final class StepTracker {
   private final TransitionId firstForkId;
   private final StepMatcher matcher = new StepMatcher();
   private final Map<TransitionId, PathState> statesByForkId = new HashMap<>();
+  private final Set<String> lostChildIds = new HashSet<>();
+  private final Set<String> chainRunIds = new HashSet<>();
+  private final @Nullable String chainStartId;
   private PathState path = new PathState();
   private Transition transition;
   private int lostLocalActivityCount;
@@ -78,8 +85,10 @@ public final class StepTracker {
   /**
    * @param baseState a state at or before the first fork, whose activities are in their first
    *     attempt
+   * @param chainStartId if not null, selects all steps of the runs that this message or request started
    */
-  public StepTracker(HistoryTree tree, WorkflowState baseState) {
+  public StepTracker(HistoryTree tree, WorkflowState baseState, @Nullable String chainStartId) {
+    this.chainStartId = chainStartId;
     this.tree = tree;
     this.winner = tree.getWinningBranch();
     this.firstForkId = getFirstForkId(tree);
@@ -110,7 +119,18 @@ public final class StepTracker {
         .orElseGet(tree::getWinningTipId);
   }
 
-  public static boolean isLocalActivity(TransitionRecord record) {
+  /** Returns whether {@code record} starts an activity attempt or a child, or is a local activity. */
+  public static boolean isExecution(TransitionRecord record) {
+    return record.hasActivityAttemptStarted() || isLocalActivity(record) || isChildStart(record);
+  }
+
+  private static boolean isChildStart(TransitionRecord record) {
+    return record.hasInput()
+        && record.getInput().getDisposition() == InputDisposition.INPUT_DISPOSITION_DELIVERED
+        && Transitions.getEvent(record).hasStartChildWorkflowExecutionInitiatedEventAttributes();
+  }
+
+  private static boolean isLocalActivity(TransitionRecord record) {
     return LOCAL_ACTIVITY_MARKERS.contains(
         record.getEvent().getMarkerRecordedEventAttributes().getMarkerName());
   }
@@ -127,11 +147,27 @@ public final class StepTracker {
 
   /** Returns at least the steps that have several executions, or any record on a losing branch. */
   public List<TrackedStep> listSteps() {
-    return matcher.finishMatching(winner);
+    return matcher.finishMatching(winner).stream().filter(this::isSelected).toList();
   }
 
   public int getLostLocalActivityCount() {
     return lostLocalActivityCount;
+  }
+
+  /** Returns the number of children that only losing branches have started. */
+  public int getLostChildCount() {
+    return lostChildIds.size();
+  }
+
+  private boolean isSelected(TrackedStep step) {
+    return chainStartId == null || step.listExecutions().stream().map(StepExecution::getRunId).anyMatch(chainRunIds::contains);
+  }
+
+  private void startRun(RunStarted started) {
+    path.activities().clear();
+    if (started.getParentMessageId().equals(chainStartId) || started.getRequestId().equals(chainStartId)) {
+      chainRunIds.add(started.getRunId());
+    }
   }
 
   private void saveStateAtFork() {
@@ -141,9 +177,13 @@ public final class StepTracker {
   private void addRecord(String runId, TransitionRecord record) {
     if (isLocalActivity(record) && !isOnWinner()) {
       lostLocalActivityCount++;
+    } else if (isChildStart(record) && isOnWinner()) {
+      lostChildIds.remove(record.getInput().getInputId());
+    } else if (isChildStart(record)) {
+      lostChildIds.add(record.getInput().getInputId());
     }
     switch (record.getKindCase()) {
-      case RUN_STARTED -> path.activities().clear();
+      case RUN_STARTED -> startRun(record.getRunStarted());
       case EVENT, BUFFERED_EVENT, INHERITED_EVENT -> addEvent(Transitions.getEvent(record), record);
       case ACTIVITY_ATTEMPT_STARTED ->
           startAttempt(
@@ -197,7 +237,7 @@ public final class StepTracker {
     TrackedExecution execution = new TrackedExecution(start, activity.attributes());
     TrackedStep step = resolveStep(activity);
     step.addExecution(execution);
-    if (step.hasSeveralExecutions()) {
+    if (step.hasSeveralExecutions() || chainRunIds.contains(start.getRunId())) {
       matcher.retainStep(step);
     }
     path.activities()

@@ -64,12 +64,13 @@ final class ReconciliationCalls {
   private CompletableFuture<ListRollbacksResponse> listRollbacks(
       ListRollbacksRequest request, CallContext context) {
     NamespaceRecord namespace = directory.getByName(request.getNamespace());
+    var childReader = new LostChildReader(control, localSite, namespace.getId(), context);
     return reporter
         .listReportGaps(namespace)
         .thenCompose(
             gaps ->
                 new RollbackLister(topology, control)
-                    .listRollbacks(namespace.getId(), request, context)
+                    .listRollbacks(namespace.getId(), request, context).thenCompose(childReader::addChildSteps)
                     .thenApply(page -> page.toBuilder().addAllGaps(gaps).build()));
   }
 

@@ -93,6 +93,7 @@ final class RepeatedStepLister {
     response
         .setDeletedWorkflowCount(
             response.getDeletedWorkflowCount() + page.getDeletedWorkflowCount())
+        .setLostChildCount(response.getLostChildCount() + page.getLostChildCount())
         .setLostLocalActivityCount(
             response.getLostLocalActivityCount() + page.getLostLocalActivityCount());
     byteCount += page.getSerializedSize();

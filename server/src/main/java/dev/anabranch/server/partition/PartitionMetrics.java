@@ -27,7 +27,8 @@ public record PartitionMetrics(
     Counter purges,
     Counter reclaimedTrees,
     AtomicLong rebuildingWorkflows,
-    AtomicLong pendingInputs) {
+    AtomicLong pendingInputs,
+ AtomicLong stalledSteps) {
 
   PartitionMetrics(MeterRegistry registry) {
     this(
@@ -49,7 +50,8 @@ public record PartitionMetrics(
         registry.counter("anabranch.retention.purges"),
         registry.counter("anabranch.retention.trees.reclaimed"),
         createGauge(registry, "anabranch.reconciliation.backlog"),
-        createGauge(registry, "anabranch.reconciliation.inputs.pending"));
+        createGauge(registry, "anabranch.reconciliation.inputs.pending"),
+ createGauge(registry, "anabranch.reconciliation.steps.stalled"));
   }
 
   private static AtomicLong createGauge(MeterRegistry registry, String name) {

@@ -1,5 +1,7 @@
 package dev.anabranch.server.reconciliation;
 
+import dev.anabranch.protocol.reconciliation.DescribeLostChildRequest;
+import dev.anabranch.protocol.reconciliation.LostChild;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalRequest;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalResponse;
@@ -32,6 +34,7 @@ public final class PartitionReconciliation {
   private final Reconciler reconciler;
   private final TransitionSink transitionSink;
   private final StatusCache statusCache;
+  private final StalledSteps stalledSteps;
   private final boolean hadRollbacks;
 
   /** {@code lastRollbackSequence} is the result of {@link #readLastRollbackSequence}. */
@@ -45,6 +48,8 @@ public final class PartitionReconciliation {
     this.transitionSink =
         new ReplicatedTransitionStore(
             store, reconciler, new RollbackLog(store, lastRollbackSequence));
+    this.stalledSteps = new StalledSteps(store);
+    store.addStateListener(stalledSteps);
     store.getWriter().setTransitionListener(new ReportIndexer(store)::indexTransition);
   }
 
@@ -55,6 +60,7 @@ public final class PartitionReconciliation {
   /** Resumes the work that earlier sessions left unfinished. */
   public void start() {
     reconciler.start();
+ stalledSteps.start();
     if (hadRollbacks) {
       new RiskBackfill(store).start();
     }
@@ -62,6 +68,7 @@ public final class PartitionReconciliation {
 
   public void close() {
     reconciler.close();
+ stalledSteps.close();
   }
 
   public TransitionSink getTransitionSink() {
@@ -75,6 +82,11 @@ public final class PartitionReconciliation {
   public CompletableFuture<ListRepeatedStepsResponse> listRepeatedSteps(
       ListRepeatedStepsRequest request) {
     return readLongReport(reader -> new RepeatedStepReport(reader, request).readPage());
+  }
+
+  public CompletableFuture<LostChild> describeLostChild(DescribeLostChildRequest request) {
+    WorkflowKey key = new WorkflowKey(request.getNamespaceId(), request.getChild().getWorkflowId());
+    return readLongReport(reader -> StepHistory.readChildSteps(new WorkflowRows(reader, key), request.getChild()));
   }
 
   public CompletableFuture<DescribeBranchesResponse> describeBranches(

@@ -1,5 +1,7 @@
 package dev.anabranch.server.reconciliation;
 
+import dev.anabranch.protocol.reconciliation.LostChild;
+import dev.anabranch.protocol.reconciliation.DescribeLostChildRequest;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.anabranch.cluster.consensus.GroupId;
@@ -40,6 +42,8 @@ public final class ReconciliationControl {
               "listRepeatedSteps",
               ListRepeatedStepsRequest.parser(),
               ListRepeatedStepsResponse.parser());
+  private static final PeerMethod<DescribeLostChildRequest, LostChild> DESCRIBE_LOST_CHILD =
+      createMethod("describeLostChild", DescribeLostChildRequest.parser(), LostChild.parser());
   private static final PeerMethod<DescribeBranchesRequest, DescribeBranchesResponse>
       DESCRIBE_BRANCHES =
           createMethod(
@@ -83,6 +87,7 @@ public final class ReconciliationControl {
     endpoint.register(
         LIST_REPEATED_STEPS,
         (leader, request) -> accessor.apply(leader).listRepeatedSteps(request));
+    endpoint.register(DESCRIBE_LOST_CHILD, (leader, request) -> accessor.apply(leader).describeLostChild(request));
     endpoint.register(READ_BRANCH, (leader, request) -> accessor.apply(leader).readBranch(request));
     endpoint.register(GET_STATUS, (leader, request) -> accessor.apply(leader).getStatus(request));
     endpoint.register(
@@ -105,6 +110,12 @@ public final class ReconciliationControl {
       String site, int partitionIndex, ListRepeatedStepsRequest request, Duration timeout) {
     GroupId group = GroupId.forPartition(partitionIndex);
     return router.callLeader(site, group, LIST_REPEATED_STEPS, request, timeout);
+  }
+
+  /** Returns the child of {@code request} with its steps. */
+  public CompletableFuture<LostChild> describeLostChild(String site, DescribeLostChildRequest request, Duration timeout) {
+    GroupId group = getGroupId(request.getNamespaceId(), request.getChild().getWorkflowId());
+    return router.callLeader(site, group, DESCRIBE_LOST_CHILD, request, timeout);
   }
 
   /** Returns the history tree of a workflow ID. */

@@ -107,6 +107,7 @@ final class RepeatedStepReport {
     }
     response
         .setDeletedWorkflowCount(response.getDeletedWorkflowCount() + (isPartial ? 1 : 0))
+        .setLostChildCount(response.getLostChildCount() + history.lostChildCount())
         .setLostLocalActivityCount(
             response.getLostLocalActivityCount() + history.lostLocalActivityCount());
   }

@@ -137,7 +137,12 @@ final class RollbackLog {
   }
 
   private static RolledBackInput describeInput(WorkflowInput input) {
-    return RolledBackInput.newBuilder()
+    RolledBackInput.Builder description = RolledBackInput.newBuilder();
+    if (input.getEvent().hasStartChildWorkflowExecutionInitiatedEventAttributes()) {
+      var initiation = input.getEvent().getStartChildWorkflowExecutionInitiatedEventAttributes();
+      description.getChildBuilder().setWorkflowId(initiation.getWorkflowId()).setStartId(input.getReceipt().getChildMessageId());
+    }
+    return description
         .setInputId(input.getReceipt().getInputId())
         .setOriginId(input.getReceipt().getOriginId())
         .setEventType(input.getEvent().getEventType())

@@ -28,7 +28,7 @@ final class RolledBackRecords {
     steps.addAll(Transitions.getCompletedSteps(transition));
     runs.addAll(LostRuns.createRecords(transition));
     for (TransitionRecord record : transition.getRecordsList()) {
-      if (record.hasActivityAttemptStarted() || StepTracker.isLocalActivity(record)) {
+      if (StepTracker.isExecution(record)) {
         attemptCount++;
       }
     }

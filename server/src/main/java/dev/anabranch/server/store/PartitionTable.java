@@ -26,8 +26,10 @@ public enum PartitionTable {
   ROLLBACK(0x12),
   /** (namespace ID, workflow ID, step key): an activity result of a losing branch. */
   SALVAGEABLE_STEP(0x13),
-  /** (namespace ID, workflow ID, input ID): a signal that some branch recorded as late. */
+  /** (namespace ID, workflow ID, input ID): an input that some branch recorded as late or dropped. */
   LATE_SIGNAL(0x14),
+  /** (namespace ID, workflow ID): the running activity attempts that have a long timeout. */
+  LONG_ATTEMPT(0x16),
   /** (namespace ID, workflow ID, cause, day): a reason why a step can have run twice. */
   REPETITION_RISK(0x17),
   /** (namespace ID, close time, workflow ID, run ID): a closed run that is not deleted. */

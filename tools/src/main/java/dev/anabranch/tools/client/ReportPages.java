@@ -20,7 +20,8 @@ public final class ReportPages {
           .addAllSteps(page.getStepsList())
           .addAllGaps(page.getGapsList())
           .setDeletedWorkflowCount(total.getDeletedWorkflowCount() + page.getDeletedWorkflowCount())
-          .setLostLocalActivityCount(
+          .setLostChildCount(total.getLostChildCount() + page.getLostChildCount())
+        .setLostLocalActivityCount(
               total.getLostLocalActivityCount() + page.getLostLocalActivityCount());
       request.setPageToken(page.getNextPageToken());
     } while (!request.getPageToken().isEmpty());

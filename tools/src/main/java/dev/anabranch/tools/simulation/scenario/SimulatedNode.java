@@ -129,6 +129,11 @@ public final class SimulatedNode {
             .sum();
   }
 
+  /** Returns the value of the gauge with {@code name} in the node's latest process. */
+  public double getGaugeValue(String name) {
+    return meterRegistries.getLast().get(name).gauge().value();
+  }
+
   private void startProcess(ConsensusOptions options) {
     if (machine.isRunning() || isDecommissioned) {
       return;

@@ -59,6 +59,17 @@ abstract class PaymentFixture extends ThreeSiteFixture {
     return command.build();
   }
 
+  static void completeWorkflowTask(SimulatedSite site, Command.Builder command) {
+    site.getClient()
+        .call(
+            WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(),
+            RespondWorkflowTaskCompletedRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setTaskToken(pollWorkflowTask(site).getTaskToken())
+                .addCommands(command)
+                .build());
+  }
+
   void runCharge(SimulatedSite site, String input) {
     scheduleCharges(site, input);
     completeCharge(site, startCharge(site));

@@ -383,17 +383,6 @@ class TaskCasesTest extends PaymentFixture {
     return pollActivityTask(site);
   }
 
-  private static void completeWorkflowTask(SimulatedSite site, Command.Builder command) {
-    site.getClient()
-        .call(
-            WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(),
-            RespondWorkflowTaskCompletedRequest.newBuilder()
-                .setNamespace(Scenario.NAMESPACE)
-                .setTaskToken(pollWorkflowTask(site).getTaskToken())
-                .addCommands(command)
-                .build());
-  }
-
   private long retrySteps(RetryStepsRequest.Builder request) {
     return central
         .getClient()

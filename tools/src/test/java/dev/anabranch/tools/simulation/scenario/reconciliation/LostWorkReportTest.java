@@ -1,0 +1,52 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import dev.anabranch.protocol.reconciliation.RolledBackInput;
+import dev.anabranch.protocol.reconciliation.ExecutionStatus;
+import dev.anabranch.protocol.reconciliation.LostChild;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED;
+import org.junit.jupiter.api.Test;
+import dev.anabranch.protocol.reconciliation.LostChildStep;
+import java.util.List;
+import io.temporal.api.enums.v1.CommandType;
+import dev.anabranch.tools.simulation.worker.Step;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.temporal.api.command.v1.Command;
+
+/** The reports account for lost work that is not an activity of the forked workflow. */
+class LostWorkReportTest extends PaymentFixture {
+  @Test
+  void childOfALosingBranchIsReportedWithItsSteps() {
+    startReplicated(new Step.RunChild(List.of(Step.runActivity(), Step.runActivity())), AWAIT_RELEASE);
+    east.holdReplication();
+    east.startWorker();
+    awaitEvents(east, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED, 1);
+    central.getClient().failOverByForce();
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    finishScenario();
+
+    LostChild child =
+        listRollbacks(west).stream()
+            .flatMap(rollback -> rollback.getInputsList().stream())
+            .filter(RolledBackInput::hasChild)
+            .findFirst()
+            .orElseThrow()
+            .getChild();
+    assertThat(child.getWorkflowId()).isEqualTo(WORKFLOW_ID + "/0");
+    assertThat(child.getStepsList()).map(LostChildStep::getStatus).hasSize(2).containsOnly(ExecutionStatus.EXECUTION_STATUS_COMPLETED);
+    assertThat(west.getClient().listRepeatedSteps().getLostChildCount()).isOne();
+  }
+
+  @Test
+  void localActivityOfALosingBranchMakesTheReportIncomplete() {
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    Command.Builder marker = Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_RECORD_MARKER);
+    marker.getRecordMarkerCommandAttributesBuilder().setMarkerName("LocalActivity");
+    completeWorkflowTask(east, marker);
+    central.getClient().failOverByForce();
+    sendSignal(central, "rival");
+    finishScenario();
+
+    assertThat(west.getClient().listRepeatedSteps().getLostLocalActivityCount()).isOne();
+  }
+}

@@ -1,0 +1,61 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import org.junit.jupiter.api.BeforeEach;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import static org.assertj.core.api.Assertions.assertThat;
+import com.google.protobuf.util.Durations;
+import dev.anabranch.protocol.admin.RetryStepsRequest;
+import io.temporal.api.command.v1.Command;
+
+/** A gauge counts the steps that were running at a dead site and would wait long for a timeout. */
+class StalledStepsTest extends PaymentFixture {
+  private static final Duration RECOUNT_TIME = Duration.ofSeconds(16);
+
+  @BeforeEach
+  void startOneLongAndOneShortAttempt() {
+    startReplicated(AWAIT_RELEASE);
+    Command.Builder longCharge = createCharge(0, TextPayloads.encodeText("long")).toBuilder();
+    longCharge.getScheduleActivityTaskCommandAttributesBuilder().setStartToCloseTimeout(Durations.fromHours(6));
+    completeWorkflowTask(east, longCharge);
+    startCharge(east);
+    scheduleCharges(east, "short");
+    startCharge(east);
+    scenario.awaitReplication();
+  }
+
+  @Test
+  void stepOfADeadSiteIsCountedUntilItIsRetried() {
+    east.killNodes();
+    central.getClient().failOverByForce();
+    assertThat(countStalledSteps(central)).isOne();
+    assertThat(countStalledSteps(west)).isZero();
+
+    central.killNodes();
+    central.startNodes();
+    central.getClient().awaitActive();
+    assertThat(countStalledSteps(central)).isOne();
+
+    var request = RetryStepsRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setStartedAtSite("east");
+    central.getClient().call(AdminServiceGrpc.getRetryStepsMethod(), request.build());
+    assertThat(countStalledSteps(central)).isZero();
+    assertThat(countRows(west, PartitionTable.LONG_ATTEMPT)).isZero();
+  }
+
+  @Test
+  void stepThatSpansAGracefulFailoverIsNotCounted() {
+    central.getClient().failOverGracefully();
+
+    assertThat(countStalledSteps(central)).isZero();
+  }
+
+  private double countStalledSteps(SimulatedSite site) {
+    scenario.runFor(RECOUNT_TIME);
+    return site.getNodes().getFirst().getGaugeValue("anabranch.reconciliation.steps.stalled");
+  }
+}
