@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.invariant;
 
+import dev.anabranch.protocol.reconciliation.RepeatedStep;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
@@ -34,5 +35,6 @@ public record FinalState(List<WorkflowTree> trees, List<SiteState> sites) {
       List<WorkflowExecutionInfo> listedRuns,
       long runCount,
       List<RollbackRecord> rollbacks,
+      List<RepeatedStep> repeatedSteps,
       Map<NodeId, KeyValueReader> stores) {}
 }

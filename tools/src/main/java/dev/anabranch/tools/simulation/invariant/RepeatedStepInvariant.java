@@ -1,0 +1,73 @@
+package dev.anabranch.tools.simulation.invariant;
+
+import java.util.LinkedHashMap;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
+import dev.anabranch.tools.simulation.ledger.TransitionLedger;
+import dev.anabranch.protocol.state.TaskToken;
+import java.util.List;
+import com.google.common.collect.Multimaps;
+import java.util.Map;
+import dev.anabranch.tools.simulation.ledger.WorkflowTree;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.tools.simulation.client.CallRecord;
+import com.google.common.collect.ListMultimap;
+import static com.google.common.base.Verify.verify;
+/**
+ * If workers received one step twice without reporting a failure, every site's report of repeated
+ * steps has both executions. A workflow with a deleted run is exempt.
+ */
+final class RepeatedStepInvariant implements Invariant {
+  private final TransitionLedger ledger;
+  private final Map<ByteString, DispatchedTask> unfailedTasksByToken = new LinkedHashMap<>();
+
+  RepeatedStepInvariant(TransitionLedger ledger) {
+    this.ledger = ledger;
+  }
+
+  @Override
+  public void observeCall(CallRecord call) {
+    for (DispatchedTask dispatch : DispatchedTask.extractTasks(call, ledger)) {
+      if (dispatch.task() instanceof PollActivityTaskQueueResponse task) {
+        unfailedTasksByToken.put(task.getTaskToken(), dispatch);
+      }
+    }
+    if (call.request() instanceof RespondActivityTaskFailedRequest failure) {
+      unfailedTasksByToken.remove(failure.getTaskToken());
+    }
+  }
+
+  @Override
+  public void checkFinalState(FinalState state) {
+    ListMultimap<Long, DispatchedTask> tasksByStep = Multimaps.index(unfailedTasksByToken.values(), RepeatedStepInvariant::getStepHash);
+    for (List<DispatchedTask> tasks : Multimaps.asMap(tasksByStep).values()) {
+      WorkflowTree tree = tasks.getFirst().startTransition().getTree();
+      if (tasks.size() > 1 && state.trees().contains(tree) && !hasDeletedRun(tree)) {
+        state.sites().forEach(site -> tasks.forEach(task -> checkReported(site, task)));
+      }
+    }
+  }
+
+  private static void checkReported(FinalState.SiteState site, DispatchedTask task) {
+    TaskToken token = task.token();
+    verify(
+        site.repeatedSteps().stream()
+            .filter(step -> step.getWorkflowId().equals(token.getWorkflowId()))
+            .flatMap(step -> step.getExecutionsList().stream())
+            .filter(execution -> execution.getStartId().equals(token.getStartTransitionId()))
+            .anyMatch(execution -> execution.getScheduledEventId() == token.getScheduledEventId()),
+        "%s does not report the repeated step with the scheduled event %s that %s started",
+        site.name(),
+        token.getScheduledEventId(),
+        task.startTransition());
+  }
+
+  private static long getStepHash(DispatchedTask task) {
+    return task.getLastEvent().getEventById(task.token().getScheduledEventId()).getScheduledStepsHash();
+  }
+
+  private static boolean hasDeletedRun(WorkflowTree tree) {
+    return tree.getTransitions().stream().flatMap(transition -> transition.getRecords().stream()).anyMatch(TransitionRecord::hasRunDeleted);
+  }
+}
