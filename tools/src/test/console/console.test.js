@@ -134,6 +134,25 @@ test("shows HTML in a workflow ID and a payload as text", async () => {
   await saveScreenshot("history-with-html");
 });
 
+test("lists a repeated step with its input and each execution", async () => {
+  await openPage("Repeated steps");
+
+  const row = page.getByRole("row", { name: /ChargeCard possibly repeated/ });
+  assert.match(await row.innerText(), /950.*at east by billing-1 timed out.*completed.*onerror/s);
+  await saveScreenshot("repeated-steps");
+});
+
+test("says that the reports of a site that is behind are incomplete", async () => {
+  await openPage("Rollbacks");
+  await page.getByRole("heading", { name: "Rollbacks known at east" }).waitFor();
+  await page.getByText("Incomplete: this site cannot confirm").waitFor();
+
+  await openPage("Repeated steps");
+  await page.getByLabel("Rollback or timeout in").selectOption("The last hour");
+  await page.getByText("Incomplete: this site cannot confirm").waitFor();
+  await page.getByRole("row", { name: /ChargeCard/ }).waitFor();
+});
+
 test("reports the rollbacks", async () => {
   await openPage("Rollbacks");
 

@@ -127,7 +127,9 @@ final class RepeatedStepsPrinter {
               .formatted(report.getLostLocalActivityCount()));
     }
     if (report.getLostChildCount() > 0) {
-      omissions.add("the starts of %d children rolled back; `anabranch rollback list` shows their steps".formatted(report.getLostChildCount()));
+      omissions.add(
+          "the starts of %d children rolled back; `anabranch rollback list` shows their steps"
+              .formatted(report.getLostChildCount()));
     }
     return omissions;
   }

@@ -1,8 +1,5 @@
 package dev.anabranch.cli.admin;
 
-import dev.anabranch.protocol.reconciliation.InputOutcome;
-import dev.anabranch.protocol.reconciliation.LostChildStep;
-import dev.anabranch.protocol.reconciliation.LostChild;
 import static dev.anabranch.cli.admin.TextFormats.formatEnum;
 import static dev.anabranch.cli.admin.TextFormats.formatTime;
 import static dev.anabranch.cli.admin.TextFormats.formatTransitionId;
@@ -10,8 +7,11 @@ import static dev.anabranch.cli.admin.TextFormats.formatTransitionId;
 import dev.anabranch.cli.TextTable;
 import dev.anabranch.protocol.admin.ListRollbacksResponse;
 import dev.anabranch.protocol.reconciliation.DroppedInput;
+import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.reconciliation.LateSignal;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
+import dev.anabranch.protocol.reconciliation.LostChild;
+import dev.anabranch.protocol.reconciliation.LostChildStep;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.protocol.reconciliation.RolledBackStep;
@@ -112,9 +112,12 @@ final class RollbackPrinter {
   }
 
   private static void printChild(LostChild child, PrintWriter output) {
-    output.printf("    child %s has started %d steps%n", child.getWorkflowId(), child.getStepCount());
+    output.printf(
+        "    child %s has started %d steps%n", child.getWorkflowId(), child.getStepCount());
     for (LostChildStep step : child.getStepsList()) {
-      output.printf("    step  %s (activity ID %s): %s%n", step.getActivityType(), step.getActivityId(), formatEnum(step.getStatus()));
+      output.printf(
+          "    step  %s (activity ID %s): %s%n",
+          step.getActivityType(), step.getActivityId(), formatEnum(step.getStatus()));
     }
   }
 }

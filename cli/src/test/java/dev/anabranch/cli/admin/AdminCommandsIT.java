@@ -59,9 +59,18 @@ class AdminCommandsIT {
             .requireOutput();
 
     assertThat(updated.at("/settings/forwardWrites").asBoolean()).isTrue();
-    assertThat(runAt("east", "namespace", "update", "billing", "--salvage-by-input-activity-types=Charge,Refund").requireOutput())
+    assertThat(
+            runAt(
+                    "east",
+                    "namespace",
+                    "update",
+                    "billing",
+                    "--salvage-by-input-activity-types=Charge,Refund")
+                .requireOutput())
         .containsPattern("Salvage by input +Charge, Refund");
-    assertThat(runAt("east", "namespace", "update", "billing", "--salvage-by-input-activity-types", "").requireOutput())
+    assertThat(
+            runAt("east", "namespace", "update", "billing", "--salvage-by-input-activity-types", "")
+                .requireOutput())
         .doesNotContain("Salvage by input");
     assertThat(moved).contains("moved from central to west").contains("graceful");
     assertThat(runAt("east", "namespace", "list").requireOutput())

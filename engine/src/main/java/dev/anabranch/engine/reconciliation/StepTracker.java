@@ -1,9 +1,5 @@
 package dev.anabranch.engine.reconciliation;
 
-import dev.anabranch.protocol.transition.RunStarted;
-import dev.anabranch.protocol.transition.InputDisposition;
-import java.util.HashSet;
-import java.util.Set;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_CANCELED;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_COMPLETED;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_FAILED;
@@ -33,6 +29,8 @@ import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.ActivityAttemptFailed;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.RunStarted;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.failure.v1.Failure;
@@ -40,8 +38,10 @@ import io.temporal.api.history.v1.ActivityTaskCompletedEventAttributes;
 import io.temporal.api.history.v1.ActivityTaskScheduledEventAttributes;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +85,8 @@ public final class StepTracker {
   /**
    * @param baseState a state at or before the first fork, whose activities are in their first
    *     attempt
-   * @param chainStartId if not null, selects all steps of the runs that this message or request started
+   * @param chainStartId if not null, selects all steps of the runs that this message or request
+   *     started
    */
   public StepTracker(HistoryTree tree, WorkflowState baseState, @Nullable String chainStartId) {
     this.chainStartId = chainStartId;
@@ -119,7 +120,9 @@ public final class StepTracker {
         .orElseGet(tree::getWinningTipId);
   }
 
-  /** Returns whether {@code record} starts an activity attempt or a child, or is a local activity. */
+  /**
+   * Returns whether {@code record} starts an activity attempt or a child, or is a local activity.
+   */
   public static boolean isExecution(TransitionRecord record) {
     return record.hasActivityAttemptStarted() || isLocalActivity(record) || isChildStart(record);
   }
@@ -160,12 +163,16 @@ public final class StepTracker {
   }
 
   private boolean isSelected(TrackedStep step) {
-    return chainStartId == null || step.listExecutions().stream().map(StepExecution::getRunId).anyMatch(chainRunIds::contains);
+    return chainStartId == null
+        || step.listExecutions().stream()
+            .map(StepExecution::getRunId)
+            .anyMatch(chainRunIds::contains);
   }
 
   private void startRun(RunStarted started) {
     path.activities().clear();
-    if (started.getParentMessageId().equals(chainStartId) || started.getRequestId().equals(chainStartId)) {
+    if (started.getParentMessageId().equals(chainStartId)
+        || started.getRequestId().equals(chainStartId)) {
       chainRunIds.add(started.getRunId());
     }
   }

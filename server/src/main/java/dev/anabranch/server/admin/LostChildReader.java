@@ -1,19 +1,20 @@
 package dev.anabranch.server.admin;
 
-import dev.anabranch.protocol.reconciliation.RolledBackInput;
-import dev.anabranch.protocol.reconciliation.InputOutcome;
-import dev.anabranch.protocol.reconciliation.LostChild;
-import dev.anabranch.protocol.reconciliation.DescribeLostChildRequest;
 import com.google.common.collect.Lists;
-import java.util.List;
-import dev.anabranch.server.reconciliation.ReconciliationControl;
-import dev.anabranch.server.frontend.CallContext;
-import java.util.concurrent.CompletableFuture;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.admin.ListRollbacksResponse;
+import dev.anabranch.protocol.reconciliation.DescribeLostChildRequest;
+import dev.anabranch.protocol.reconciliation.InputOutcome;
+import dev.anabranch.protocol.reconciliation.LostChild;
+import dev.anabranch.protocol.reconciliation.RolledBackInput;
+import dev.anabranch.server.frontend.CallContext;
+import dev.anabranch.server.reconciliation.ReconciliationControl;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Adds to rollback records the steps of their lost children, which other partitions store. */
-record LostChildReader(ReconciliationControl control, String site, String namespaceId, CallContext context) {
+record LostChildReader(
+    ReconciliationControl control, String site, String namespaceId, CallContext context) {
   private static final int MAX_CONCURRENT_CALLS = 32;
 
   CompletableFuture<ListRollbacksResponse> addChildSteps(ListRollbacksResponse page) {
@@ -21,7 +22,9 @@ record LostChildReader(ReconciliationControl control, String site, String namesp
     List<RolledBackInput.Builder> inputs =
         response.getRollbacksBuilderList().stream()
             .flatMap(rollback -> rollback.getInputsBuilderList().stream())
-            .filter(input -> input.hasChild() && input.getOutcome() != InputOutcome.INPUT_OUTCOME_ACCEPTED)
+            .filter(
+                input ->
+                    input.hasChild() && input.getOutcome() != InputOutcome.INPUT_OUTCOME_ACCEPTED)
             .toList();
     CompletableFuture<Void> reads = CompletableFuture.completedFuture(null);
     for (List<RolledBackInput.Builder> batch : Lists.partition(inputs, MAX_CONCURRENT_CALLS)) {

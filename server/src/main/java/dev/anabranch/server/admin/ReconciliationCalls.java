@@ -70,7 +70,8 @@ final class ReconciliationCalls {
         .thenCompose(
             gaps ->
                 new RollbackLister(topology, control)
-                    .listRollbacks(namespace.getId(), request, context).thenCompose(childReader::addChildSteps)
+                    .listRollbacks(namespace.getId(), request, context)
+                    .thenCompose(childReader::addChildSteps)
                     .thenApply(page -> page.toBuilder().addAllGaps(gaps).build()));
   }
 

@@ -37,6 +37,7 @@ public final class ConsoleGateway {
           AdminServiceGrpc.getDescribeBranchesMethod(),
           AdminServiceGrpc.getReadBranchMethod(),
           AdminServiceGrpc.getListRollbacksMethod(),
+          AdminServiceGrpc.getListRepeatedStepsMethod(),
           NodeServiceGrpc.getListNodesMethod(),
           WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
           WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(),

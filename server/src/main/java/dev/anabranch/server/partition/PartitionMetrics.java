@@ -28,7 +28,7 @@ public record PartitionMetrics(
     Counter reclaimedTrees,
     AtomicLong rebuildingWorkflows,
     AtomicLong pendingInputs,
- AtomicLong stalledSteps) {
+    AtomicLong stalledSteps) {
 
   PartitionMetrics(MeterRegistry registry) {
     this(
@@ -51,7 +51,7 @@ public record PartitionMetrics(
         registry.counter("anabranch.retention.trees.reclaimed"),
         createGauge(registry, "anabranch.reconciliation.backlog"),
         createGauge(registry, "anabranch.reconciliation.inputs.pending"),
- createGauge(registry, "anabranch.reconciliation.steps.stalled"));
+        createGauge(registry, "anabranch.reconciliation.steps.stalled"));
   }
 
   private static AtomicLong createGauge(MeterRegistry registry, String name) {

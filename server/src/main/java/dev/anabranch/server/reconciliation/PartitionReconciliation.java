@@ -1,18 +1,18 @@
 package dev.anabranch.server.reconciliation;
 
-import dev.anabranch.protocol.reconciliation.DescribeLostChildRequest;
-import dev.anabranch.protocol.reconciliation.LostChild;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalRequest;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalResponse;
 import dev.anabranch.protocol.reconciliation.DescribeBranchesRequest;
 import dev.anabranch.protocol.reconciliation.DescribeBranchesResponse;
+import dev.anabranch.protocol.reconciliation.DescribeLostChildRequest;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsRequest;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
 import dev.anabranch.protocol.reconciliation.ListRepeatedStepsRequest;
 import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
 import dev.anabranch.protocol.reconciliation.ListRollbacksRequest;
 import dev.anabranch.protocol.reconciliation.ListRollbacksResponse;
+import dev.anabranch.protocol.reconciliation.LostChild;
 import dev.anabranch.protocol.reconciliation.ReadBranchRequest;
 import dev.anabranch.protocol.reconciliation.ReadBranchResponse;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
@@ -60,7 +60,7 @@ public final class PartitionReconciliation {
   /** Resumes the work that earlier sessions left unfinished. */
   public void start() {
     reconciler.start();
- stalledSteps.start();
+    stalledSteps.start();
     if (hadRollbacks) {
       new RiskBackfill(store).start();
     }
@@ -68,7 +68,7 @@ public final class PartitionReconciliation {
 
   public void close() {
     reconciler.close();
- stalledSteps.close();
+    stalledSteps.close();
   }
 
   public TransitionSink getTransitionSink() {
@@ -86,7 +86,8 @@ public final class PartitionReconciliation {
 
   public CompletableFuture<LostChild> describeLostChild(DescribeLostChildRequest request) {
     WorkflowKey key = new WorkflowKey(request.getNamespaceId(), request.getChild().getWorkflowId());
-    return readLongReport(reader -> StepHistory.readChildSteps(new WorkflowRows(reader, key), request.getChild()));
+    return readLongReport(
+        reader -> StepHistory.readChildSteps(new WorkflowRows(reader, key), request.getChild()));
   }
 
   public CompletableFuture<DescribeBranchesResponse> describeBranches(

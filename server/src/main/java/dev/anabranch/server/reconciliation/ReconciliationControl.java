@@ -1,7 +1,5 @@
 package dev.anabranch.server.reconciliation;
 
-import dev.anabranch.protocol.reconciliation.LostChild;
-import dev.anabranch.protocol.reconciliation.DescribeLostChildRequest;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.anabranch.cluster.consensus.GroupId;
@@ -15,12 +13,14 @@ import dev.anabranch.protocol.reconciliation.DeliverLateSignalRequest;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalResponse;
 import dev.anabranch.protocol.reconciliation.DescribeBranchesRequest;
 import dev.anabranch.protocol.reconciliation.DescribeBranchesResponse;
+import dev.anabranch.protocol.reconciliation.DescribeLostChildRequest;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsRequest;
 import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
 import dev.anabranch.protocol.reconciliation.ListRepeatedStepsRequest;
 import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
 import dev.anabranch.protocol.reconciliation.ListRollbacksRequest;
 import dev.anabranch.protocol.reconciliation.ListRollbacksResponse;
+import dev.anabranch.protocol.reconciliation.LostChild;
 import dev.anabranch.protocol.reconciliation.ReadBranchRequest;
 import dev.anabranch.protocol.reconciliation.ReadBranchResponse;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
@@ -87,7 +87,9 @@ public final class ReconciliationControl {
     endpoint.register(
         LIST_REPEATED_STEPS,
         (leader, request) -> accessor.apply(leader).listRepeatedSteps(request));
-    endpoint.register(DESCRIBE_LOST_CHILD, (leader, request) -> accessor.apply(leader).describeLostChild(request));
+    endpoint.register(
+        DESCRIBE_LOST_CHILD,
+        (leader, request) -> accessor.apply(leader).describeLostChild(request));
     endpoint.register(READ_BRANCH, (leader, request) -> accessor.apply(leader).readBranch(request));
     endpoint.register(GET_STATUS, (leader, request) -> accessor.apply(leader).getStatus(request));
     endpoint.register(
@@ -113,7 +115,8 @@ public final class ReconciliationControl {
   }
 
   /** Returns the child of {@code request} with its steps. */
-  public CompletableFuture<LostChild> describeLostChild(String site, DescribeLostChildRequest request, Duration timeout) {
+  public CompletableFuture<LostChild> describeLostChild(
+      String site, DescribeLostChildRequest request, Duration timeout) {
     GroupId group = getGroupId(request.getNamespaceId(), request.getChild().getWorkflowId());
     return router.callLeader(site, group, DESCRIBE_LOST_CHILD, request, timeout);
   }

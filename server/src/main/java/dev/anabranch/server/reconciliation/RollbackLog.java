@@ -140,7 +140,10 @@ final class RollbackLog {
     RolledBackInput.Builder description = RolledBackInput.newBuilder();
     if (input.getEvent().hasStartChildWorkflowExecutionInitiatedEventAttributes()) {
       var initiation = input.getEvent().getStartChildWorkflowExecutionInitiatedEventAttributes();
-      description.getChildBuilder().setWorkflowId(initiation.getWorkflowId()).setStartId(input.getReceipt().getChildMessageId());
+      description
+          .getChildBuilder()
+          .setWorkflowId(initiation.getWorkflowId())
+          .setStartId(input.getReceipt().getChildMessageId());
     }
     return description
         .setInputId(input.getReceipt().getInputId())

@@ -1,40 +1,41 @@
 package dev.anabranch.server.reconciliation;
 
-import dev.anabranch.server.partition.StateListener;
-import java.util.List;
-import dev.anabranch.cluster.storage.KeyValueWriter;
-import java.util.Map;
-import java.util.stream.Collectors;
-import dev.anabranch.server.store.Failures;
-import dev.anabranch.engine.activity.ActivityTimeouts;
-import java.util.Set;
-import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.cluster.consensus.LeaderSession;
-import java.time.Duration;
-import dev.anabranch.protocol.namespace.FailoverRecord;
-import dev.anabranch.engine.activity.Activities;
-import dev.anabranch.protocol.reconciliation.LongAttempts;
-import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.cluster.storage.KeyValueReader;
-import dev.anabranch.protocol.reconciliation.LongAttempt;
+import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.activity.Activities;
+import dev.anabranch.engine.activity.ActivityTimeouts;
 import dev.anabranch.protocol.namespace.FailoverKind;
-import java.util.LinkedHashMap;
-import dev.anabranch.server.partition.StateChange;
-import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.protocol.namespace.FailoverRecord;
+import dev.anabranch.protocol.namespace.FailoverState;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.reconciliation.LongAttempt;
+import dev.anabranch.protocol.reconciliation.LongAttempts;
+import dev.anabranch.protocol.state.PendingActivity;
+import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.NamespaceScan;
-import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.server.partition.StateChange;
+import dev.anabranch.server.partition.StateListener;
 import dev.anabranch.server.partition.WorkflowStore;
-import dev.anabranch.cluster.storage.StoredRows;
-import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.store.Failures;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.server.store.WorkflowKey;
+import java.time.Duration;
 import java.util.ArrayList;
-import dev.anabranch.protocol.namespace.FailoverState;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
 /**
  * Counts the activity attempts that were running at the source site of a forced or automatic
  * failover, and whose timeout is still far away.
  *
- * <p>Only an attempt that is running at a flush gets a row, so that short steps cost no write. A new
- * leader lacks the attempts that started since the last flush.
+ * <p>Only an attempt that is running at a flush gets a row, so that short steps cost no write. A
+ * new leader lacks the attempts that started since the last flush.
  */
 final class StalledSteps implements StateListener {
   private static final long LONG_TIMEOUT_MILLIS = Duration.ofMinutes(5).toMillis();
@@ -129,7 +130,11 @@ final class StalledSteps implements StateListener {
     long minDeadlineMillis = store.getContext().getWallClockMillis() + LONG_TIMEOUT_MILLIS;
     Continuations.handleOrHalt(
         store.getContext().getRuntime(),
-        session.readBulk(reader -> namespaces.stream().mapToLong(namespace -> countSteps(reader, namespace, minDeadlineMillis)).sum()),
+        session.readBulk(
+            reader ->
+                namespaces.stream()
+                    .mapToLong(namespace -> countSteps(reader, namespace, minDeadlineMillis))
+                    .sum()),
         stepCount -> {
           publishCount(session.isOpen() ? stepCount : 0);
           start();
@@ -140,7 +145,8 @@ final class StalledSteps implements StateListener {
         });
   }
 
-  private static long countSteps(KeyValueReader reader, NamespaceRecord namespace, long minDeadlineMillis) {
+  private static long countSteps(
+      KeyValueReader reader, NamespaceRecord namespace, long minDeadlineMillis) {
     Set<Long> versions = listAbandonedVersions(namespace);
     long[] stepCount = {0};
     new NamespaceScan(reader, PartitionTable.LONG_ATTEMPT, namespace.getId())

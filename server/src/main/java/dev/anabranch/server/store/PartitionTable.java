@@ -26,7 +26,9 @@ public enum PartitionTable {
   ROLLBACK(0x12),
   /** (namespace ID, workflow ID, step key): an activity result of a losing branch. */
   SALVAGEABLE_STEP(0x13),
-  /** (namespace ID, workflow ID, input ID): an input that some branch recorded as late or dropped. */
+  /**
+   * (namespace ID, workflow ID, input ID): an input that some branch recorded as late or dropped.
+   */
   LATE_SIGNAL(0x14),
   /** (namespace ID, workflow ID): the running activity attempts that have a long timeout. */
   LONG_ATTEMPT(0x16),

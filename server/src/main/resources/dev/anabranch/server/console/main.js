@@ -3,6 +3,7 @@ import { createElement, createSelector, formatUrl, getElement } from "./dom.js";
 import { historyPage } from "./history-page.js";
 import { namespacesPage } from "./namespaces-page.js";
 import { nodesPage } from "./nodes-page.js";
+import { repeatedStepsPage } from "./repeated-steps-page.js";
 import { rollbacksPage } from "./rollbacks-page.js";
 import { leavePage, showDataAge, showFailure, showPage } from "./refresh.js";
 import { runPage } from "./run-page.js";
@@ -15,6 +16,7 @@ const MENU = new Map([
   ["nodes", nodesPage],
   ["workflows", workflowsPage],
   ["rollbacks", rollbacksPage],
+  ["steps", repeatedStepsPage],
 ]);
 const PAGES = new Map([...MENU, ["history", historyPage], ["run", runPage]]);
 

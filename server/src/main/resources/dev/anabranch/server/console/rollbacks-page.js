@@ -9,6 +9,7 @@ import {
   createWorkflowLink,
 } from "./dom.js";
 import { formatConstant, formatTime, getWriterSite } from "./format.js";
+import { createIncompleteNotes, describeGap } from "./report-gaps.js";
 
 const PAGE_SIZE = 100;
 const MAX_LISTED_ITEMS = 5;
@@ -19,6 +20,7 @@ const OUTCOME_TONES = {
   "re-injected": "accent",
   repeated: "bad",
   late: "bad",
+  dropped: "bad",
 };
 
 /** @type {Page} */
@@ -45,14 +47,19 @@ export async function createRollbackList(view, workflowId) {
   const headers = ["Recorded", "Workflow ID", "Lost", "Won", "Events", "Steps", "Inputs"];
   const table = createTable(headers, []);
   const request = { namespace: view.namespace, workflowId, pageSize: PAGE_SIZE };
+  const notes = createElement("div", {});
   let cursor = "";
   const pager = await createPager(async () => {
     const page = await callSite(view.site, "ListRollbacks", { ...request, cursor });
     table.tBodies[0]?.append(...page.rollbacks.map((record) => createRollbackRow(view, record)));
+    notes.replaceChildren(...createIncompleteNotes(page.gaps.map(describeGap)));
     cursor = page.cursor;
     return page.hasMore;
   }, view);
-  return [table.rows.length > 1 ? table : createNote("Nothing has rolled back."), pager];
+  const emptyText = notes.hasChildNodes()
+    ? "No rollback is known yet."
+    : "Nothing has rolled back.";
+  return [notes, table.rows.length > 1 ? table : createNote(emptyText), pager];
 }
 
 /**
@@ -66,13 +73,30 @@ function createRollbackRow(view, record) {
     getWriterSite(view.deployment, record.losingTipId),
     getWriterSite(view.deployment, record.winningTipId),
     record.eventCount,
-    createOutcomeList(record.steps.map((step) => [step.activityType, step.outcome])),
+    createOutcomeList(listStepOutcomes(record)),
     createOutcomeList(
       record.inputs.map((input) => [
         input.signalName || formatConstant(input.eventType),
         input.outcome,
       ]),
     ),
+  ]);
+}
+
+/**
+ * @param {RollbackRecord} record
+ * @returns {[name: string, outcome: string][]}
+ */
+function listStepOutcomes(record) {
+  const childSteps = record.inputs.flatMap(({ child }) =>
+    (child?.steps ?? []).map((step) => ({
+      activityType: `${step.activityType} in ${child?.workflowId}`,
+      outcome: step.status,
+    })),
+  );
+  return [...record.steps, ...record.unfinishedSteps, ...childSteps].map((step) => [
+    step.activityType,
+    step.outcome,
   ]);
 }
 

@@ -114,6 +114,7 @@ function listFacts(status) {
       ["Rebuilding", formatCount(reconciliation.rebuildingCount, "workflow")],
       ["To re-inject", formatCount(reconciliation.pendingInputCount, "input")],
       ["Late", formatCount(reconciliation.lateSignalCount, "signal")],
+      ["Dropped", formatCount(reconciliation.droppedInputCount, "input")],
       ["Quarantined", formatCount(reconciliation.quarantinedCount, "workflow")],
     );
   }

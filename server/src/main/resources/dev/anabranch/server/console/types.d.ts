@@ -74,6 +74,7 @@ interface NamespaceStatus {
     rebuildingCount: string;
     pendingInputCount: string;
     lateSignalCount: string;
+    droppedInputCount: string;
     quarantinedCount: string;
   };
 }
@@ -152,7 +153,53 @@ interface RollbackRecord {
   winningTipId: TransitionId;
   eventCount: string;
   steps: { activityType: string; outcome: string }[];
-  inputs: { eventType: string; signalName: string; outcome: string }[];
+  unfinishedSteps: { activityType: string; outcome: string }[];
+  inputs: { eventType: string; signalName: string; outcome: string; child?: LostChild }[];
+}
+
+interface LostChild {
+  workflowId: string;
+  steps: { activityType: string; status: string }[];
+}
+
+interface ReportGap {
+  kind: string;
+  site: string;
+  failoverVersion: string;
+  startTime?: string;
+  endTime?: string;
+}
+
+interface Payloads {
+  payloads: object[];
+}
+
+interface StepExecution {
+  site: string;
+  workerIdentity: string;
+  startTime: string;
+  status: string;
+  input?: Payloads;
+  result?: Payloads;
+  failureMessage: string;
+  truncated: boolean;
+}
+
+interface RepeatedStep {
+  workflowId: string;
+  activityType: string;
+  outcome: string;
+  executionCount: number;
+  executions: StepExecution[];
+}
+
+interface RepeatedStepList {
+  steps: RepeatedStep[];
+  nextPageToken: string;
+  gaps: ReportGap[];
+  deletedWorkflowCount: string;
+  lostLocalActivityCount: string;
+  lostChildCount: string;
 }
 
 interface HistoryPage {
@@ -171,5 +218,11 @@ interface Responses {
   GetWorkflowExecutionHistoryReverse: HistoryPage;
   DescribeBranches: { sections: BranchSection[]; quarantineReason: string };
   ReadBranch: { events: BranchEvent[]; nextAfterId?: TransitionId };
-  ListRollbacks: { rollbacks: RollbackRecord[]; cursor: string; hasMore: boolean };
+  ListRollbacks: {
+    rollbacks: RollbackRecord[];
+    cursor: string;
+    hasMore: boolean;
+    gaps: ReportGap[];
+  };
+  ListRepeatedSteps: RepeatedStepList;
 }

@@ -21,7 +21,7 @@ public final class ReportPages {
           .addAllGaps(page.getGapsList())
           .setDeletedWorkflowCount(total.getDeletedWorkflowCount() + page.getDeletedWorkflowCount())
           .setLostChildCount(total.getLostChildCount() + page.getLostChildCount())
-        .setLostLocalActivityCount(
+          .setLostLocalActivityCount(
               total.getLostLocalActivityCount() + page.getLostLocalActivityCount());
       request.setPageToken(page.getNextPageToken());
     } while (!request.getPageToken().isEmpty());

@@ -1,6 +1,7 @@
 package dev.anabranch.tools.console;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.util.Durations;
 import dev.anabranch.examples.shipment.InMemoryPartners;
 import dev.anabranch.examples.shipment.Shipment;
 import dev.anabranch.examples.shipment.ShipmentMain;
@@ -11,10 +12,16 @@ import dev.anabranch.protocol.admin.ListRollbacksRequest;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.server.config.ConfigFile;
 import dev.anabranch.server.config.NodeConfig;
+import dev.anabranch.tools.check.record.SdkPayloads;
 import dev.anabranch.tools.client.SiteClient;
 import dev.anabranch.tools.cluster.ClusterOptions;
 import dev.anabranch.tools.cluster.LocalCluster;
 import dev.anabranch.tools.cluster.Polling;
+import io.temporal.api.common.v1.ActivityType;
+import io.temporal.api.taskqueue.v1.TaskQueue;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.StartActivityExecutionRequest;
 import io.temporal.client.WorkflowOptions;
 import io.temporal.client.WorkflowStub;
 import io.temporal.worker.WorkerFactory;
@@ -54,6 +61,7 @@ final class ConsoleIT {
     try (LocalCluster cluster =
         LocalCluster.create(directory, options, LocalCluster.Lifetime.THIS_PROCESS)) {
       startIdleWorkflows(cluster);
+      repeatCharge(cluster);
       forkShipments(cluster);
       NodeConfig config =
           ConfigFile.readConfig(
@@ -85,6 +93,38 @@ final class ConsoleIT {
           workflow.terminate("not needed");
         }
       }
+    }
+  }
+
+  /** Lets the first attempt of a standalone activity time out, and completes the second. */
+  private static void repeatCharge(LocalCluster cluster) throws IOException {
+    try (SiteClient east = new SiteClient(cluster.getAddress("east"), LocalCluster.NAMESPACE)) {
+      var poll =
+          PollActivityTaskQueueRequest.newBuilder()
+              .setNamespace(LocalCluster.NAMESPACE)
+              .setTaskQueue(TaskQueue.newBuilder().setName("charges"))
+              .setIdentity("billing-1")
+              .build();
+      east.getWorkflowService()
+          .startActivityExecution(
+              StartActivityExecutionRequest.newBuilder()
+                  .setNamespace(LocalCluster.NAMESPACE)
+                  .setActivityId("charge-17")
+                  .setRequestId("charge-17")
+                  .setActivityType(ActivityType.newBuilder().setName("ChargeCard"))
+                  .setTaskQueue(poll.getTaskQueue())
+                  .setInput(SdkPayloads.encodeValue(Map.of("cents", 950)))
+                  .setStartToCloseTimeout(Durations.fromSeconds(3))
+                  .build());
+      east.getWorkflowService().pollActivityTaskQueue(poll);
+      east.getWorkflowService()
+          .respondActivityTaskCompleted(
+              RespondActivityTaskCompletedRequest.newBuilder()
+                  .setNamespace(LocalCluster.NAMESPACE)
+                  .setTaskToken(
+                      east.getWorkflowService().pollActivityTaskQueue(poll).getTaskToken())
+                  .setResult(SdkPayloads.encodeValue(HTML))
+                  .build());
     }
   }
 

@@ -1,9 +1,9 @@
 package dev.anabranch.tools.simulation.invariant;
 
-import dev.anabranch.protocol.reconciliation.RepeatedStep;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
+import dev.anabranch.protocol.reconciliation.RepeatedStep;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.tools.simulation.ledger.WorkflowTree;
 import io.temporal.api.history.v1.HistoryEvent;

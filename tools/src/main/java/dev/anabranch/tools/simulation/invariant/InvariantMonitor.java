@@ -49,7 +49,7 @@ public final class InvariantMonitor implements WorkerListener {
             new SingleOpenRunInvariant(),
             new StableHistoryInvariant(ledger, relays),
             new RollbackReportInvariant(),
- new RepeatedStepInvariant(ledger),
+            new RepeatedStepInvariant(ledger),
             new LagWindowInvariant(),
             new SignalDeliveryInvariant(),
             dispatchInvariant,

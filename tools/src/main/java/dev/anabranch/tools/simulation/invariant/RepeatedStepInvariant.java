@@ -1,19 +1,21 @@
 package dev.anabranch.tools.simulation.invariant;
 
-import java.util.LinkedHashMap;
-import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
-import dev.anabranch.tools.simulation.ledger.TransitionLedger;
-import dev.anabranch.protocol.state.TaskToken;
-import java.util.List;
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
-import java.util.Map;
-import dev.anabranch.tools.simulation.ledger.WorkflowTree;
-import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.tools.simulation.client.CallRecord;
-import com.google.common.collect.ListMultimap;
-import static com.google.common.base.Verify.verify;
+import dev.anabranch.tools.simulation.ledger.TransitionLedger;
+import dev.anabranch.tools.simulation.ledger.WorkflowTree;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
 /**
  * If workers received one step twice without reporting a failure, every site's report of repeated
  * steps has both executions. A workflow with a deleted run is exempt.
@@ -40,7 +42,8 @@ final class RepeatedStepInvariant implements Invariant {
 
   @Override
   public void checkFinalState(FinalState state) {
-    ListMultimap<Long, DispatchedTask> tasksByStep = Multimaps.index(unfailedTasksByToken.values(), RepeatedStepInvariant::getStepHash);
+    ListMultimap<Long, DispatchedTask> tasksByStep =
+        Multimaps.index(unfailedTasksByToken.values(), RepeatedStepInvariant::getStepHash);
     for (List<DispatchedTask> tasks : Multimaps.asMap(tasksByStep).values()) {
       WorkflowTree tree = tasks.getFirst().startTransition().getTree();
       if (tasks.size() > 1 && state.trees().contains(tree) && !hasDeletedRun(tree)) {
@@ -64,10 +67,14 @@ final class RepeatedStepInvariant implements Invariant {
   }
 
   private static long getStepHash(DispatchedTask task) {
-    return task.getLastEvent().getEventById(task.token().getScheduledEventId()).getScheduledStepsHash();
+    return task.getLastEvent()
+        .getEventById(task.token().getScheduledEventId())
+        .getScheduledStepsHash();
   }
 
   private static boolean hasDeletedRun(WorkflowTree tree) {
-    return tree.getTransitions().stream().flatMap(transition -> transition.getRecords().stream()).anyMatch(TransitionRecord::hasRunDeleted);
+    return tree.getTransitions().stream()
+        .flatMap(transition -> transition.getRecords().stream())
+        .anyMatch(TransitionRecord::hasRunDeleted);
   }
 }

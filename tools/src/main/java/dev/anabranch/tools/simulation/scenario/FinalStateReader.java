@@ -73,7 +73,7 @@ final class FinalStateReader {
                 CountWorkflowExecutionsRequest.newBuilder().setNamespace(namespace).build())
             .getCount(),
         client.listRollbacks(),
- client.listRepeatedSteps().getStepsList(),
+        client.listRepeatedSteps().getStepsList(),
         awaitSettledStores(scenario, site));
   }
 

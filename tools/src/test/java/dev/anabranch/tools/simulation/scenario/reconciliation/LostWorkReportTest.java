@@ -1,22 +1,24 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import dev.anabranch.protocol.reconciliation.RolledBackInput;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.anabranch.protocol.reconciliation.ExecutionStatus;
 import dev.anabranch.protocol.reconciliation.LostChild;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED;
-import org.junit.jupiter.api.Test;
 import dev.anabranch.protocol.reconciliation.LostChildStep;
-import java.util.List;
-import io.temporal.api.enums.v1.CommandType;
+import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.tools.simulation.worker.Step;
-import static org.assertj.core.api.Assertions.assertThat;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.enums.v1.CommandType;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** The reports account for lost work that is not an activity of the forked workflow. */
 class LostWorkReportTest extends PaymentFixture {
   @Test
   void childOfALosingBranchIsReportedWithItsSteps() {
-    startReplicated(new Step.RunChild(List.of(Step.runActivity(), Step.runActivity())), AWAIT_RELEASE);
+    startReplicated(
+        new Step.RunChild(List.of(Step.runActivity(), Step.runActivity())), AWAIT_RELEASE);
     east.holdReplication();
     east.startWorker();
     awaitEvents(east, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED, 1);
@@ -32,7 +34,10 @@ class LostWorkReportTest extends PaymentFixture {
             .orElseThrow()
             .getChild();
     assertThat(child.getWorkflowId()).isEqualTo(WORKFLOW_ID + "/0");
-    assertThat(child.getStepsList()).map(LostChildStep::getStatus).hasSize(2).containsOnly(ExecutionStatus.EXECUTION_STATUS_COMPLETED);
+    assertThat(child.getStepsList())
+        .map(LostChildStep::getStatus)
+        .hasSize(2)
+        .containsOnly(ExecutionStatus.EXECUTION_STATUS_COMPLETED);
     assertThat(west.getClient().listRepeatedSteps().getLostChildCount()).isOne();
   }
 
@@ -40,7 +45,8 @@ class LostWorkReportTest extends PaymentFixture {
   void localActivityOfALosingBranchMakesTheReportIncomplete() {
     startReplicated(AWAIT_RELEASE);
     east.holdReplication();
-    Command.Builder marker = Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_RECORD_MARKER);
+    Command.Builder marker =
+        Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_RECORD_MARKER);
     marker.getRecordMarkerCommandAttributesBuilder().setMarkerName("LocalActivity");
     completeWorkflowTask(east, marker);
     central.getClient().failOverByForce();

@@ -1,17 +1,18 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import dev.anabranch.tools.simulation.client.TextPayloads;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import dev.anabranch.tools.simulation.scenario.Scenario;
-import dev.anabranch.server.store.PartitionTable;
-import dev.anabranch.protocol.admin.AdminServiceGrpc;
-import org.junit.jupiter.api.BeforeEach;
-import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.util.Durations;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.RetryStepsRequest;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.command.v1.Command;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** A gauge counts the steps that were running at a dead site and would wait long for a timeout. */
 class StalledStepsTest extends PaymentFixture {
@@ -21,7 +22,9 @@ class StalledStepsTest extends PaymentFixture {
   void startOneLongAndOneShortAttempt() {
     startReplicated(AWAIT_RELEASE);
     Command.Builder longCharge = createCharge(0, TextPayloads.encodeText("long")).toBuilder();
-    longCharge.getScheduleActivityTaskCommandAttributesBuilder().setStartToCloseTimeout(Durations.fromHours(6));
+    longCharge
+        .getScheduleActivityTaskCommandAttributesBuilder()
+        .setStartToCloseTimeout(Durations.fromHours(6));
     completeWorkflowTask(east, longCharge);
     startCharge(east);
     scheduleCharges(east, "short");
@@ -41,7 +44,8 @@ class StalledStepsTest extends PaymentFixture {
     central.getClient().awaitActive();
     assertThat(countStalledSteps(central)).isOne();
 
-    var request = RetryStepsRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setStartedAtSite("east");
+    var request =
+        RetryStepsRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setStartedAtSite("east");
     central.getClient().call(AdminServiceGrpc.getRetryStepsMethod(), request.build());
     assertThat(countStalledSteps(central)).isZero();
     assertThat(countRows(west, PartitionTable.LONG_ATTEMPT)).isZero();
