@@ -1,4 +1,6 @@
 package dev.anabranch.server.failover;
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.anabranch.cluster.runtime.ClockReading;
 
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeClock;
@@ -34,7 +36,8 @@ final class LeaseAuthority implements NamespaceAuthority {
   private final String localSite;
   private final ListenerList<String> listeners = new ListenerList<>();
   private final Map<String, Long> reportedVersions = new ConcurrentHashMap<>();
-  private volatile long leaseExpiryNanos;
+  private final AtomicBoolean wasExpiryObserved = new AtomicBoolean();
+  private volatile Lease lease;
   private volatile boolean siteRegistered;
   private @Nullable ScheduledTask expiryTask;
 
@@ -43,7 +46,7 @@ final class LeaseAuthority implements NamespaceAuthority {
     this.controlLoop = runtime.getControlLoop();
     this.directory = directory;
     this.localSite = localSite;
-    this.leaseExpiryNanos = clock.getMonotonicNanos();
+    this.lease = new Lease(ClockReading.readClock(clock), 0);
     directory.addListener(namespace -> listeners.notifyListeners(namespace.getId()));
   }
 
@@ -85,8 +88,13 @@ final class LeaseAuthority implements NamespaceAuthority {
   long getRemainingLeaseNanos() {
     // The clock is read first: a reader that sees an expired lease then read the clock before
     // extendLease wrote the new one, so extendLease also sees the gap and notifies the listeners.
-    long nowNanos = clock.getMonotonicNanos();
-    return Math.max(0, leaseExpiryNanos - nowNanos);
+    ClockReading now = ClockReading.readClock(clock);
+    long remainingNanos = lease.getRemainingNanos(now);
+    if (remainingNanos == 0) {
+      // The wall clock can step back and hide this gap from extendLease.
+      wasExpiryObserved.set(true);
+    }
+    return remainingNanos;
   }
 
   /**
@@ -101,21 +109,19 @@ final class LeaseAuthority implements NamespaceAuthority {
   }
 
   /** Call it on the control loop, after the lease's directory has been merged. */
-  void extendLease(long expiryNanos) {
-    long previousExpiryNanos = leaseExpiryNanos;
-    if (expiryNanos - previousExpiryNanos <= 0) {
+  void extendLease(Lease newLease) {
+    Lease previousLease = lease;
+    ClockReading now = ClockReading.readClock(clock);
+    long remainingNanos = newLease.getRemainingNanos(now);
+    if (remainingNanos <= previousLease.getRemainingNanos(now)) {
       return;
     }
-    leaseExpiryNanos = expiryNanos;
-    long nowNanos = clock.getMonotonicNanos();
-    if (expiryNanos - nowNanos <= 0) {
-      return;
-    }
+    lease = newLease;
     if (expiryTask != null) {
       expiryTask.cancel();
     }
-    expiryTask = controlLoop.schedule(Duration.ofNanos(expiryNanos - nowNanos), this::reportExpiry);
-    if (previousExpiryNanos - nowNanos <= 0) {
+    expiryTask = controlLoop.schedule(Duration.ofNanos(remainingNanos), this::reportExpiry);
+    if (wasExpiryObserved.getAndSet(false) || previousLease.getRemainingNanos(ClockReading.readClock(clock)) == 0) {
       LOGGER.info("This node has the lease of site {}", localSite);
       notifyActiveNamespaces();
     }

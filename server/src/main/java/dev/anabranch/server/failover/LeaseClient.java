@@ -1,4 +1,5 @@
 package dev.anabranch.server.failover;
+import dev.anabranch.cluster.runtime.ClockReading;
 
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.runtime.EventLoop;
@@ -31,7 +32,7 @@ final class LeaseClient {
             .setSessionEpoch(lastUpdate.getSessionEpoch())
             .setUpdateSequence(lastUpdate.getUpdateSequence())
             .build();
-    long sendNanos = context.runtime().getClock().getMonotonicNanos();
+    ClockReading sendTime = ClockReading.readClock(context.runtime().getClock());
     EventLoop loop = context.runtime().getControlLoop();
     Futures.handleOnLoop(
         loop,
@@ -43,17 +44,17 @@ final class LeaseClient {
                 LeaseProtocol.POLL,
                 poll,
                 POLL_TIMEOUT),
-        update -> applyUpdate(update, sendNanos),
+        update -> applyUpdate(update, sendTime),
         _ -> loop.schedule(RETRY_INTERVAL, this::startPoll));
   }
 
-  private void applyUpdate(LeaseUpdate update, long sendNanos) {
+  private void applyUpdate(LeaseUpdate update, ClockReading sendTime) {
     lastUpdate = update;
     // The lease is valid only with this directory, so the directory goes first.
     context.cache().mergeDelta(update.getDelta());
     authority.setSiteRegistered(update.getSiteRegistered());
     if (update.getLeaseNanos() > 0) {
-      authority.extendLease(sendNanos + update.getLeaseNanos());
+      authority.extendLease(new Lease(sendTime, update.getLeaseNanos()));
     }
     startPoll();
   }

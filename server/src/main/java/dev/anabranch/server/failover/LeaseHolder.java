@@ -1,4 +1,5 @@
 package dev.anabranch.server.failover;
+import dev.anabranch.cluster.runtime.ClockReading;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -94,7 +95,7 @@ final class LeaseHolder {
 
   LeaseStatus getStatus() {
     long nowNanos = clock.getMonotonicNanos();
-    long remainingNanos = siteDirectory.getRemainingLeaseNanos(nowNanos);
+    long remainingNanos = siteDirectory.getRemainingLeaseNanos(ClockReading.readClock(clock));
     return LeaseStatus.newBuilder()
         .setRemainingMillis(NANOSECONDS.toMillis(remainingNanos))
         .setHeldMillis(remainingNanos == 0 ? 0 : NANOSECONDS.toMillis(nowNanos - heldSinceNanos))
@@ -112,19 +113,19 @@ final class LeaseHolder {
             .setRemainingMillis(status.getRemainingMillis())
             .setHeldMillis(status.getHeldMillis())
             .build();
-    long expiryNanos = clock.getMonotonicNanos() + LeaseProtocol.LEASE_DURATION.toNanos();
+    Lease lease = new Lease(ClockReading.readClock(clock), LeaseProtocol.LEASE_DURATION.toNanos());
     VoterQuorum round = new VoterQuorum();
     previousRound = currentRound;
     currentRound = round;
     for (NodeId voter : context.topology().getGlobalVoters()) {
       continueInSession(
           context.transport().call(voter, LeaseProtocol.GRANT, request, CALL_TIMEOUT),
-          grant -> countGrant(requester, round, expiryNanos, grant));
+          grant -> countGrant(requester, round, lease, grant));
     }
   }
 
   private void countGrant(
-      SiteIdentity requester, VoterQuorum round, long expiryNanos, GrantResponse grant) {
+      SiteIdentity requester, VoterQuorum round, Lease lease, GrantResponse grant) {
     context.cache().mergeDelta(grant.getDelta());
     if (requester.getIncarnation() != identity.getIncarnation()) {
       return;
@@ -143,16 +144,16 @@ final class LeaseHolder {
     if (round.isReached() && !wasReached && isRegistered(requester)) {
       renewedSinceLastRound = true;
       // The nodes get the stored directory, so it must include what came with these grants.
-      continueInSession(siteDirectory.storeCachedDirectory(), _ -> extendLease(expiryNanos));
+      continueInSession(siteDirectory.storeCachedDirectory(), _ -> extendLease(lease));
     }
   }
 
-  private void extendLease(long expiryNanos) {
+  private void extendLease(Lease lease) {
     long nowNanos = clock.getMonotonicNanos();
-    if (siteDirectory.getRemainingLeaseNanos(nowNanos) == 0) {
+    if (siteDirectory.getRemainingLeaseNanos(ClockReading.readClock(clock)) == 0) {
       heldSinceNanos = nowNanos;
     }
-    siteDirectory.extendLease(expiryNanos);
+    siteDirectory.extendLease(lease);
   }
 
   private boolean isRegistered(SiteIdentity requester) {

@@ -1,4 +1,6 @@
 package dev.anabranch.server.failover;
+import org.jspecify.annotations.Nullable;
+import dev.anabranch.cluster.runtime.ClockReading;
 
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
@@ -34,8 +36,7 @@ final class SiteDirectory {
   private @Nullable ScheduledTask pollTimeout;
   private long updateSequence;
   private SiteRecord expectedSite = SiteRecord.getDefaultInstance();
-  private boolean leaseAcquired;
-  private long leaseExpiryNanos;
+  private @Nullable Lease lease;
 
   SiteDirectory(
       NodeClock clock, LeaderSession session, DirectoryStore store, DirectoryCache cache) {
@@ -73,21 +74,21 @@ final class SiteDirectory {
   }
 
   /** Publishes a lease. The site's copy must have reached the revision of each of its grants. */
-  void extendLease(long expiryNanos) {
-    if (!leaseAcquired || expiryNanos - leaseExpiryNanos > 0) {
-      leaseAcquired = true;
-      leaseExpiryNanos = expiryNanos;
+  void extendLease(Lease newLease) {
+    ClockReading now = ClockReading.readClock(clock);
+    if (newLease.getRemainingNanos(now) > getRemainingLeaseNanos(now)) {
+      lease = newLease;
       publishUpdate();
     }
   }
 
-  /** Returns the time from {@code nowNanos} to the end of the lease, or zero. */
-  long getRemainingLeaseNanos(long nowNanos) {
-    return leaseAcquired ? Math.max(0, leaseExpiryNanos - nowNanos) : 0;
+  /** Returns the time from {@code now} to the end of the lease, or zero. */
+  long getRemainingLeaseNanos(ClockReading now) {
+    return lease == null ? 0 : lease.getRemainingNanos(now);
   }
 
   CompletableFuture<LeaseUpdate> pollUpdate(LeasePoll request) {
-    ParkedPoll poll = new ParkedPoll(request, clock.getMonotonicNanos(), new CompletableFuture<>());
+    ParkedPoll poll = new ParkedPoll(request, ClockReading.readClock(clock), new CompletableFuture<>());
     if (request.getSessionEpoch() != session.getEpoch()
         || request.getUpdateSequence() != updateSequence) {
       answerPoll(poll);
@@ -128,7 +129,7 @@ final class SiteDirectory {
                 .setSessionEpoch(session.getEpoch())
                 .setUpdateSequence(updateSequence)
                 .setSiteRegistered(isSiteRegistered())
-                .setLeaseNanos(getRemainingLeaseNanos(poll.arrivalNanos()))
+                .setLeaseNanos(getRemainingLeaseNanos(poll.arrivalTime()))
                 .build());
   }
 
@@ -138,5 +139,5 @@ final class SiteDirectory {
   }
 
   private record ParkedPoll(
-      LeasePoll request, long arrivalNanos, CompletableFuture<LeaseUpdate> response) {}
+      LeasePoll request, ClockReading arrivalTime, CompletableFuture<LeaseUpdate> response) {}
 }

@@ -39,6 +39,11 @@ public final class VirtualClock implements NodeClock {
     wallClockOriginMillis += offset.toMillis();
   }
 
+  /** Removes {@code duration} from the monotonic clock, as a suspension of that length does. */
+  public void omitFromMonotonicClock(Duration duration) {
+    monotonicOriginNanos -= duration.toNanos();
+  }
+
   /** Steps the wall clock to the correct time. */
   public void synchronizeWallClock() {
     long errorNanos = getElapsedNanos() - scheduler.getNowNanos();

@@ -70,6 +70,41 @@ final class LeaseScenarioTest {
   }
 
   @Test
+  void siteSuspendedWithAStoppedMonotonicClockAcknowledgesNothingAfterResuming() {
+    FailoverFixture fixture = new FailoverFixture(AUTOMATIC);
+    var machine = fixture.east.getNodes().getFirst().getMachine();
+    long suspensionNanos = machine.getClock().getMonotonicNanos();
+    fixture.east.isolate();
+    machine.pauseProcess();
+    fixture.awaitSuccessor();
+
+    machine.getClock().omitFromMonotonicClock(Duration.ofNanos(machine.getClock().getMonotonicNanos() - suspensionNanos));
+    machine.resumeProcess();
+    SignalProbe probe = fixture.startProbe(fixture.east);
+    fixture.scenario.runFor(Duration.ofSeconds(3));
+    probe.stop();
+
+    assertThat(probe.getAcknowledgementNanos()).isEmpty();
+    fixture.scenario.finish();
+  }
+
+  @Test
+  void wallClockStepsRefuseNoWriteAndCauseNoFailover() {
+    FailoverFixture fixture = new FailoverFixture(AUTOMATIC);
+    SignalProbe probe = fixture.startProbe(fixture.east);
+
+    for (int offsetSeconds : new int[] {30, -60, 30}) {
+      fixture.east.getNodes().getFirst().getMachine().getClock().shiftWallClock(Duration.ofSeconds(offsetSeconds));
+      fixture.scenario.runFor(Duration.ofSeconds(7));
+    }
+    probe.stop();
+
+    assertThat(probe.getErrors()).isEmpty();
+    assertThat(fixture.getNamespace(fixture.east).getFailoversList()).isEmpty();
+    fixture.scenario.finish();
+  }
+
+  @Test
   void deathOfTheStandbyWithTheGlobalLeaderRefusesNoWrite() {
     FailoverFixture fixture =
         new FailoverFixture(ScenarioOptions.DEFAULT.withAutomaticFailover(true));
