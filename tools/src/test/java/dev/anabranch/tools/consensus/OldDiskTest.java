@@ -101,13 +101,13 @@ class OldDiskTest {
     cluster.verifyConvergence();
   }
 
-  /** A mark takes up to 500 ms to be written, and as long again to be durable at the witness. */
+  /** A mark takes up to 200 ms to be written, and as long again to be durable at the witness. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 100, 200, 300, 400})
-  void refusesCopyFromJustOverOneSecondBeforeOnlyWitnessStopped(int phaseMillis) {
+  @ValueSource(ints = {0, 50, 100, 150, 200, 300, 400})
+  void refusesCopyFromHalfASecondBeforeOnlyWitnessStopped(int phaseMillis) {
     cluster.getScheduler().runFor(WITNESS_WINDOW.plusMillis(phaseMillis));
     VirtualDisk.Image image = cluster.getMachine(FORGETFUL).getDisk().copyImage();
-    cluster.getScheduler().runFor(Duration.ofMillis(1_050));
+    cluster.getScheduler().runFor(Duration.ofMillis(500));
     cluster.getMachine(BYSTANDER).cutPower();
     cluster.waitForWrites(50);
     cluster.getMachine(INTACT).cutPower();

@@ -27,22 +27,24 @@ import org.slf4j.LoggerFactory;
  * that one node does not survive. It runs on the control loop.
  *
  * <p>A <em>run</em> is the life of a process from the moment at which one of its replicas counts
- * towards a majority. During a run the node writes a numbered mark to its log twice a second and,
+ * towards a majority. During a run the node writes a numbered mark to its log every 200 ms and,
  * once that is durable, sends it to its witnesses, which store it in their own logs. After a
  * restart the node asks them about the last mark on its disk. If one finds it current and none
  * finds it old, the replicas that counted in that mark's run count again. The same holds for the
  * few runs before it; see {@link RecoveredIncarnations}.
  *
- * <p>Assumption: no disk is replaced by a copy that was taken within two seconds of the moment at
+ * <p>Assumption: no disk is replaced by a copy that was taken within 800 ms of the moment at
  * which all its reachable witnesses stopped, or stopped hearing from it. Nothing distinguishes that
  * from a power cut.
  */
 public final class DiskWitness {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskWitness.class);
-  private static final Duration MARK_INTERVAL = Duration.ofMillis(500);
+
+  /** A witness attests a disk that is less than four intervals ahead of its observation. */
+  static final Duration MARK_INTERVAL = Duration.ofMillis(200);
 
   /** Gives the safer ways of recovery, and witnesses that would object, five seconds. */
-  private static final int ATTESTATION_DELAY_TICKS = 10;
+  private static final long ATTESTATION_DELAY_TICKS = Duration.ofSeconds(5).dividedBy(MARK_INTERVAL);
 
   private static final PeerMessageType<DiskHeartbeatReport> MARK =
       new PeerMessageType<>("witness.mark", TrafficClass.CONTROL, DiskHeartbeatReport.parser());

@@ -1,0 +1,33 @@
+package dev.anabranch.cluster.consensus.witness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.Test;
+import java.time.Duration;
+import java.util.List;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.consensus.DiskHeartbeat;
+import dev.anabranch.protocol.consensus.DiskQuery;
+import dev.anabranch.protocol.consensus.DiskClassification.Result;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class PeerObservationsTest {
+  private static final NodeId PEER = new NodeId("east", "east-1");
+
+  @ParameterizedTest
+  @CsvSource({"-1, OLD", "0, CURRENT", "799, CURRENT", "800, UNKNOWN"})
+  void attestsOnlyADiskFromWithin800MillisOfTheLastObservation(long offsetMillis, Result expectedResult) {
+    Duration observationTime = Duration.ofSeconds(10);
+    var beforePowerCut = new PeerObservations(List.of());
+    beforePowerCut.recordMark(PEER, createMark(observationTime));
+    var afterPowerCut = new PeerObservations(beforePowerCut.encodeObservations());
+    DiskQuery query = DiskQuery.newBuilder().setCurrentRunId(3).setRecoveredMark(createMark(observationTime.plusMillis(offsetMillis))).build();
+
+    assertThat(afterPowerCut.classifyDisk(PEER, query).getResult()).isEqualTo(expectedResult);
+  }
+
+  private static DiskHeartbeat createMark(Duration uptime) {
+    return DiskHeartbeat.newBuilder().setRunId(1).setRunNumber(1).setSequence(uptime.dividedBy(DiskWitness.MARK_INTERVAL)).build();
+  }
+}
