@@ -56,7 +56,7 @@ final class NamespaceCalls {
     api.register(OperatorServiceGrpc.getDeleteNamespaceMethod(), this::deleteNamespace);
   }
 
-  /** As in Temporal, a namespace that is not global is stored at one site. */
+  /** Unlike in Temporal, the namespace is replicated to all sites unless it names its clusters. */
   private CompletableFuture<RegisterNamespaceResponse> registerNamespace(
       RegisterNamespaceRequest request, CallContext context) {
     String activeSite =
@@ -70,7 +70,7 @@ final class NamespaceCalls {
             .setNamespace(request.getNamespace())
             .setActiveSite(activeSite)
             .addAllSites(
-                sites.isEmpty() && !request.getIsGlobalNamespace() ? List.of(activeSite) : sites)
+                sites)
             .setSettings(NamespaceTranslator.readSettings(request))
             .build();
     return operations

@@ -48,14 +48,16 @@ final class PollCalls {
   private static final Duration MAX_POLL_TIME = Duration.ofSeconds(60);
 
   private final NamespaceDirectory directory;
+  private final String localSite;
   private final Matcher matcher;
   private final WorkerRegistry workers;
   private final NodeClock clock;
   private volatile boolean isRefusingPolls;
 
   PollCalls(
-      NamespaceDirectory directory, Matcher matcher, WorkerRegistry workers, NodeClock clock) {
+      NamespaceDirectory directory, String localSite, Matcher matcher, WorkerRegistry workers, NodeClock clock) {
     this.directory = directory;
+this.localSite = localSite;
     this.matcher = matcher;
     this.workers = workers;
     this.clock = clock;
@@ -196,7 +198,7 @@ final class PollCalls {
   }
 
   private QueueKey resolveQueue(String namespace, TaskQueue taskQueue, boolean isActivityQueue) {
-    String namespaceId = directory.getByName(namespace).getId();
+    String namespaceId = directory.getStoredNamespace(namespace, localSite).getId();
     if (taskQueue.getName().isEmpty()) {
       throw Errors.createInvalidArgument("TaskQueue is not set on request.");
     }

@@ -1,4 +1,5 @@
 package dev.anabranch.server.namespace;
+import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 
 import com.google.rpc.Code;
 import dev.anabranch.engine.state.Errors;
@@ -60,6 +61,28 @@ public interface NamespaceDirectory {
       throw new ApiException(Code.UNAVAILABLE, "This node has not loaded the namespaces yet.");
     }
     throw createNotFoundError(name);
+  }
+
+  /** Like {@link #getByName}, and throws {@code FAILED_PRECONDITION} if {@code site} lacks it. */
+  default NamespaceRecord getStoredNamespace(String name, String site) {
+    NamespaceRecord namespace = getByName(name);
+    checkStoredAt(namespace, site);
+    return namespace;
+  }
+
+  /** Throws {@code FAILED_PRECONDITION} unless {@code site} is a site of {@code namespace}. */
+  static void checkStoredAt(NamespaceRecord namespace, String site) {
+    if (!namespace.getSitesList().contains(site)) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "Namespace %s is not stored at site %s; it is active at site %s"
+              .formatted(namespace.getName(), site, namespace.getActiveSite()),
+          NamespaceNotActiveFailure.newBuilder()
+              .setNamespace(namespace.getName())
+              .setCurrentCluster(site)
+              .setActiveCluster(namespace.getActiveSite())
+              .build());
+    }
   }
 
   /** Returns Temporal's error for an unknown namespace. */

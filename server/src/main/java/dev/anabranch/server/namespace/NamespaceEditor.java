@@ -35,6 +35,7 @@ public final class NamespaceEditor {
       return;
     }
     requireAvailableName(directory, command.getName());
+    checkKnownSite(deploymentSites, command.getActiveSite());
     List<String> sites = resolveSites(command);
     if (!sites.contains(command.getActiveSite())
         || directory.getSite(command.getActiveSite()).getRetired()) {

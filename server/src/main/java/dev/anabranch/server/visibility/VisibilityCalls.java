@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 /** Temporal's calls that list and count runs. Every site answers from its own index. */
 public final class VisibilityCalls {
   private final NamespaceDirectory directory;
+  private final String localSite;
   private final VisibilityClient client;
 
   /** Attaches the index to the partitions of {@code host}. Call it before the node starts. */
@@ -38,6 +39,7 @@ public final class VisibilityCalls {
       NamespaceDirectory directory,
       PartitionHost host) {
     this.directory = directory;
+this.localSite = topology.getLocalNode().site();
     this.client = new VisibilityClient(runtime, topology, router);
     VisibilityClient.attachIndex(host, runtime);
   }
@@ -54,7 +56,7 @@ public final class VisibilityCalls {
   private CompletableFuture<ListWorkflowExecutionsResponse> listRuns(
       ListWorkflowExecutionsRequest request, CallContext context) {
     return client
-        .parseQuery(directory.getByName(request.getNamespace()), request.getQuery())
+        .parseQuery(directory.getStoredNamespace(request.getNamespace(), localSite), request.getQuery())
         .thenCompose(
             query ->
                 client.listRuns(query, request.getPageSize(), request.getNextPageToken(), context))
@@ -88,7 +90,7 @@ public final class VisibilityCalls {
   private CompletableFuture<CountWorkflowExecutionsResponse> countRuns(
       CountWorkflowExecutionsRequest request, CallContext context) {
     return client
-        .parseQuery(directory.getByName(request.getNamespace()), request.getQuery())
+        .parseQuery(directory.getStoredNamespace(request.getNamespace(), localSite), request.getQuery())
         .thenCompose(
             query ->
                 client
@@ -118,7 +120,7 @@ public final class VisibilityCalls {
   private CompletableFuture<ListOpenWorkflowExecutionsResponse> listOpenRuns(
       ListOpenWorkflowExecutionsRequest request, CallContext context) {
     VisibilityQuery query =
-        LegacyQueries.createOpenQuery(directory.getByName(request.getNamespace()).getId(), request);
+        LegacyQueries.createOpenQuery(directory.getStoredNamespace(request.getNamespace(), localSite).getId(), request);
     return client
         .listRuns(query, request.getMaximumPageSize(), request.getNextPageToken(), context)
         .thenApply(
@@ -133,7 +135,7 @@ public final class VisibilityCalls {
       ListClosedWorkflowExecutionsRequest request, CallContext context) {
     VisibilityQuery query =
         LegacyQueries.createClosedQuery(
-            directory.getByName(request.getNamespace()).getId(), request);
+            directory.getStoredNamespace(request.getNamespace(), localSite).getId(), request);
     return client
         .listRuns(query, request.getMaximumPageSize(), request.getNextPageToken(), context)
         .thenApply(

@@ -1,4 +1,8 @@
 package dev.anabranch.tools.simulation.scenario;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
+import io.temporal.api.replication.v1.ClusterReplicationConfig;
 
 import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -59,7 +63,7 @@ final class NamespaceScenarioTest {
     west.getClient()
         .call(
             WorkflowServiceGrpc.getRegisterNamespaceMethod(),
-            RegisterNamespaceRequest.newBuilder().setNamespace("local").build());
+            RegisterNamespaceRequest.newBuilder().setNamespace("local").addClusters(ClusterReplicationConfig.newBuilder().setClusterName("west")).build());
     scenario.runFor(Duration.ofSeconds(2));
 
     west.isolate();
@@ -69,6 +73,35 @@ final class NamespaceScenarioTest {
 
     assertThat(scenario.createClient("west", "local").startWorkflow("report", AWAIT_ARRIVAL))
         .isNotEmpty();
+  }
+
+  @Test
+  void registrationWithoutSitesReplicatesToAllSites() {
+    Scenario scenario = Scenario.start(SMALL);
+    ScenarioClient west = scenario.createClient("west", "billing");
+
+    west.call(WorkflowServiceGrpc.getRegisterNamespaceMethod(), RegisterNamespaceRequest.newBuilder().setNamespace("billing").build());
+
+    assertThat(west.describeNamespace().getNamespace().getSitesList()).containsExactly("east", "central", "west");
+    west.startWorkflow("invoice", AWAIT_ARRIVAL);
+    scenario.runFor(Duration.ofSeconds(5));
+    assertThat(scenario.createClient("east", "billing").listRuns()).hasSize(1);
+  }
+
+  @Test
+  void siteThatLacksANamespaceRefusesCountsPollsAndLists() {
+    Scenario scenario = Scenario.start(SMALL);
+    scenario.getSite("west").getClient().call(WorkflowServiceGrpc.getRegisterNamespaceMethod(),
+        RegisterNamespaceRequest.newBuilder().setNamespace("local").addClusters(ClusterReplicationConfig.newBuilder().setClusterName("west")).build());
+    scenario.runFor(Duration.ofSeconds(2));
+    ScenarioClient east = scenario.createClient("east", "local");
+    var count = CountWorkflowExecutionsRequest.newBuilder().setNamespace("local").build();
+    String expectedMessage = "Namespace local is not stored at site east";
+
+    assertThatThrownBy(() -> east.callOnce(WorkflowServiceGrpc.getCountWorkflowExecutionsMethod(), count)).hasMessageContaining(expectedMessage);
+    var poll = PollWorkflowTaskQueueRequest.newBuilder().setNamespace("local").setTaskQueue(RequestFactory.TASK_QUEUE).build();
+    assertThatThrownBy(() -> east.callOnce(WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(), poll)).hasMessageContaining(expectedMessage);
+    assertThatThrownBy(east::listRuns).hasMessageContaining(expectedMessage);
   }
 
   @Test
