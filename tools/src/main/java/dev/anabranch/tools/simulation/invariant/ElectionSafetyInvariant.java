@@ -16,6 +16,11 @@ final class ElectionSafetyInvariant {
   /** {@code site} is empty for the global group. */
   private record Term(String site, GroupId group, long number) {}
 
+  /** The groups of a site that is founded again are new groups, whose terms start over. */
+  void removeSiteGroups(String site) {
+    leaders.keySet().removeIf(term -> term.site().equals(site));
+  }
+
   void observeStatus(NodeId node, ReplicaStatus status) {
     NodeId leader = status.leader();
     if (leader != null) {

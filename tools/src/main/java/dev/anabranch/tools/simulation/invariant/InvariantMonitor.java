@@ -109,6 +109,12 @@ public final class InvariantMonitor implements WorkerListener {
     agreementInvariant.forgetLogs(site, /* includesGlobalGroup= */ intactSites.isEmpty());
   }
 
+  /** Records that all nodes of {@code site} are decommissioned, and new ones will found it. */
+  public void observeSiteRebuild(String site) {
+    observeMajorityLoss(site);
+    electionInvariant.removeSiteGroups(site);
+  }
+
   public void observeStatus(NodeId node, ReplicaStatus status) {
     runCheck(electionInvariant, () -> electionInvariant.observeStatus(node, status));
   }

@@ -97,11 +97,17 @@ public record ScenarioOptions(
 
   /** Returns the configuration of {@code node}. It lists the initial nodes and {@code node}. */
   NodeConfig createConfig(NodeId node) {
+ return createConfig(node, node.site(), 1);
+ }
+
+  /** The node names of {@code rebuiltSite} start at {@code firstNodeNumber}, and others at 1. */
+  NodeConfig createConfig(NodeId node, String rebuiltSite, int firstNodeNumber) {
     List<NodeConfig.Site> siteList = new ArrayList<>();
     int port = 1;
     for (String site : sites) {
       SequencedSet<String> names = new LinkedHashSet<>();
-      IntStream.rangeClosed(1, nodesPerSite).forEach(number -> names.add(site + "-" + number));
+      int firstNumber = site.equals(rebuiltSite) ? firstNodeNumber : 1;
+IntStream.range(firstNumber, firstNumber + nodesPerSite).forEach(number -> names.add(site + "-" + number));
       if (site.equals(node.site())) {
         names.add(node.name());
       }

@@ -27,18 +27,18 @@ public final class SimulatedNode {
   private static final Duration MAX_HEALTHY_BLOCKED_TIME = Duration.ofMillis(50);
 
   private final VirtualMachine machine;
-  private final NodeConfig config;
   private final ConsensusOptions consensus;
   private final PartitionOptions partition;
   private final SiteBalancer balancer;
   private final List<MeterRegistry> meterRegistries = new ArrayList<>();
+  private NodeConfig config;
   private @Nullable VirtualProcess process;
   private @Nullable Node node;
   private boolean isDecommissioned;
 
-  SimulatedNode(VirtualMachine machine, ScenarioOptions options, SiteBalancer balancer) {
+  SimulatedNode(VirtualMachine machine, NodeConfig config, ScenarioOptions options, SiteBalancer balancer) {
     this.machine = machine;
-    this.config = options.createConfig(machine.getNodeId());
+    this.config = config;
     this.consensus = options.consensus();
     this.partition = options.partition();
     this.balancer = balancer;
@@ -74,6 +74,11 @@ public final class SimulatedNode {
     return machine.isRunning()
         && requireNonNull(process).getRemainingBlockedTime().compareTo(MAX_HEALTHY_BLOCKED_TIME)
             >= 0;
+  }
+
+  /** Sets the configuration with which the next process starts. */
+  void setConfig(NodeConfig config) {
+    this.config = config;
   }
 
   /** Starts a process, unless one is running. */

@@ -27,6 +27,7 @@ public final class SimulatedSite {
   private final ScenarioClient client;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final Set<NodeId> nodesWithReplacedDisk = new HashSet<>();
+  private int firstNodeNumber = 1;
   private int workerCount;
 
   SimulatedSite(
@@ -64,13 +65,29 @@ public final class SimulatedSite {
   /** Starts a node with an empty disk and the next name, such as {@code east-4}. */
   public SimulatedNode addNode() {
     VirtualMachine machine =
-        environment.getMachine(new NodeId(name, name + "-" + (nodes.size() + 1)));
+        environment.getMachine(new NodeId(name, name + "-" + (firstNodeNumber + nodes.size())));
     machine.getDisk().setPutListener(puts -> monitor.observePuts(name, puts));
     machine.getDisk().setReplacementListener(() -> recordReplacement(machine.getNodeId()));
-    SimulatedNode node = new SimulatedNode(machine, options, balancer);
+    SimulatedNode node = new SimulatedNode(machine, options.createConfig(machine.getNodeId(), name, firstNodeNumber), options, balancer);
     nodes.add(node);
     node.start();
     return node;
+  }
+
+  /** Decommissions all nodes, and founds the site again on empty nodes with the next names. */
+  public void rebuildWithNewNodeNames() {
+    int nodeCount = nodes.size();
+    for (SimulatedNode node : nodes) {
+      node.decommission();
+      node.getMachine().getDisk().wipe();
+    }
+    monitor.observeSiteRebuild(name);
+    nodes.clear();
+    nodesWithReplacedDisk.clear();
+    firstNodeNumber += nodeCount;
+    for (int index = 0; index < nodeCount; index++) {
+      addNode();
+    }
   }
 
   /** Starts a worker of the namespace {@code default} that behaves like the Java SDK. */

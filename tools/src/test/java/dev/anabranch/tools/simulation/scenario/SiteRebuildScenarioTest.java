@@ -1,0 +1,51 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.Test;
+import java.time.Duration;
+import java.util.List;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.RetireSiteRequest;
+import dev.anabranch.cluster.transport.NodeId;
+import static java.util.Objects.requireNonNull;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class SiteRebuildScenarioTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void siteRebuiltWithNewNodeNamesReplacesItsGlobalVoters(int nodesPerSite) {
+    ScenarioOptions options = ScenarioOptions.DEFAULT.withNodesPerSite(nodesPerSite);
+FailoverFixture fixture = new FailoverFixture(options);
+    Scenario scenario = fixture.scenario;
+    ScenarioClient west = fixture.west.getClient();
+    fixture.east.cutPower();
+    west.failOverByForce();
+    west.call(AdminServiceGrpc.getRetireSiteMethod(), RetireSiteRequest.newBuilder().setSite("east").build());
+
+    for (SimulatedSite site : List.of(fixture.central, fixture.west)) {
+      for (SimulatedNode node : site.getNodes()) {
+        node.getMachine().killProcess();
+        node.setConfig(options.createConfig(node.getNodeId(), "east", nodesPerSite + 1));
+        node.start();
+        scenario.runFor(Duration.ofSeconds(10));
+      }
+    }
+    fixture.east.rebuildWithNewNodeNames();
+    scenario.runFor(Duration.ofSeconds(90));
+
+    List<NodeId> expectedVoters = scenario.getNodes().stream().map(SimulatedNode::getNodeId).toList();
+    for (SimulatedNode node : scenario.getNodes()) {
+      assertThat(requireNonNull(node.findNode()).getMembership().getTopology().getGlobalVoters())
+          .containsExactlyInAnyOrderElementsOf(expectedVoters);
+    }
+    SignalProbe probe = fixture.startProbe(fixture.west);
+    fixture.central.cutPower();
+    scenario.runFor(Duration.ofSeconds(15));
+    probe.stop();
+    assertThat(probe.getErrors()).isEmpty();
+    fixture.east.getClient().failOverGracefully();
+    scenario.finish();
+  }
+}
