@@ -66,7 +66,7 @@ public final class ServerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     NodeConfig config = ConfigFile.readConfig(configFile, System.getenv());
-    ServerOptions options = new ServerOptions(restored, insecure, backupDirectory, allSitesLost);
+    ServerOptions options = new ServerOptions(restored, insecure, backupDirectory, allSitesLost, configFile);
     if (checkOnly) {
       ServerProcess.checkConfig(config, options);
       command

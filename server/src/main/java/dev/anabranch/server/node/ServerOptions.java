@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
  * @param insecure whether to listen beyond loopback without TLS and authentication
  * @param backupDirectory the backup with which an empty site is founded
  * @param allSitesLost whether the namespaces are restored from that backup too
+ * @param configFile the file from which API keys are reloaded, or null if they are fixed
  */
 public record ServerOptions(
-    boolean restored, boolean insecure, @Nullable Path backupDirectory, boolean allSitesLost) {
+    boolean restored, boolean insecure, @Nullable Path backupDirectory, boolean allSitesLost, @Nullable Path configFile) {
   public ServerOptions(boolean restored, boolean insecure) {
-    this(restored, insecure, null, false);
+    this(restored, insecure, null, false, null);
   }
 }

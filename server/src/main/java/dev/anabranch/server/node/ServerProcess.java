@@ -67,6 +67,9 @@ public final class ServerProcess implements Closeable {
     this.resources = resources;
     NodeSecurity security =
         resources.register(NodeSecurity.loadSecurity(config, options.insecure()));
+    if (options.configFile() != null) {
+      security.watchApiKeys(options.configFile(), System.getenv());
+    }
     resources.register(DataDirectory.openDirectory(config));
     PrometheusMeterRegistry registry = createMeterRegistry(config);
     RocksStore rocksStore =

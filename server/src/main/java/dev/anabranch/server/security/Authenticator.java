@@ -27,22 +27,36 @@ public final class Authenticator {
   /** Bounds how long a token outlives the removal of its signing key. */
   private static final Duration CACHE_DURATION = Duration.ofSeconds(30);
 
-  private final Map<String, Credential> apiKeysByDigest = new HashMap<>();
   private final @Nullable JwtVerifier jwtVerifier;
   private final Clock clock;
+  private volatile KeySet keySet;
+  private volatile boolean isEnabled;
 
-  /** Holds valid credentials only, so that a hash or signature is not checked on every call. */
-  private final Cache<String, Credential> credentialsByHeader =
-      Caffeine.newBuilder()
-          .maximumSize(MAX_CACHED_CREDENTIALS)
-          .expireAfterWrite(CACHE_DURATION)
-          .executor(Runnable::run)
-          .build();
+  /**
+   * The two are replaced together, so that a concurrent call cannot cache a removed key.
+   *
+   * @param credentialsByHeader valid credentials, so that no call repeats a hash or signature check
+   */
+  private record KeySet(Map<String, Credential> apiKeysByDigest, Cache<String, Credential> credentialsByHeader) {}
 
   Authenticator(
       List<SecurityConfig.ApiKey> apiKeys, @Nullable JwtVerifier jwtVerifier, Clock clock) {
     this.jwtVerifier = jwtVerifier;
     this.clock = clock;
+    this.keySet = createKeySet(apiKeys);
+    this.isEnabled = !apiKeys.isEmpty() || jwtVerifier != null;
+  }
+
+  /** Applies to the next call. Removing the last key leaves authentication enabled. */
+  void replaceApiKeys(List<SecurityConfig.ApiKey> apiKeys) {
+    keySet = createKeySet(apiKeys);
+    if (!apiKeys.isEmpty()) {
+      isEnabled = true;
+    }
+  }
+
+  private static KeySet createKeySet(List<SecurityConfig.ApiKey> apiKeys) {
+    Map<String, Credential> apiKeysByDigest = new HashMap<>();
     for (SecurityConfig.ApiKey key : apiKeys) {
       apiKeysByDigest.put(
           key.sha256().toLowerCase(Locale.ROOT),
@@ -50,6 +64,7 @@ public final class Authenticator {
               Principal.createPrincipal(key.name(), key.permissions()),
               Objects.requireNonNullElse(key.expiresAt(), Instant.MAX)));
     }
+    return new KeySet(apiKeysByDigest, Caffeine.newBuilder().maximumSize(MAX_CACHED_CREDENTIALS).expireAfterWrite(CACHE_DURATION).executor(Runnable::run).build());
   }
 
   /** Returns the value of {@code sha256} that configures {@code apiKey}. */
@@ -58,7 +73,7 @@ public final class Authenticator {
   }
 
   public boolean isEnabled() {
-    return !apiKeysByDigest.isEmpty() || jwtVerifier != null;
+    return isEnabled;
   }
 
   /** Throws {@code UNAUTHENTICATED}, with a message that never contains the credential. */
@@ -66,10 +81,11 @@ public final class Authenticator {
     if (!isEnabled()) {
       return Principal.ANONYMOUS;
     }
-    Credential credential = credentialsByHeader.getIfPresent(authorization);
+    KeySet keys = keySet;
+Credential credential = keys.credentialsByHeader().getIfPresent(authorization);
     if (credential == null) {
-      credential = verifySecret(extractSecret(authorization));
-      credentialsByHeader.put(authorization, credential);
+      credential = verifySecret(keys, extractSecret(authorization));
+      keys.credentialsByHeader().put(authorization, credential);
     }
     if (!clock.instant().isBefore(credential.expiryTime())) {
       throw createRefusal("the credential expired at " + credential.expiryTime());
@@ -81,8 +97,8 @@ public final class Authenticator {
     return new ApiException(Code.UNAUTHENTICATED, reason);
   }
 
-  private Credential verifySecret(String secret) {
-    Credential apiKey = apiKeysByDigest.get(computeDigest(secret));
+  private Credential verifySecret(KeySet keys, String secret) {
+    Credential apiKey = keys.apiKeysByDigest().get(computeDigest(secret));
     if (apiKey != null) {
       return apiKey;
     }

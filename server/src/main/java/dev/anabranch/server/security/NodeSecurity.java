@@ -1,4 +1,7 @@
 package dev.anabranch.server.security;
+import java.util.Map;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 import dev.anabranch.cluster.transport.tcp.TcpOptions;
 import dev.anabranch.server.config.Address;
@@ -69,6 +72,14 @@ public final class NodeSecurity implements Closeable {
           ? new IOException(
               "security: " + fileFailure.getFile() + " does not exist or is not readable", e)
           : e;
+    }
+  }
+
+  /** Reloads {@code security.api-keys} whenever {@code configFile} changes. */
+  public void watchApiKeys(Path configFile, Map<String, String> environment) throws IOException {
+    // A pipe, such as /dev/stdin, can be read only once.
+    if (Files.isRegularFile(configFile)) {
+      reloader.watchFiles(new ApiKeySource(configFile, environment, authenticator));
     }
   }
 

@@ -1,4 +1,5 @@
 package dev.anabranch.tools.security;
+import dev.anabranch.server.config.ConfigFile;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -49,7 +50,8 @@ final class SecureSite implements Closeable {
     authority.writeAuthorityCertificate(getCaFile());
     issueNodeCertificate(authority);
     Files.writeString(directory.resolve("jwks.json"), new JWKSet(signingKey).toString());
-    server = ServerProcess.start(createConfig(), new ServerOptions(false, false));
+    ConfigFile.writeConfig(getConfigFile(), createConfig());
+server = ServerProcess.start(createConfig(), new ServerOptions(false, false, null, false, getConfigFile()));
     server.getReadiness().orTimeout(2, TimeUnit.MINUTES).join();
   }
 
@@ -71,6 +73,10 @@ final class SecureSite implements Closeable {
     token.sign(new ECDSASigner(key));
     return token.serialize();
   }
+
+  Path getConfigFile() {
+ return directory.resolve("node.yaml");
+ }
 
   Path getCaFile() {
     return directory.resolve("ca.pem");
