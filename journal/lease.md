@@ -85,3 +85,13 @@ been relayed to the dead site waited out its attempts there.
 
 The first versions of the clock and restart tests passed with the lease broken. They stopped the old
 site's client at the moment of activation, so they could never see a later write.
+
+## Suspended machines
+
+`CLOCK_MONOTONIC` stops during a suspension: a resumed site acknowledged 69 signals in 4.4 s after another had taken over.
+`CLOCK_BOOTTIME` covers a suspension that the kernel knows of, but not every pause of a virtual machine. The wall clock can cover
+that, but can also step back. A holder therefore takes the larger of the two elapsed times, at each hop of the lease. Voters keep
+the monotonic clock, since a grant that lasts too long only delays a failover.
+
+Folding wall-clock steps into the node's monotonic clock was rejected without a trial: a forward step at the voters would end
+their grants early, which is unsafe. In the simulator, steps of +30 s, -60 s and +30 s at the active site refuse no write.

@@ -66,3 +66,12 @@ Failing calls to a former leader at once would lose replies during a planned tra
 These are single runs. The SIGTERM fix also ends polls before the transfer instead of after it, and waits a second for peers to
 learn of the stop; I did not measure those parts separately. I first blamed the 58 s on tasks lost in leadership transfers, but
 restarts alone never showed it. The live list is the likely cause.
+
+## A site rebuilt with new node names
+
+The rebalancer moved only groups on which a local node reported. No node with a new name is in the global group, so its site never
+asked for a change, and 6 of 9 voters remained. A site now requests its placement until it has seen a first report. Removing the
+voters at retirement was not built: the two survivors would still both be needed, and the new nodes would still have to ask.
+
+The first test left the survivors' configuration alone. The voters were replaced, but the new nodes kept calling a dead
+global leader. The runbook and the test now reconfigure the survivors, which real nodes also need for the addresses.

@@ -66,7 +66,8 @@ public final class ServerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     NodeConfig config = ConfigFile.readConfig(configFile, System.getenv());
-    ServerOptions options = new ServerOptions(restored, insecure, backupDirectory, allSitesLost, configFile);
+    ServerOptions options =
+        new ServerOptions(restored, insecure, backupDirectory, allSitesLost, configFile);
     if (checkOnly) {
       ServerProcess.checkConfig(config, options);
       command

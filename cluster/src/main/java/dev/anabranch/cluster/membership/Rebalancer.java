@@ -43,7 +43,10 @@ final class Rebalancer {
     if (!state.getGlobalFounded()) {
       // A site that is founded again under new node names has no member of the global group, and
       // so no report, until the leader at another site adds one.
-      requestStep(GroupId.GLOBAL_METADATA, SiteStates.getPlacedNodes(state, site, GroupId.GLOBAL_METADATA), null);
+      requestStep(
+          GroupId.GLOBAL_METADATA,
+          SiteStates.getPlacedNodes(state, site, GroupId.GLOBAL_METADATA),
+          null);
     }
     List<ReportedGroup> movableGroups = new ArrayList<>();
     int transferCount = 0;

@@ -14,7 +14,8 @@ public record ClockReading(long bootTimeNanos, long wallClockMillis) {
   /** Returns the larger of the two clocks' differences from {@code start} to this reading. */
   public long getNanosSince(ClockReading start) {
     // Truncation adds up to 1 ms to the difference of two wall-clock values.
-    long wallClockNanos = TimeUnit.MILLISECONDS.toNanos(wallClockMillis - start.wallClockMillis - 1);
+    long wallClockNanos =
+        TimeUnit.MILLISECONDS.toNanos(wallClockMillis - start.wallClockMillis - 1);
     return Math.max(bootTimeNanos - start.bootTimeNanos, wallClockNanos);
   }
 }

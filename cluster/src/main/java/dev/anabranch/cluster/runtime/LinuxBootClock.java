@@ -1,11 +1,12 @@
 package dev.anabranch.cluster.runtime;
 
-import java.lang.foreign.Linker;
+import static com.google.common.base.Preconditions.checkState;
+
 import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
-import static com.google.common.base.Preconditions.checkState;
 
 /** Reads {@code CLOCK_BOOTTIME}, for which the JDK has no method, on 64-bit Linux. */
 final class LinuxBootClock {
@@ -14,10 +15,12 @@ final class LinuxBootClock {
 
   @SuppressWarnings("restricted") // Every launcher passes --enable-native-access.
   private static final MethodHandle CLOCK_GETTIME =
-      Linker.nativeLinker().downcallHandle(
-          Linker.nativeLinker().defaultLookup().findOrThrow("clock_gettime"),
-          FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.ADDRESS),
-          Linker.Option.critical(/* allowHeapAccess= */ true));
+      Linker.nativeLinker()
+          .downcallHandle(
+              Linker.nativeLinker().defaultLookup().findOrThrow("clock_gettime"),
+              FunctionDescriptor.of(
+                  ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.ADDRESS),
+              Linker.Option.critical(/* allowHeapAccess= */ true));
 
   private LinuxBootClock() {}
 
@@ -25,7 +28,8 @@ final class LinuxBootClock {
     long[] secondsAndNanos = new long[2];
     int returnCode;
     try {
-      returnCode = (int) CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, MemorySegment.ofArray(secondsAndNanos));
+      returnCode =
+          (int) CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, MemorySegment.ofArray(secondsAndNanos));
     } catch (Error error) {
       throw error;
     } catch (Throwable failure) {

@@ -1,18 +1,20 @@
 package dev.anabranch.cluster.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
+
 import java.time.Duration;
-import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class ClockReadingTest {
   @ParameterizedTest
   @CsvSource({"9000000, 0, 9000000", "0, 10, 9000000", "9000000, -60000, 9000000"})
-  void elapsedTimeFollowsTheClockThatAdvancedMore(long bootTimeNanos, long wallClockMillis, long expectedNanos) {
-    assertThat(new ClockReading(bootTimeNanos, wallClockMillis).getNanosSince(new ClockReading(0, 0))).isEqualTo(expectedNanos);
+  void elapsedTimeFollowsTheClockThatAdvancedMore(
+      long bootTimeNanos, long wallClockMillis, long expectedNanos) {
+    assertThat(
+            new ClockReading(bootTimeNanos, wallClockMillis).getNanosSince(new ClockReading(0, 0)))
+        .isEqualTo(expectedNanos);
   }
 
   @Test

@@ -69,8 +69,7 @@ final class NamespaceCalls {
         CreateNamespaceRequest.newBuilder()
             .setNamespace(request.getNamespace())
             .setActiveSite(activeSite)
-            .addAllSites(
-                sites)
+            .addAllSites(sites)
             .setSettings(NamespaceTranslator.readSettings(request))
             .build();
     return operations

@@ -1,7 +1,6 @@
 package dev.anabranch.server.failover;
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.anabranch.cluster.runtime.ClockReading;
 
+import dev.anabranch.cluster.runtime.ClockReading;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
@@ -16,6 +15,7 @@ import dev.anabranch.server.namespace.Subscription;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -121,7 +121,8 @@ final class LeaseAuthority implements NamespaceAuthority {
       expiryTask.cancel();
     }
     expiryTask = controlLoop.schedule(Duration.ofNanos(remainingNanos), this::reportExpiry);
-    if (wasExpiryObserved.getAndSet(false) || previousLease.getRemainingNanos(ClockReading.readClock(clock)) == 0) {
+    if (wasExpiryObserved.getAndSet(false)
+        || previousLease.getRemainingNanos(ClockReading.readClock(clock)) == 0) {
       LOGGER.info("This node has the lease of site {}", localSite);
       notifyActiveNamespaces();
     }

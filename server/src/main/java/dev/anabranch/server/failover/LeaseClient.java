@@ -1,7 +1,7 @@
 package dev.anabranch.server.failover;
-import dev.anabranch.cluster.runtime.ClockReading;
 
 import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.runtime.ClockReading;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.lease.LeasePoll;

@@ -1,9 +1,9 @@
 package dev.anabranch.server.failover;
-import dev.anabranch.cluster.runtime.ClockReading;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.ClockReading;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.storage.KeyValueReader;

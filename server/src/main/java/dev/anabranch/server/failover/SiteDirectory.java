@@ -1,9 +1,8 @@
 package dev.anabranch.server.failover;
-import org.jspecify.annotations.Nullable;
-import dev.anabranch.cluster.runtime.ClockReading;
 
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.ClockReading;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.protocol.ApiException;
@@ -88,7 +87,8 @@ final class SiteDirectory {
   }
 
   CompletableFuture<LeaseUpdate> pollUpdate(LeasePoll request) {
-    ParkedPoll poll = new ParkedPoll(request, ClockReading.readClock(clock), new CompletableFuture<>());
+    ParkedPoll poll =
+        new ParkedPoll(request, ClockReading.readClock(clock), new CompletableFuture<>());
     if (request.getSessionEpoch() != session.getEpoch()
         || request.getUpdateSequence() != updateSequence) {
       answerPoll(poll);

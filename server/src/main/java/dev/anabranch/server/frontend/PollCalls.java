@@ -55,9 +55,13 @@ final class PollCalls {
   private volatile boolean isRefusingPolls;
 
   PollCalls(
-      NamespaceDirectory directory, String localSite, Matcher matcher, WorkerRegistry workers, NodeClock clock) {
+      NamespaceDirectory directory,
+      String localSite,
+      Matcher matcher,
+      WorkerRegistry workers,
+      NodeClock clock) {
     this.directory = directory;
-this.localSite = localSite;
+    this.localSite = localSite;
     this.matcher = matcher;
     this.workers = workers;
     this.clock = clock;

@@ -35,7 +35,9 @@ public final class WorkflowApi {
     router = new WorkflowRouter(runtime, topology, groupRouter, directory, authority, matcher);
     WorkerRegistry workers = new WorkerRegistry(runtime, topology, transport, directory);
     workers.registerHandlers(dispatcher);
-    pollCalls = new PollCalls(directory, topology.getLocalNode().site(), matcher, workers, runtime.getClock());
+    pollCalls =
+        new PollCalls(
+            directory, topology.getLocalNode().site(), matcher, workers, runtime.getClock());
     pollCalls.registerHandlers(dispatcher);
     ReplicaReader reader = new ReplicaReader(router, runtime.getDataLoops().getFirst());
     new ExecutionCalls(router, reader, matcher.getEvictions()).registerHandlers(dispatcher);

@@ -1,10 +1,10 @@
 package dev.anabranch.server.namespace;
-import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 
 import com.google.rpc.Code;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import io.temporal.api.errordetails.v1.NamespaceNotFoundFailure;
 import java.util.List;
 import java.util.function.Consumer;

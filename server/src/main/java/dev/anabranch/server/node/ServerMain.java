@@ -36,7 +36,8 @@ public final class ServerMain {
               argumentList.contains("--restored"),
               argumentList.contains("--insecure"),
               backupDirectory,
-              argumentList.contains("--all-sites-lost"), configFile),
+              argumentList.contains("--all-sites-lost"),
+              configFile),
           _ -> {});
     } catch (IOException | ConfigException e) {
       System.err.println("error: " + e.getMessage());

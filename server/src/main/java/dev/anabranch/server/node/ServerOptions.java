@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param configFile the file from which API keys are reloaded, or null if they are fixed
  */
 public record ServerOptions(
-    boolean restored, boolean insecure, @Nullable Path backupDirectory, boolean allSitesLost, @Nullable Path configFile) {
+    boolean restored,
+    boolean insecure,
+    @Nullable Path backupDirectory,
+    boolean allSitesLost,
+    @Nullable Path configFile) {
   public ServerOptions(boolean restored, boolean insecure) {
     this(restored, insecure, null, false, null);
   }

@@ -2,8 +2,8 @@ package dev.anabranch.server.security;
 
 import dev.anabranch.server.config.ConfigFile;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 
 /** Passes the API keys of the configuration file to the {@link Authenticator}. */
 final class ApiKeySource implements FileReloader.Reloadable {
@@ -24,6 +24,7 @@ final class ApiKeySource implements FileReloader.Reloadable {
 
   @Override
   public void loadFiles() {
-    authenticator.replaceApiKeys(ConfigFile.readConfig(configFile, environment).security().apiKeys());
+    authenticator.replaceApiKeys(
+        ConfigFile.readConfig(configFile, environment).security().apiKeys());
   }
 }

@@ -37,7 +37,8 @@ public final class Authenticator {
    *
    * @param credentialsByHeader valid credentials, so that no call repeats a hash or signature check
    */
-  private record KeySet(Map<String, Credential> apiKeysByDigest, Cache<String, Credential> credentialsByHeader) {}
+  private record KeySet(
+      Map<String, Credential> apiKeysByDigest, Cache<String, Credential> credentialsByHeader) {}
 
   Authenticator(
       List<SecurityConfig.ApiKey> apiKeys, @Nullable JwtVerifier jwtVerifier, Clock clock) {
@@ -64,7 +65,13 @@ public final class Authenticator {
               Principal.createPrincipal(key.name(), key.permissions()),
               Objects.requireNonNullElse(key.expiresAt(), Instant.MAX)));
     }
-    return new KeySet(apiKeysByDigest, Caffeine.newBuilder().maximumSize(MAX_CACHED_CREDENTIALS).expireAfterWrite(CACHE_DURATION).executor(Runnable::run).build());
+    return new KeySet(
+        apiKeysByDigest,
+        Caffeine.newBuilder()
+            .maximumSize(MAX_CACHED_CREDENTIALS)
+            .expireAfterWrite(CACHE_DURATION)
+            .executor(Runnable::run)
+            .build());
   }
 
   /** Returns the value of {@code sha256} that configures {@code apiKey}. */
@@ -82,7 +89,7 @@ public final class Authenticator {
       return Principal.ANONYMOUS;
     }
     KeySet keys = keySet;
-Credential credential = keys.credentialsByHeader().getIfPresent(authorization);
+    Credential credential = keys.credentialsByHeader().getIfPresent(authorization);
     if (credential == null) {
       credential = verifySecret(keys, extractSecret(authorization));
       keys.credentialsByHeader().put(authorization, credential);

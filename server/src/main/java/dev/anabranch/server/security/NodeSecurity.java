@@ -1,7 +1,4 @@
 package dev.anabranch.server.security;
-import java.util.Map;
-import java.nio.file.Files;
-import java.nio.file.Path;
 
 import dev.anabranch.cluster.transport.tcp.TcpOptions;
 import dev.anabranch.server.config.Address;
@@ -17,10 +14,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;

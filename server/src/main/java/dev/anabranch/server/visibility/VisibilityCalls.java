@@ -39,7 +39,7 @@ public final class VisibilityCalls {
       NamespaceDirectory directory,
       PartitionHost host) {
     this.directory = directory;
-this.localSite = topology.getLocalNode().site();
+    this.localSite = topology.getLocalNode().site();
     this.client = new VisibilityClient(runtime, topology, router);
     VisibilityClient.attachIndex(host, runtime);
   }
@@ -56,7 +56,8 @@ this.localSite = topology.getLocalNode().site();
   private CompletableFuture<ListWorkflowExecutionsResponse> listRuns(
       ListWorkflowExecutionsRequest request, CallContext context) {
     return client
-        .parseQuery(directory.getStoredNamespace(request.getNamespace(), localSite), request.getQuery())
+        .parseQuery(
+            directory.getStoredNamespace(request.getNamespace(), localSite), request.getQuery())
         .thenCompose(
             query ->
                 client.listRuns(query, request.getPageSize(), request.getNextPageToken(), context))
@@ -90,7 +91,8 @@ this.localSite = topology.getLocalNode().site();
   private CompletableFuture<CountWorkflowExecutionsResponse> countRuns(
       CountWorkflowExecutionsRequest request, CallContext context) {
     return client
-        .parseQuery(directory.getStoredNamespace(request.getNamespace(), localSite), request.getQuery())
+        .parseQuery(
+            directory.getStoredNamespace(request.getNamespace(), localSite), request.getQuery())
         .thenCompose(
             query ->
                 client
@@ -120,7 +122,8 @@ this.localSite = topology.getLocalNode().site();
   private CompletableFuture<ListOpenWorkflowExecutionsResponse> listOpenRuns(
       ListOpenWorkflowExecutionsRequest request, CallContext context) {
     VisibilityQuery query =
-        LegacyQueries.createOpenQuery(directory.getStoredNamespace(request.getNamespace(), localSite).getId(), request);
+        LegacyQueries.createOpenQuery(
+            directory.getStoredNamespace(request.getNamespace(), localSite).getId(), request);
     return client
         .listRuns(query, request.getMaximumPageSize(), request.getNextPageToken(), context)
         .thenApply(

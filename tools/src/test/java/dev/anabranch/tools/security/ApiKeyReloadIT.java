@@ -1,19 +1,8 @@
 package dev.anabranch.tools.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import java.util.List;
-import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
-import io.temporal.api.workflowservice.v1.GetSystemInfoRequest;
+
 import dev.anabranch.server.security.Authenticator;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.nio.file.StandardCopyOption;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Timeout;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -21,7 +10,17 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.stub.MetadataUtils;
+import io.temporal.api.workflowservice.v1.GetSystemInfoRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 final class ApiKeyReloadIT {
   @Test
@@ -29,7 +28,8 @@ final class ApiKeyReloadIT {
   void keysFollowTheConfigurationFileWithoutARestart(@TempDir Path directory) throws Exception {
     try (SecureSite site = new SecureSite(directory)) {
       var tls = TlsChannelCredentials.newBuilder().trustManager(site.getCaFile().toFile()).build();
-      ManagedChannel channel = Grpc.newChannelBuilderForAddress("127.0.0.1", site.server.getClientPort(), tls).build();
+      ManagedChannel channel =
+          Grpc.newChannelBuilderForAddress("127.0.0.1", site.server.getClientPort(), tls).build();
       try {
         checkReloads(site, channel);
       } finally {
@@ -43,7 +43,10 @@ final class ApiKeyReloadIT {
     assertThat(isAdmitted(channel, "writer")).isTrue();
     assertThat(isAdmitted(channel, "rotated")).isFalse();
 
-    replaceConfig(site, config.replace(Authenticator.computeDigest("writer"), Authenticator.computeDigest("rotated")));
+    replaceConfig(
+        site,
+        config.replace(
+            Authenticator.computeDigest("writer"), Authenticator.computeDigest("rotated")));
     waitUntil(() -> isAdmitted(channel, "rotated"));
     assertThat(isAdmitted(channel, "writer")).as("a removed key that was cached").isFalse();
 
@@ -70,9 +73,13 @@ final class ApiKeyReloadIT {
 
   private static boolean isAdmitted(ManagedChannel channel, String apiKey) {
     Metadata headers = new Metadata();
-    headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + apiKey);
+    headers.put(
+        Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + apiKey);
     try {
-      var _ = WorkflowServiceGrpc.newBlockingStub(channel).withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers)).getSystemInfo(GetSystemInfoRequest.getDefaultInstance());
+      var _ =
+          WorkflowServiceGrpc.newBlockingStub(channel)
+              .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
+              .getSystemInfo(GetSystemInfoRequest.getDefaultInstance());
       return true;
     } catch (StatusRuntimeException refusal) {
       assertThat(refusal.getStatus().getCode()).isEqualTo(Status.Code.UNAUTHENTICATED);

@@ -1,5 +1,4 @@
 package dev.anabranch.tools.security;
-import dev.anabranch.server.config.ConfigFile;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -13,6 +12,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.server.config.Address;
+import dev.anabranch.server.config.ConfigFile;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.config.NodeConfig.Site;
 import dev.anabranch.server.config.NodeConfig.SiteNode;
@@ -51,7 +51,9 @@ final class SecureSite implements Closeable {
     issueNodeCertificate(authority);
     Files.writeString(directory.resolve("jwks.json"), new JWKSet(signingKey).toString());
     ConfigFile.writeConfig(getConfigFile(), createConfig());
-server = ServerProcess.start(createConfig(), new ServerOptions(false, false, null, false, getConfigFile()));
+    server =
+        ServerProcess.start(
+            createConfig(), new ServerOptions(false, false, null, false, getConfigFile()));
     server.getReadiness().orTimeout(2, TimeUnit.MINUTES).join();
   }
 
@@ -75,8 +77,8 @@ server = ServerProcess.start(createConfig(), new ServerOptions(false, false, nul
   }
 
   Path getConfigFile() {
- return directory.resolve("node.yaml");
- }
+    return directory.resolve("node.yaml");
+  }
 
   Path getCaFile() {
     return directory.resolve("ca.pem");

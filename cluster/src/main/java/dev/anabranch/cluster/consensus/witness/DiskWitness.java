@@ -33,9 +33,9 @@ import org.slf4j.LoggerFactory;
  * finds it old, the replicas that counted in that mark's run count again. The same holds for the
  * few runs before it; see {@link RecoveredIncarnations}.
  *
- * <p>Assumption: no disk is replaced by a copy that was taken within 800 ms of the moment at
- * which all its reachable witnesses stopped, or stopped hearing from it. Nothing distinguishes that
- * from a power cut.
+ * <p>Assumption: no disk is replaced by a copy that was taken within 800 ms of the moment at which
+ * all its reachable witnesses stopped, or stopped hearing from it. Nothing distinguishes that from
+ * a power cut.
  */
 public final class DiskWitness {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskWitness.class);
@@ -44,7 +44,8 @@ public final class DiskWitness {
   static final Duration MARK_INTERVAL = Duration.ofMillis(200);
 
   /** Gives the safer ways of recovery, and witnesses that would object, five seconds. */
-  private static final long ATTESTATION_DELAY_TICKS = Duration.ofSeconds(5).dividedBy(MARK_INTERVAL);
+  private static final long ATTESTATION_DELAY_TICKS =
+      Duration.ofSeconds(5).dividedBy(MARK_INTERVAL);
 
   private static final PeerMessageType<DiskHeartbeatReport> MARK =
       new PeerMessageType<>("witness.mark", TrafficClass.CONTROL, DiskHeartbeatReport.parser());

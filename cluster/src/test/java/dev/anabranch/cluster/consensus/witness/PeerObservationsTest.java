@@ -1,14 +1,13 @@
 package dev.anabranch.cluster.consensus.witness;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import java.util.List;
+
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.consensus.DiskClassification.Result;
 import dev.anabranch.protocol.consensus.DiskHeartbeat;
 import dev.anabranch.protocol.consensus.DiskQuery;
-import dev.anabranch.protocol.consensus.DiskClassification.Result;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,17 +16,26 @@ final class PeerObservationsTest {
 
   @ParameterizedTest
   @CsvSource({"-1, OLD", "0, CURRENT", "799, CURRENT", "800, UNKNOWN"})
-  void attestsOnlyADiskFromWithin800MillisOfTheLastObservation(long offsetMillis, Result expectedResult) {
+  void attestsOnlyADiskFromWithin800MillisOfTheLastObservation(
+      long offsetMillis, Result expectedResult) {
     Duration observationTime = Duration.ofSeconds(10);
     var beforePowerCut = new PeerObservations(List.of());
     beforePowerCut.recordMark(PEER, createMark(observationTime));
     var afterPowerCut = new PeerObservations(beforePowerCut.encodeObservations());
-    DiskQuery query = DiskQuery.newBuilder().setCurrentRunId(3).setRecoveredMark(createMark(observationTime.plusMillis(offsetMillis))).build();
+    DiskQuery query =
+        DiskQuery.newBuilder()
+            .setCurrentRunId(3)
+            .setRecoveredMark(createMark(observationTime.plusMillis(offsetMillis)))
+            .build();
 
     assertThat(afterPowerCut.classifyDisk(PEER, query).getResult()).isEqualTo(expectedResult);
   }
 
   private static DiskHeartbeat createMark(Duration uptime) {
-    return DiskHeartbeat.newBuilder().setRunId(1).setRunNumber(1).setSequence(uptime.dividedBy(DiskWitness.MARK_INTERVAL)).build();
+    return DiskHeartbeat.newBuilder()
+        .setRunId(1)
+        .setRunNumber(1)
+        .setSequence(uptime.dividedBy(DiskWitness.MARK_INTERVAL))
+        .build();
   }
 }

@@ -97,8 +97,8 @@ public record ScenarioOptions(
 
   /** Returns the configuration of {@code node}. It lists the initial nodes and {@code node}. */
   NodeConfig createConfig(NodeId node) {
- return createConfig(node, node.site(), 1);
- }
+    return createConfig(node, node.site(), 1);
+  }
 
   /** The node names of {@code rebuiltSite} start at {@code firstNodeNumber}, and others at 1. */
   NodeConfig createConfig(NodeId node, String rebuiltSite, int firstNodeNumber) {
@@ -107,7 +107,8 @@ public record ScenarioOptions(
     for (String site : sites) {
       SequencedSet<String> names = new LinkedHashSet<>();
       int firstNumber = site.equals(rebuiltSite) ? firstNodeNumber : 1;
-IntStream.range(firstNumber, firstNumber + nodesPerSite).forEach(number -> names.add(site + "-" + number));
+      IntStream.range(firstNumber, firstNumber + nodesPerSite)
+          .forEach(number -> names.add(site + "-" + number));
       if (site.equals(node.site())) {
         names.add(node.name());
       }

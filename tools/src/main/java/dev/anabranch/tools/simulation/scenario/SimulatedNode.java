@@ -36,7 +36,8 @@ public final class SimulatedNode {
   private @Nullable Node node;
   private boolean isDecommissioned;
 
-  SimulatedNode(VirtualMachine machine, NodeConfig config, ScenarioOptions options, SiteBalancer balancer) {
+  SimulatedNode(
+      VirtualMachine machine, NodeConfig config, ScenarioOptions options, SiteBalancer balancer) {
     this.machine = machine;
     this.config = config;
     this.consensus = options.consensus();

@@ -68,7 +68,12 @@ public final class SimulatedSite {
         environment.getMachine(new NodeId(name, name + "-" + (firstNodeNumber + nodes.size())));
     machine.getDisk().setPutListener(puts -> monitor.observePuts(name, puts));
     machine.getDisk().setReplacementListener(() -> recordReplacement(machine.getNodeId()));
-    SimulatedNode node = new SimulatedNode(machine, options.createConfig(machine.getNodeId(), name, firstNodeNumber), options, balancer);
+    SimulatedNode node =
+        new SimulatedNode(
+            machine,
+            options.createConfig(machine.getNodeId(), name, firstNodeNumber),
+            options,
+            balancer);
     nodes.add(node);
     node.start();
     return node;

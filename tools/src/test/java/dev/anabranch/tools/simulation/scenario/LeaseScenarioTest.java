@@ -78,7 +78,10 @@ final class LeaseScenarioTest {
     machine.pauseProcess();
     fixture.awaitSuccessor();
 
-    machine.getClock().omitFromMonotonicClock(Duration.ofNanos(machine.getClock().getMonotonicNanos() - suspensionNanos));
+    machine
+        .getClock()
+        .omitFromMonotonicClock(
+            Duration.ofNanos(machine.getClock().getMonotonicNanos() - suspensionNanos));
     machine.resumeProcess();
     SignalProbe probe = fixture.startProbe(fixture.east);
     fixture.scenario.runFor(Duration.ofSeconds(3));
@@ -94,7 +97,13 @@ final class LeaseScenarioTest {
     SignalProbe probe = fixture.startProbe(fixture.east);
 
     for (int offsetSeconds : new int[] {30, -60, 30}) {
-      fixture.east.getNodes().getFirst().getMachine().getClock().shiftWallClock(Duration.ofSeconds(offsetSeconds));
+      fixture
+          .east
+          .getNodes()
+          .getFirst()
+          .getMachine()
+          .getClock()
+          .shiftWallClock(Duration.ofSeconds(offsetSeconds));
       fixture.scenario.runFor(Duration.ofSeconds(7));
     }
     probe.stop();

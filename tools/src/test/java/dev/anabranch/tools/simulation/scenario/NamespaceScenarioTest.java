@@ -1,8 +1,4 @@
 package dev.anabranch.tools.simulation.scenario;
-import dev.anabranch.tools.simulation.client.RequestFactory;
-import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
-import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
-import io.temporal.api.replication.v1.ClusterReplicationConfig;
 
 import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.operatorservice.v1.DeleteNamespaceRequest;
 import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
+import io.temporal.api.replication.v1.ClusterReplicationConfig;
+import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.RegisterNamespaceRequest;
 import io.temporal.api.workflowservice.v1.UpdateNamespaceRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -63,7 +63,10 @@ final class NamespaceScenarioTest {
     west.getClient()
         .call(
             WorkflowServiceGrpc.getRegisterNamespaceMethod(),
-            RegisterNamespaceRequest.newBuilder().setNamespace("local").addClusters(ClusterReplicationConfig.newBuilder().setClusterName("west")).build());
+            RegisterNamespaceRequest.newBuilder()
+                .setNamespace("local")
+                .addClusters(ClusterReplicationConfig.newBuilder().setClusterName("west"))
+                .build());
     scenario.runFor(Duration.ofSeconds(2));
 
     west.isolate();
@@ -80,9 +83,12 @@ final class NamespaceScenarioTest {
     Scenario scenario = Scenario.start(SMALL);
     ScenarioClient west = scenario.createClient("west", "billing");
 
-    west.call(WorkflowServiceGrpc.getRegisterNamespaceMethod(), RegisterNamespaceRequest.newBuilder().setNamespace("billing").build());
+    west.call(
+        WorkflowServiceGrpc.getRegisterNamespaceMethod(),
+        RegisterNamespaceRequest.newBuilder().setNamespace("billing").build());
 
-    assertThat(west.describeNamespace().getNamespace().getSitesList()).containsExactly("east", "central", "west");
+    assertThat(west.describeNamespace().getNamespace().getSitesList())
+        .containsExactly("east", "central", "west");
     west.startWorkflow("invoice", AWAIT_ARRIVAL);
     scenario.runFor(Duration.ofSeconds(5));
     assertThat(scenario.createClient("east", "billing").listRuns()).hasSize(1);
@@ -91,16 +97,31 @@ final class NamespaceScenarioTest {
   @Test
   void siteThatLacksANamespaceRefusesCountsPollsAndLists() {
     Scenario scenario = Scenario.start(SMALL);
-    scenario.getSite("west").getClient().call(WorkflowServiceGrpc.getRegisterNamespaceMethod(),
-        RegisterNamespaceRequest.newBuilder().setNamespace("local").addClusters(ClusterReplicationConfig.newBuilder().setClusterName("west")).build());
+    scenario
+        .getSite("west")
+        .getClient()
+        .call(
+            WorkflowServiceGrpc.getRegisterNamespaceMethod(),
+            RegisterNamespaceRequest.newBuilder()
+                .setNamespace("local")
+                .addClusters(ClusterReplicationConfig.newBuilder().setClusterName("west"))
+                .build());
     scenario.runFor(Duration.ofSeconds(2));
     ScenarioClient east = scenario.createClient("east", "local");
     var count = CountWorkflowExecutionsRequest.newBuilder().setNamespace("local").build();
     String expectedMessage = "Namespace local is not stored at site east";
 
-    assertThatThrownBy(() -> east.callOnce(WorkflowServiceGrpc.getCountWorkflowExecutionsMethod(), count)).hasMessageContaining(expectedMessage);
-    var poll = PollWorkflowTaskQueueRequest.newBuilder().setNamespace("local").setTaskQueue(RequestFactory.TASK_QUEUE).build();
-    assertThatThrownBy(() -> east.callOnce(WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(), poll)).hasMessageContaining(expectedMessage);
+    assertThatThrownBy(
+            () -> east.callOnce(WorkflowServiceGrpc.getCountWorkflowExecutionsMethod(), count))
+        .hasMessageContaining(expectedMessage);
+    var poll =
+        PollWorkflowTaskQueueRequest.newBuilder()
+            .setNamespace("local")
+            .setTaskQueue(RequestFactory.TASK_QUEUE)
+            .build();
+    assertThatThrownBy(
+            () -> east.callOnce(WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(), poll))
+        .hasMessageContaining(expectedMessage);
     assertThatThrownBy(east::listRuns).hasMessageContaining(expectedMessage);
   }
 

@@ -1,14 +1,13 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import java.util.List;
+
+import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
-import dev.anabranch.cluster.transport.NodeId;
-import static java.util.Objects.requireNonNull;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,12 +16,14 @@ final class SiteRebuildScenarioTest {
   @ValueSource(ints = {1, 3})
   void siteRebuiltWithNewNodeNamesReplacesItsGlobalVoters(int nodesPerSite) {
     ScenarioOptions options = ScenarioOptions.DEFAULT.withNodesPerSite(nodesPerSite);
-FailoverFixture fixture = new FailoverFixture(options);
+    FailoverFixture fixture = new FailoverFixture(options);
     Scenario scenario = fixture.scenario;
     ScenarioClient west = fixture.west.getClient();
     fixture.east.cutPower();
     west.failOverByForce();
-    west.call(AdminServiceGrpc.getRetireSiteMethod(), RetireSiteRequest.newBuilder().setSite("east").build());
+    west.call(
+        AdminServiceGrpc.getRetireSiteMethod(),
+        RetireSiteRequest.newBuilder().setSite("east").build());
 
     for (SimulatedSite site : List.of(fixture.central, fixture.west)) {
       for (SimulatedNode node : site.getNodes()) {
@@ -35,7 +36,8 @@ FailoverFixture fixture = new FailoverFixture(options);
     fixture.east.rebuildWithNewNodeNames();
     scenario.runFor(Duration.ofSeconds(90));
 
-    List<NodeId> expectedVoters = scenario.getNodes().stream().map(SimulatedNode::getNodeId).toList();
+    List<NodeId> expectedVoters =
+        scenario.getNodes().stream().map(SimulatedNode::getNodeId).toList();
     for (SimulatedNode node : scenario.getNodes()) {
       assertThat(requireNonNull(node.findNode()).getMembership().getTopology().getGlobalVoters())
           .containsExactlyInAnyOrderElementsOf(expectedVoters);
