@@ -1,10 +1,5 @@
 package dev.anabranch.engine.run;
 
-import com.cronutils.model.CronType;
-import com.cronutils.model.definition.CronDefinition;
-import com.cronutils.model.definition.CronDefinitionBuilder;
-import com.cronutils.model.time.ExecutionTime;
-import com.cronutils.parser.CronParser;
 import dev.anabranch.engine.state.DurationTexts;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Times;
@@ -24,8 +19,6 @@ import java.util.regex.Pattern;
 public final class CronSchedules {
   private static final Pattern TIME_ZONE_PREFIX = Pattern.compile("(?:CRON_)?TZ=(\\S+)\\s+(.*)");
   private static final String INTERVAL_PREFIX = "@every ";
-  private static final CronDefinition DEFINITION =
-      CronDefinitionBuilder.instanceDefinitionFor(CronType.UNIX);
 
   private CronSchedules() {}
 
@@ -57,9 +50,7 @@ public final class CronSchedules {
           - nowMillis;
     }
     ZonedDateTime next =
-        ExecutionTime.forCron(new CronParser(DEFINITION).parse(expandNickname(expression)))
-            .nextExecution(Instant.ofEpochSecond(afterMillis / 1_000).atZone(zone))
-            .orElseThrow(() -> new IllegalArgumentException("no time matches"));
+        new CronExpression(expandNickname(expression)).findNextTime(Instant.ofEpochMilli(afterMillis).atZone(zone));
     return next.toInstant().toEpochMilli() - nowMillis;
   }
 
