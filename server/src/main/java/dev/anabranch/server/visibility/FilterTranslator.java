@@ -48,85 +48,97 @@ final class FilterTranslator {
   }
 
   Filter translateCondition(Expression expression) {
+    return translateCondition(expression, /* isNegated= */ false);
+  }
+
+  /**
+   * Moves each NOT down to the comparisons, by De Morgan's laws. That gives SQL's three-valued
+   * logic: a run that lacks an attribute matches neither a comparison with it nor its negation.
+   */
+  private Filter translateCondition(Expression expression, boolean isNegated) {
     return switch (expression) {
-      case AndExpression and -> Filters.matchAllOf(Filters.intersectRanges(translateOperands(and)));
-      case OrExpression or -> Filters.matchAnyOf(translateOperands(or));
-      case NotExpression not -> Filters.negateFilter(translateCondition(not.getExpression()));
+      case AndExpression _, OrExpression _ -> {
+        List<Filter> operands = translateOperands((BinaryExpression) expression, isNegated);
+        boolean isConjunction = (expression instanceof AndExpression) != isNegated;
+        yield isConjunction ? Filters.matchAllOf(Filters.intersectRanges(operands)) : Filters.matchAnyOf(operands);
+      }
+      case NotExpression not -> translateCondition(not.getExpression(), !isNegated);
       case ParenthesedExpressionList<?> group when group.size() == 1 ->
-          translateCondition(group.getFirst());
-      case ComparisonOperator comparison -> translateComparison(comparison);
-      case InExpression in -> translateMembership(in);
-      case Between between -> translateBetween(between);
-      case LikeExpression startsWith -> translateStartsWith(startsWith);
+          translateCondition(group.getFirst(), isNegated);
+      case ComparisonOperator comparison -> translateComparison(comparison, isNegated);
+      case InExpression in -> translateMembership(in, isNegated);
+      case Between between -> translateBetween(between, isNegated);
+      case LikeExpression startsWith -> translateStartsWith(startsWith, isNegated);
       case IsNullExpression isNull -> {
         Filter presence = Filters.matchPresence(getAttribute(isNull.getLeftExpression()).name());
-        yield isNull.isNot() ? presence : Filters.negateFilter(presence);
+        yield isNull.isNot() != isNegated ? presence : Filters.negateFilter(presence);
       }
       default -> throw createQueryError(expression + " is not a supported condition");
     };
   }
 
   /** Flattens a chain of one operator, whose depth would exceed protobuf's recursion limit. */
-  private List<Filter> translateOperands(BinaryExpression chain) {
+  private List<Filter> translateOperands(BinaryExpression chain, boolean isNegated) {
     List<Filter> operands = new ArrayList<>();
     for (Expression operand : List.of(chain.getLeftExpression(), chain.getRightExpression())) {
       if (chain.getClass().isInstance(operand)) {
-        operands.addAll(translateOperands((BinaryExpression) operand));
+        operands.addAll(translateOperands((BinaryExpression) operand, isNegated));
       } else {
-        operands.add(translateCondition(operand));
+        operands.add(translateCondition(operand, isNegated));
       }
     }
     return operands;
   }
 
-  private Filter translateComparison(ComparisonOperator comparison) {
+  private Filter translateComparison(ComparisonOperator comparison, boolean isNegated) {
     QueryAttribute attribute = getAttribute(comparison.getLeftExpression());
     String literal = getLiteral(comparison.getRightExpression());
     String operator = comparison.getStringExpression();
-    if (operator.equals("=") && attribute.name().equals(SearchAttributeTypes.DIVISION)) {
+    if (operator.equals("=") && !isNegated && attribute.name().equals(SearchAttributeTypes.DIVISION)) {
       division = literal;
     }
     if (operator.equals("=") || operator.equals("!=") || operator.equals("<>")) {
-      return applyNegation(attribute, matchValue(attribute, literal), !operator.equals("="));
+      return applyNegation(attribute, matchValue(attribute, literal), operator.equals("=") == isNegated);
     }
     ByteString term = attribute.encodeOrderedTerm(literal);
     ByteString typeStart = Terms.getTypePrefix(term);
     ByteString typeEnd = Terms.getPrefixEnd(typeStart);
-    return switch (operator) {
+    Filter range = switch (operator) {
       case "<" -> Filters.matchRange(attribute.name(), typeStart, term);
       case "<=" -> Filters.matchRange(attribute.name(), typeStart, Terms.getPrefixEnd(term));
       case ">" -> Filters.matchRange(attribute.name(), Terms.getPrefixEnd(term), typeEnd);
       case ">=" -> Filters.matchRange(attribute.name(), term, typeEnd);
       default -> throw createQueryError("the operator " + operator + " is not supported");
     };
+return applyNegation(attribute, range, isNegated);
   }
 
-  private Filter translateMembership(InExpression in) {
+  private Filter translateMembership(InExpression in, boolean isNegated) {
     QueryAttribute attribute = getAttribute(in.getLeftExpression());
     if (!(in.getRightExpression() instanceof ParenthesedExpressionList<?> values)) {
       throw createQueryError("IN needs a list of values in parentheses");
     }
     List<Filter> alternatives =
         values.stream().map(value -> matchValue(attribute, getLiteral(value))).toList();
-    return applyNegation(attribute, Filters.matchAnyOf(alternatives), in.isNot());
+    return applyNegation(attribute, Filters.matchAnyOf(alternatives), in.isNot() != isNegated);
   }
 
-  private Filter translateBetween(Between between) {
+  private Filter translateBetween(Between between, boolean isNegated) {
     QueryAttribute attribute = getAttribute(between.getLeftExpression());
     ByteString first = attribute.encodeOrderedTerm(getLiteral(between.getBetweenExpressionStart()));
     ByteString last = attribute.encodeOrderedTerm(getLiteral(between.getBetweenExpressionEnd()));
     Filter range = Filters.matchRange(attribute.name(), first, Terms.getPrefixEnd(last));
-    return applyNegation(attribute, range, between.isNot());
+    return applyNegation(attribute, range, between.isNot() != isNegated);
   }
 
-  private Filter translateStartsWith(LikeExpression startsWith) {
+  private Filter translateStartsWith(LikeExpression startsWith, boolean isNegated) {
     QueryAttribute attribute = getAttribute(startsWith.getLeftExpression());
     if (attribute.type() != IndexedValueType.INDEXED_VALUE_TYPE_KEYWORD) {
       throw createQueryError("STARTS_WITH needs a Keyword attribute, not " + attribute.name());
     }
     ByteString prefix = Terms.encodeStringPrefix(getLiteral(startsWith.getRightExpression()));
     return applyNegation(
-        attribute, Filters.matchPrefix(attribute.name(), prefix), startsWith.isNot());
+        attribute, Filters.matchPrefix(attribute.name(), prefix), startsWith.isNot() != isNegated);
   }
 
   private static Filter matchValue(QueryAttribute attribute, String literal) {

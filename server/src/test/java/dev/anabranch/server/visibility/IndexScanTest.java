@@ -60,7 +60,14 @@ final class IndexScanTest {
             "Weight BETWEEN -2 AND 2 OR RunId = 'r7'",
             run -> run == 7 || Math.abs(run - 1_500) <= 2),
         expectRuns("Weight > 0 AND NOT (Urgent = true)", run -> run > 1_500 && run % 7 != 0),
-        expectRuns("Price >= 1498.5", run -> run >= 2_997),
+        expectRuns("NOT (Order = 'o1')", run -> run % 10 == 0 && run % 50 != 10),
+expectRuns("NOT (Order != 'o1')", run -> run % 50 == 10),
+expectRuns("NOT (NOT (Order = 'o1'))", run -> run % 50 == 10),
+expectRuns("NOT (Order > 'o0' OR Weight < 0)", run -> run % 50 == 0 && run >= 1_500),
+expectRuns("NOT (Order STARTS_WITH 'o' AND Weight < 0)", run -> run >= 1_500),
+expectRuns("NOT Order IN ('o1') AND Weight < -1480", run -> run == 0),
+expectRuns("NOT (Order IS NOT NULL)", run -> run % 10 != 0),
+expectRuns("Price >= 1498.5", run -> run >= 2_997),
         expectRuns("Weight >= 0 AND Weight <= 0", run -> run == 1_500),
         expectRuns("Weight > 5 AND Weight < 1", _ -> false),
         expectRuns("Ports = 'p0' AND Ports = 'p4' AND Ports IS NOT NULL", run -> run % 20 == 4),
@@ -121,6 +128,12 @@ final class IndexScanTest {
 
     assertThat(ROWS.getReadCount() - readCount - boundedReadCount)
         .isLessThanOrEqualTo(boundedReadCount);
+  }
+
+  @Test
+  void doubledQuoteAfterAnEscapedBackslashIsOneQuote() {
+    assertThat(QueryParser.parseQuery(NAMESPACE, "WorkflowId = 'a\\\\''b'"))
+        .isEqualTo(QueryParser.parseQuery(NAMESPACE, "WorkflowId = \"a\\\\'b\""));
   }
 
   @Test
