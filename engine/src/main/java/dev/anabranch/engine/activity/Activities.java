@@ -46,6 +46,11 @@ public final class Activities {
         activity -> activity.getAttributes().getActivityId().equals(activityId));
   }
 
+  /** Returns the number of the current attempt, which a reset makes the first. */
+  static int getCountedAttempt(PendingActivity activity) {
+    return activity.getResetAttempts() ? 1 : activity.getAttempt();
+  }
+
   static int findIndex(RunStateOrBuilder run, long scheduledEventId) {
     return Runs.findIndex(
         run.getActivitiesList(), activity -> activity.getScheduledEventId() == scheduledEventId);

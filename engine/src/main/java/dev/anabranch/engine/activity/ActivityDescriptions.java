@@ -26,13 +26,14 @@ public final class ActivityDescriptions {
             .setActivityId(attributes.getActivityId())
             .setActivityType(attributes.getActivityType())
             .setState(getState(activity))
-            .setAttempt(activity.getAttempt())
+            .setAttempt(Activities.getCountedAttempt(activity))
             .setMaximumAttempts(attributes.getRetryPolicy().getMaximumAttempts())
             .setScheduledTime(Times.toTimestamp(activity.getAttemptTimeMillis()))
             .setLastWorkerIdentity(activity.getWorkerIdentity())
             .setPaused(activity.hasPause())
             .setActivityOptions(ActivityOptionsCodec.toOptions(attributes));
-    Fields.copyIfSet(activity.getHeartbeatDetails(), info::setHeartbeatDetails);
+    if (!attributes.hasPriority()) { info.getActivityOptionsBuilder().clearPriority(); }
+Fields.copyIfSet(activity.getHeartbeatDetails(), info::setHeartbeatDetails);
     Fields.copyIfSet(activity.getLastFailure(), info::setLastFailure);
     Fields.copyIfSet(activity.getPause(), info::setPauseInfo);
     Fields.copyIfSet(attributes.getPriority(), info::setPriority);

@@ -1,5 +1,6 @@
 package dev.anabranch.engine.activity;
 
+import io.temporal.api.common.v1.RetryPolicy;
 import static io.temporal.api.enums.v1.RetryState.RETRY_STATE_CANCEL_REQUESTED;
 import static io.temporal.api.enums.v1.RetryState.RETRY_STATE_IN_PROGRESS;
 import static io.temporal.api.enums.v1.RetryState.RETRY_STATE_TIMEOUT;
@@ -30,13 +31,16 @@ final class ActivityRetries {
   static RetryState retryAttempt(Decision decision, PendingActivity activity, Failure failure) {
     RetryOutcome outcome = evaluateRetry(activity, failure, decision.getTimeMillis());
     if (outcome.isRetry()) {
-      decision.appendRecord(
-          TransitionRecord.newBuilder()
-              .setActivityAttemptFailed(
+      var failed = 
                   ActivityAttemptFailed.newBuilder()
                       .setScheduledEventId(activity.getScheduledEventId())
                       .setFailure(truncateFailure(failure))
-                      .setRetryTimeMillis(decision.getTimeMillis() + outcome.delayMillis())));
+                      .setRetryTimeMillis(decision.getTimeMillis() + outcome.delayMillis());
+      if (activity.getResetAttempts()) {
+        // The first record only performs the pending reset. The second counts the failure.
+        decision.appendRecord(TransitionRecord.newBuilder().setActivityAttemptFailed(failed));
+      }
+      decision.appendRecord(TransitionRecord.newBuilder().setActivityAttemptFailed(failed));
     }
     return outcome.state();
   }
@@ -51,13 +55,13 @@ final class ActivityRetries {
         || timeoutType == TIMEOUT_TYPE_SCHEDULE_TO_CLOSE) {
       return RetryOutcome.stop(RETRY_STATE_TIMEOUT);
     }
-    if (activity.hasPause() || activity.getResetAttempts()) {
+    RetryPolicy policy = activity.getAttributes().getRetryPolicy();
+if (activity.hasPause() && RetryPolicies.isRetryable(policy, failure)) {
       // The operator interrupted the attempt, so its failure does not count against the policy.
       return new RetryOutcome(RETRY_STATE_IN_PROGRESS, 0);
     }
     return RetryPolicies.evaluatePolicy(
-        activity.getAttributes().getRetryPolicy(),
-        activity.getAttempt(),
+        policy, Activities.getCountedAttempt(activity),
         failure,
         nowMillis,
         ActivityTimeouts.getExpirationMillis(activity));

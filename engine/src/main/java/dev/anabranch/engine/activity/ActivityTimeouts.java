@@ -81,13 +81,16 @@ public final class ActivityTimeouts {
     return retryCount;
   }
 
-  /** On a tie, the timeout of the attempt precedes the schedule-to-close timeout. */
+  /**
+   * An attempt starts after its activity is scheduled, even within one millisecond, so the
+   * schedule-to-close timeout wins a tie with its timeouts. It loses one with schedule-to-start.
+   */
   private static TimeoutType getEarliestTimeout(PendingActivity activity) {
-    TimeoutType earliest = TIMEOUT_TYPE_SCHEDULE_TO_START;
-    if (Activities.isRunning(activity)) {
-      earliest = getEarlier(activity, TIMEOUT_TYPE_START_TO_CLOSE, TIMEOUT_TYPE_HEARTBEAT);
+    if (!Activities.isRunning(activity)) {
+      return getEarlier(activity, TIMEOUT_TYPE_SCHEDULE_TO_START, TIMEOUT_TYPE_SCHEDULE_TO_CLOSE);
     }
-    return getEarlier(activity, earliest, TIMEOUT_TYPE_SCHEDULE_TO_CLOSE);
+    TimeoutType attemptTimeout = getEarlier(activity, TIMEOUT_TYPE_START_TO_CLOSE, TIMEOUT_TYPE_HEARTBEAT);
+    return getEarlier(activity, TIMEOUT_TYPE_SCHEDULE_TO_CLOSE, attemptTimeout);
   }
 
   private static TimeoutType getEarlier(

@@ -46,7 +46,7 @@ public final class StandaloneActivityDescriptions {
             .setStateTransitionCount(run.getTransitionCount())
             .setCanceledReason(run.getStandaloneActivity().getCancelReason());
     Fields.copyIfSet(attributes.getPriority(), info::setPriority);
-    Fields.copyIfSet(attributes.getHeader(), info::setHeader);
+    Fields.copyIfPresent(attributes.hasHeader(), attributes.getHeader(), info::setHeader);
     Fields.copyIfSet(run.getUserMetadata(), info::setUserMetadata);
     PendingActivityInfo attempt = ActivityDescriptions.describeActivity(activity);
     copyAttempt(attempt, info);
@@ -59,6 +59,9 @@ public final class StandaloneActivityDescriptions {
       info.setCloseTime(Times.toTimestamp(closeMillis))
           .setExecutionDuration(Times.toDuration(closeMillis - run.getStartTimeMillis()));
       HistoryEvent outcome = run.getStandaloneActivity().getOutcome();
+      if (Activities.isRunning(activity) && !outcome.hasActivityTaskCanceledEventAttributes()) {
+        Fields.copyIfSet(outcome.getEventTime(), info::setLastAttemptCompleteTime);
+      }
       Fields.copyIfSet(
           outcome.getActivityTaskFailedEventAttributes().getFailure(), info::setLastFailure);
       Fields.copyIfSet(

@@ -131,8 +131,8 @@ public final class StandaloneActivityStarter {
             .setActivityType(request.getActivityType());
     ActivityOptionsCodec.setOptions(
         attributes, ActivityOptionsCodec.normalizeOptions(decision, options));
-    Fields.copyIfSet(request.getHeader(), attributes::setHeader);
-    Fields.copyIfSet(request.getInput(), attributes::setInput);
+    Fields.copyIfPresent(request.hasHeader(), request.getHeader(), attributes::setHeader);
+    Fields.copyIfPresent(request.hasInput(), request.getInput(), attributes::setInput);
     decision.appendEvent(
         decision
             .createEvent(EVENT_TYPE_ACTIVITY_TASK_SCHEDULED)

@@ -30,6 +30,7 @@ public final class ExternalCommandHandler {
     Decision decision = context.decision();
     var command = context.command().getSignalExternalWorkflowExecutionCommandAttributes();
     checkTarget(decision, command.getNamespace(), command.getExecution().getWorkflowId());
+Runs.checkRunId(command.getExecution().getRunId());
     decision.getLimits().checkRequiredId("SignalName", command.getSignalName());
     decision.getLimits().checkPayloadSize("Input", command.getInput());
     CommandException.checkPendingCount(
@@ -46,8 +47,8 @@ public final class ExternalCommandHandler {
             .setSignalName(command.getSignalName())
             .setControl(command.getControl())
             .setChildWorkflowOnly(command.getChildWorkflowOnly());
-    Fields.copyIfSet(command.getInput(), attributes::setInput);
-    Fields.copyIfSet(command.getHeader(), attributes::setHeader);
+    Fields.copyIfPresent(command.hasInput(), command.getInput(), attributes::setInput);
+    Fields.copyIfPresent(command.hasHeader(), command.getHeader(), attributes::setHeader);
     initiateRequest(
         decision,
         context
@@ -59,6 +60,7 @@ public final class ExternalCommandHandler {
     Decision decision = context.decision();
     var command = context.command().getRequestCancelExternalWorkflowExecutionCommandAttributes();
     checkTarget(decision, command.getNamespace(), command.getWorkflowId());
+Runs.checkRunId(command.getRunId());
     CommandException.checkPendingCount(
         decision,
         countPendingRequests(decision.getRun(), /* isSignal= */ false),
@@ -120,8 +122,8 @@ public final class ExternalCommandHandler {
               .setSignalName(signal.getSignalName())
               .setIdentity(Runs.SERVER_IDENTITY)
               .setExternalWorkflowExecution(decision.getExecution());
-      Fields.copyIfSet(signal.getInput(), attributes::setInput);
-      Fields.copyIfSet(signal.getHeader(), attributes::setHeader);
+      Fields.copyIfPresent(signal.hasInput(), signal.getInput(), attributes::setInput);
+      Fields.copyIfPresent(signal.hasHeader(), signal.getHeader(), attributes::setHeader);
     } else {
       var cancel = initiated.getRequestCancelExternalWorkflowExecutionInitiatedEventAttributes();
       message.setTarget(cancel.getWorkflowExecution()).setChildOnly(cancel.getChildWorkflowOnly());

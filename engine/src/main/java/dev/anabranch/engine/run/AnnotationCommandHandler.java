@@ -35,7 +35,7 @@ public final class AnnotationCommandHandler {
             .setMarkerName(command.getMarkerName())
             .putAllDetails(command.getDetailsMap())
             .setWorkflowTaskCompletedEventId(context.completedEventId());
-    Fields.copyIfSet(command.getHeader(), attributes::setHeader);
+    Fields.copyIfPresent(command.hasHeader(), command.getHeader(), attributes::setHeader);
     if (command.hasFailure()) {
       attributes.setFailure(command.getFailure());
     }

@@ -38,8 +38,8 @@ public final class ContinueAsNewHandler {
             .setWorkflowTaskCompletedEventId(context.completedEventId())
             .setInitiatorValue(command.getInitiatorValue());
     Fields.copyIfSet(command.getBackoffStartInterval(), attributes::setBackoffStartInterval);
-    Fields.copyIfSet(command.getInput(), attributes::setInput);
-    Fields.copyIfSet(command.getHeader(), attributes::setHeader);
+    Fields.copyIfPresent(command.hasInput(), command.getInput(), attributes::setInput);
+    Fields.copyIfPresent(command.hasHeader(), command.getHeader(), attributes::setHeader);
     Fields.copyIfSet(command.getMemo(), attributes::setMemo);
     Fields.copyIfSet(searchAttributes, attributes::setSearchAttributes);
     Fields.copyIfSet(command.getLastCompletionResult(), attributes::setLastCompletionResult);
@@ -64,6 +64,8 @@ public final class ContinueAsNewHandler {
             .clearContinuedFailure()
             .clearLastCompletionResult()
             .setAttempt(1)
+// As in Temporal, an unset run timeout becomes zero here.
+.setWorkflowRunTimeout(run.getStart().getWorkflowRunTimeout())
             .setCronSchedule(command.getCronSchedule())
             .setFirstWorkflowTaskBackoff(command.getBackoffStartInterval())
             .setInitiator(CONTINUE_AS_NEW_INITIATOR_WORKFLOW);
@@ -77,8 +79,8 @@ public final class ContinueAsNewHandler {
     Fields.copyIfSet(command.getWorkflowRunTimeout(), start::setWorkflowRunTimeout);
     Fields.copyIfSet(command.getWorkflowTaskTimeout(), start::setWorkflowTaskTimeout);
     StartRequests.setTimeouts(start, start.getWorkflowRunTimeout(), start.getWorkflowTaskTimeout());
-    Fields.copyIfSet(command.getInput(), start::setInput);
-    Fields.copyIfSet(command.getHeader(), start::setHeader);
+    Fields.copyIfPresent(command.hasInput(), command.getInput(), start::setInput);
+    Fields.copyIfPresent(command.hasHeader(), command.getHeader(), start::setHeader);
     Fields.copyIfSet(command.getMemo(), start::setMemo);
 
     Fields.copyIfSet(command.getFailure(), start::setContinuedFailure);

@@ -31,14 +31,17 @@ public final class RunDescriptions {
     var config =
         WorkflowExecutionConfig.newBuilder()
             .setTaskQueue(start.getTaskQueue())
-            .setWorkflowExecutionTimeout(start.getWorkflowExecutionTimeout())
-            .setWorkflowRunTimeout(start.getWorkflowRunTimeout())
+            
             .setDefaultWorkflowTaskTimeout(start.getWorkflowTaskTimeout());
-    Fields.copyIfSet(run.getUserMetadata(), config::setUserMetadata);
-    var response =
+    Fields.copyIfPresent(start.hasWorkflowExecutionTimeout(), start.getWorkflowExecutionTimeout(), config::setWorkflowExecutionTimeout);
+Fields.copyIfPresent(start.hasWorkflowRunTimeout(), start.getWorkflowRunTimeout(), config::setWorkflowRunTimeout);
+Fields.copyIfSet(run.getUserMetadata(), config::setUserMetadata);
+    // The Go SDK dereferences the search attributes of a description, so they are always present.
+var info = buildExecutionInfo(workflowId, run).toBuilder().setSearchAttributes(run.getSearchAttributes());
+var response =
         DescribeWorkflowExecutionResponse.newBuilder()
             .setExecutionConfig(config)
-            .setWorkflowExecutionInfo(buildExecutionInfo(workflowId, run))
+            .setWorkflowExecutionInfo(info)
             .setWorkflowExtendedInfo(buildExtendedInfo(run));
     for (PendingActivity activity :
         Runs.isOpen(run) ? run.getActivitiesList() : run.getAbandonedActivitiesList()) {

@@ -88,12 +88,14 @@ public final class StartRequests {
         WorkflowExecutionStartedEventAttributes.newBuilder()
             .setWorkflowType(request.getWorkflowType())
             .setTaskQueue(Runs.toNormalQueue(request.getTaskQueue().getName()))
-            .setWorkflowExecutionTimeout(request.getWorkflowExecutionTimeout())
+            
             .setIdentity(request.getIdentity())
             .setAttempt(1)
             .setCronSchedule(request.getCronSchedule())
             .setFirstWorkflowTaskBackoff(Times.toDuration(backoffMillis));
-    setTimeouts(attributes, request.getWorkflowRunTimeout(), request.getWorkflowTaskTimeout());
+    Fields.copyIfPresent(request.hasWorkflowExecutionTimeout(), request.getWorkflowExecutionTimeout(), attributes::setWorkflowExecutionTimeout);
+Fields.copyIfPresent(request.hasWorkflowRunTimeout(), request.getWorkflowRunTimeout(), attributes::setWorkflowRunTimeout);
+setTimeouts(attributes, request.getWorkflowRunTimeout(), request.getWorkflowTaskTimeout());
     RunTimeouts.setExpirationTime(attributes, decision.getTimeMillis() + backoffMillis);
     if (!request.getCronSchedule().isEmpty()) {
       attributes.setInitiator(CONTINUE_AS_NEW_INITIATOR_CRON_SCHEDULE);
@@ -101,8 +103,8 @@ public final class StartRequests {
     if (request.hasRetryPolicy()) {
       attributes.setRetryPolicy(RetryPolicies.normalizePolicy(request.getRetryPolicy()));
     }
-    Fields.copyIfSet(request.getInput(), attributes::setInput);
-    Fields.copyIfSet(request.getHeader(), attributes::setHeader);
+    Fields.copyIfPresent(request.hasInput(), request.getInput(), attributes::setInput);
+    Fields.copyIfPresent(request.hasHeader(), request.getHeader(), attributes::setHeader);
     Fields.copyIfSet(request.getMemo(), attributes::setMemo);
     Fields.copyIfSet(request.getSearchAttributes(), attributes::setSearchAttributes);
     Fields.copyIfSet(request.getPriority(), attributes::setPriority);
@@ -122,8 +124,7 @@ public final class StartRequests {
       WorkflowExecutionStartedEventAttributes.Builder attributes,
       Duration runTimeout,
       Duration taskTimeout) {
-    attributes.setWorkflowRunTimeout(
-        Times.getShorterTimeout(runTimeout, attributes.getWorkflowExecutionTimeout()));
+    Fields.copyIfSet(Times.getShorterTimeout(runTimeout, attributes.getWorkflowExecutionTimeout()), attributes::setWorkflowRunTimeout);
     attributes.setWorkflowTaskTimeout(
         normalizeTaskTimeout(taskTimeout, attributes.getWorkflowRunTimeout()));
   }

@@ -131,8 +131,8 @@ public final class SignalHandler {
             .setSignalName(request.getSignalName())
             .setIdentity(request.getIdentity())
             .setRequestId(request.getRequestId());
-    Fields.copyIfSet(request.getInput(), attributes::setInput);
-    Fields.copyIfSet(request.getHeader(), attributes::setHeader);
+    Fields.copyIfPresent(request.hasInput(), request.getInput(), attributes::setInput);
+    Fields.copyIfPresent(request.hasHeader(), request.getHeader(), attributes::setHeader);
     return decision
         .createEvent(EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED)
         .addAllLinks(request.getLinksList())

@@ -11,14 +11,14 @@ final class SignalWithStartRequests {
 
   static SignalWorkflowExecutionRequest toSignalRequest(
       SignalWithStartWorkflowExecutionRequest request) {
-    return SignalWorkflowExecutionRequest.newBuilder()
+    var signal = SignalWorkflowExecutionRequest.newBuilder()
         .setSignalName(request.getSignalName())
-        .setInput(request.getSignalInput())
         .setIdentity(request.getIdentity())
         .setRequestId(request.getRequestId())
-        .setHeader(request.getHeader())
-        .addAllLinks(request.getLinksList())
-        .build();
+        .addAllLinks(request.getLinksList());
+Fields.copyIfPresent(request.hasSignalInput(), request.getSignalInput(), signal::setInput);
+Fields.copyIfPresent(request.hasHeader(), request.getHeader(), signal::setHeader);
+return signal.build();
   }
 
   static StartWorkflowExecutionRequest toStartRequest(
@@ -34,14 +34,14 @@ final class SignalWithStartRequests {
             .setWorkflowIdConflictPolicyValue(request.getWorkflowIdConflictPolicyValue())
             .setCronSchedule(request.getCronSchedule())
             .addAllLinks(request.getLinksList());
-    Fields.copyIfSet(request.getInput(), start::setInput);
-    Fields.copyIfSet(request.getWorkflowExecutionTimeout(), start::setWorkflowExecutionTimeout);
-    Fields.copyIfSet(request.getWorkflowRunTimeout(), start::setWorkflowRunTimeout);
+    Fields.copyIfPresent(request.hasInput(), request.getInput(), start::setInput);
+    Fields.copyIfPresent(request.hasWorkflowExecutionTimeout(), request.getWorkflowExecutionTimeout(), start::setWorkflowExecutionTimeout);
+    Fields.copyIfPresent(request.hasWorkflowRunTimeout(), request.getWorkflowRunTimeout(), start::setWorkflowRunTimeout);
     Fields.copyIfSet(request.getWorkflowTaskTimeout(), start::setWorkflowTaskTimeout);
     Fields.copyIfSet(request.getWorkflowStartDelay(), start::setWorkflowStartDelay);
     Fields.copyIfSet(request.getMemo(), start::setMemo);
     Fields.copyIfSet(request.getSearchAttributes(), start::setSearchAttributes);
-    Fields.copyIfSet(request.getHeader(), start::setHeader);
+    Fields.copyIfPresent(request.hasHeader(), request.getHeader(), start::setHeader);
     Fields.copyIfSet(request.getUserMetadata(), start::setUserMetadata);
     Fields.copyIfSet(request.getPriority(), start::setPriority);
     Fields.copyIfSet(request.getVersioningOverride(), start::setVersioningOverride);

@@ -46,9 +46,8 @@ public final class RetryPolicies {
     if (Times.toMillis(policy.getInitialInterval()) == 0) {
       result.setInitialInterval(Times.toDuration(DEFAULT_INITIAL_INTERVAL_MILLIS));
     }
-    long initialMillis = Times.toMillis(result.getInitialInterval());
     if (Times.toMillis(policy.getMaximumInterval()) == 0) {
-      result.setMaximumInterval(Times.toDuration(initialMillis * DEFAULT_MAXIMUM_INTERVAL_FACTOR));
+      result.setMaximumInterval(Times.multiplyDuration(result.getInitialInterval(), DEFAULT_MAXIMUM_INTERVAL_FACTOR));
     }
     if (policy.getBackoffCoefficient() == 0) {
       result.setBackoffCoefficient(DEFAULT_BACKOFF_COEFFICIENT);
@@ -117,7 +116,8 @@ public final class RetryPolicies {
     }
   }
 
-  private static boolean isRetryable(RetryPolicy policy, Failure failure) {
+  /** Returns whether the type of {@code failure} allows another attempt. */
+public static boolean isRetryable(RetryPolicy policy, Failure failure) {
     List<String> excludedTypes = policy.getNonRetryableErrorTypesList();
     return switch (failure.getFailureInfoCase()) {
       case TERMINATED_FAILURE_INFO, CANCELED_FAILURE_INFO -> false;

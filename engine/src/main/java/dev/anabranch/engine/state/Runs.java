@@ -1,5 +1,6 @@
 package dev.anabranch.engine.state;
 
+import java.util.regex.Pattern;
 import static io.temporal.api.enums.v1.TaskQueueKind.TASK_QUEUE_KIND_NORMAL;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
 
@@ -15,7 +16,17 @@ public final class Runs {
   /** The identity in events that no client or worker causes. */
   public static final String SERVER_IDENTITY = "history-service";
 
+  private static final Pattern RUN_ID = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
   private Runs() {}
+
+  /** Throws {@code INVALID_ARGUMENT} unless {@code runId} is empty or a UUID. */
+  public static void checkRunId(String runId) {
+    if (!runId.isEmpty() && !RUN_ID.matcher(runId).matches()) {
+      // Tools compare the whole message with Temporal's.
+      throw Errors.createInvalidArgument("Invalid RunId.");
+    }
+  }
 
   public static boolean isOpen(RunStateOrBuilder run) {
     return run.getStatus() == WORKFLOW_EXECUTION_STATUS_RUNNING;

@@ -9,6 +9,7 @@ public final class Times {
   public static final long MAX_DURATION_MILLIS = 100L * 365 * 24 * 60 * 60 * 1_000;
 
   private static final int NANOS_PER_MILLI = 1_000_000;
+private static final int NANOS_PER_SECOND = 1_000_000_000;
 
   private Times() {}
 
@@ -27,6 +28,13 @@ public final class Times {
         .setSeconds(millis / 1_000)
         .setNanos((int) (millis % 1_000) * NANOS_PER_MILLI)
         .build();
+  }
+
+  /** Multiplies without rounding to milliseconds. */
+  static Duration multiplyDuration(Duration duration, int factor) {
+    long seconds = Math.min(duration.getSeconds(), MAX_DURATION_MILLIS / 1_000) * factor;
+    long nanos = (long) duration.getNanos() * factor;
+    return Duration.newBuilder().setSeconds(seconds + nanos / NANOS_PER_SECOND).setNanos((int) (nanos % NANOS_PER_SECOND)).build();
   }
 
   public static Timestamp toTimestamp(long millis) {

@@ -140,7 +140,7 @@ final class CommandDispatcher {
 
   /** A run closes only if it has seen every input that was acknowledged to a client. */
   private void closeRun(CommandContext context, Consumer<CommandContext> handler) {
-    updateMessages.handleRemainingMessages();
+    updateMessages.handleRemainingMessagesBeforeClose();
     RunState run = decision.getRun();
     if (run.getBufferedEventsList().stream().anyMatch(this::isFromOutside)
         || Updates.hasReinjectedUpdate(run)) {

@@ -57,11 +57,14 @@ public final class WorkflowTaskScheduler {
     decision.appendEvent(createScheduledEvent(decision, 1));
   }
 
-  /** Schedules a transient task for admitted updates, unless a task is pending or not yet due. */
+  /**
+   * Schedules a transient task for admitted updates, unless a task is pending. A run that still
+   * waits for its first task gets a stored one, because discarding it would leave the run without any.
+   */
   public static void scheduleSpeculativeTask(Decision decision) {
+    skipFirstTaskBackoff(decision);
     RunState run = decision.getRun();
     if (!run.hasWorkflowTask()
-        && run.getFirstTaskTimeMillis() == 0
         && !StandaloneActivityHandler.isStandalone(run)) {
       scheduleTransientTask(decision, 1);
     }

@@ -46,11 +46,7 @@ public final class TimerHandler {
     Decision decision = context.decision();
     var command = context.command().getStartTimerCommandAttributes();
     decision.getLimits().checkRequiredId("TimerId", command.getTimerId());
-    if (Times.toMillis(command.getStartToFireTimeout()) <= 0) {
-      throw Errors.createInvalidArgument(
-          "A valid StartToFireTimeout is not set on StartTimerCommand. TimerId=%s",
-          command.getTimerId());
-    }
+    Times.checkNotNegative("StartToFireTimeout", command.getStartToFireTimeout());
     if (startedEventIds.putIfAbsent(command.getTimerId(), decision.getNextEventId()) != null) {
       throw new CommandException(
           WORKFLOW_TASK_FAILED_CAUSE_START_TIMER_DUPLICATE_ID,

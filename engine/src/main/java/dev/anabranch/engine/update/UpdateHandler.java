@@ -79,11 +79,10 @@ public final class UpdateHandler {
     return true;
   }
 
-  /** Moves the updates that {@code previous} did not accept to the run that continues it. */
+  /** Moves the updates that {@code previous} did not accept to the run that continues it. One that a worker already ignored is left to its caller to send again: it would otherwise end the backoff of every later run. */
   public static void carryOverUpdates(Decision decision, RunState previous) {
     for (PendingUpdate update : previous.getUpdatesList()) {
-      if (!Updates.isAccepted(update)) {
-        readmitUpdate(decision, update);
+      if (!Updates.isAccepted(update) && (!update.getDelivered() || update.hasReinjection())) { readmitUpdate(decision, update);
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.anabranch.engine.update;
 
+import java.util.function.Predicate;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_COMPLETED;
 import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_BAD_UPDATE_WORKFLOW_EXECUTION_MESSAGE;
@@ -98,13 +99,25 @@ public final class UpdateMessageHandler {
 
   /** Handles the messages that no command referenced, and rejects what the worker ignored. */
   public void handleRemainingMessages() {
+    finishMessages(_ -> true);
+  }
+
+  /**
+   * A task that closes the run can ignore updates, which the close then aborts. A re-injected
+   * update has no caller to tell, so it is still rejected and recorded as refused.
+   */
+  public void handleRemainingMessagesBeforeClose() {
+    finishMessages(PendingUpdate::hasReinjection);
+  }
+
+  private void finishMessages(Predicate<PendingUpdate> isRejectedIfIgnored) {
     List.copyOf(unhandledMessages.keySet()).forEach(this::handleMessage);
     if (isHeartbeat) {
       return;
     }
     for (String updateId : deliveredUpdateIds) {
       PendingUpdate update = Updates.findPendingUpdate(decision.getRun(), updateId);
-      if (update != null && !Updates.isAccepted(update)) {
+      if (update != null && !Updates.isAccepted(update) && isRejectedIfIgnored.test(update)) {
         rejectUpdate(update, UNPROCESSED_FAILURE);
       }
     }

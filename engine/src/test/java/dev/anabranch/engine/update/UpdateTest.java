@@ -1,5 +1,8 @@
 package dev.anabranch.engine.update;
 
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.Times;
+import static dev.anabranch.engine.testing.Commands.failRun;
 import static dev.anabranch.engine.testing.Commands.continueAsNew;
 import static dev.anabranch.engine.testing.Commands.recordMarker;
 import static dev.anabranch.engine.testing.TestBranch.assertFailsWith;
@@ -83,6 +86,36 @@ class UpdateTest {
     assertThat(branch.getEventTypes(5))
         .containsExactly("WorkflowExecutionUpdateAdmitted", "WorkflowTaskScheduled");
     assertThat(branch.startTask().response().getMessagesList()).isEmpty();
+  }
+
+  @Test
+  void endsAStartDelayForAnUpdate() {
+    TestBranch delayed = new TestBranch("delayed");
+    delayed.start(request -> request.setWorkflowStartDelay(Times.toDuration(3_600_000)));
+    delayed.admitUpdate("u");
+
+    assertThat(delayed.getTasks()).hasSize(1);
+    assertThat(delayed.startTask().response().getMessagesList()).hasSize(1);
+  }
+
+  @Test
+  void doesNotRejectAnUpdateThatTheClosingTaskIgnored() {
+    branch.admitUpdate("u");
+    branch.completeTask(failRun("Fatal"));
+
+    assertThat(branch.getRun().getRejectedUpdatesList()).isEmpty();
+    assertThat(Updates.hasUnacceptedUpdate(branch.getRun())).isTrue();
+  }
+
+  @Test
+  void ignoredUpdateEndsOnlyOneCronWait() {
+    TestBranch cron = new TestBranch("cron");
+    cron.start(request -> request.setCronSchedule("@daily"));
+    cron.admitUpdate("u");
+    cron.completeTask(failRun("Fatal"));
+
+    assertThat(Runs.isOpen(cron.getRun())).isTrue();
+    assertThat(cron.getTasks()).isEmpty();
   }
 
   @Test

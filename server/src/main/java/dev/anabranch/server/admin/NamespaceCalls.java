@@ -79,6 +79,9 @@ final class NamespaceCalls {
 
   private CompletableFuture<DescribeNamespaceResponse> describeNamespace(
       DescribeNamespaceRequest request) {
+    if (!request.getNamespace().isEmpty() && !request.getId().isEmpty()) {
+      throw Errors.createInvalidArgument("Only one of Namespace and Id can be set.");
+    }
     return resolveNamespace(request.getNamespace(), request.getId())
         .thenApply(NamespaceTranslator::describeNamespace);
   }

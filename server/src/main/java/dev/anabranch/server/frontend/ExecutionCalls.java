@@ -1,5 +1,6 @@
 package dev.anabranch.server.frontend;
 
+import dev.anabranch.engine.state.WorkflowLimits;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.anabranch.server.matching.CacheEvictions;
@@ -78,8 +79,9 @@ final class ExecutionCalls {
     dispatcher.register(
         WorkflowServiceGrpc.getQueryWorkflowMethod(),
         createHandler(
-            WorkflowMethods.QUERY,
-            request -> resolveKey(request.getNamespace(), request.getExecution())));
+            WorkflowMethods.QUERY, request -> {
+WorkflowLimits.DEFAULTS.checkPayloadSize("QueryArgs", request.getQuery().getQueryArgs());
+return resolveKey(request.getNamespace(), request.getExecution()); }));
     dispatcher.register(
         WorkflowServiceGrpc.getResetStickyTaskQueueMethod(),
         createHandler(

@@ -103,7 +103,7 @@ public final class Node implements AutoCloseable {
             api);
     new VisibilityCalls(runtime, topology, router, failover.getDirectory(), partitionHost)
         .registerCalls(api);
-    UpdateCalls.registerCalls(workflowApi, api);
+    UpdateCalls.registerCalls(workflowApi, api, runtime.getClock());
     new ControlCalls(workflowApi, api).registerCalls();
     OutboxModule.attachTo(partitionHost, runtime, topology, router);
     wireJobs(runtime.getClock(), partitionHost);

@@ -98,11 +98,17 @@ enum CalendarField {
     }
     range.setStart(parseValue(bounds.getFirst()));
     boolean isOpenEnded = bounds.size() == 1 && rangeAndStep.size() == 2;
-    range.setEnd(isOpenEnded ? maximum : parseValue(bounds.getLast()));
+    range.setEnd(isOpenEnded ? getOpenEnd(range) : parseValue(bounds.getLast()));
     if (range.getEnd() < range.getStart()) {
       throw createFieldError(item);
     }
     return range.build();
+  }
+
+  /** In Temporal's schedules, days of the week such as {@code 1/2} run on to Sunday; {@code 1/1} does not. */
+  private int getOpenEnd(Range.Builder range) {
+    boolean reachesSunday = this == DAY_OF_WEEK && (range.getStart() > 1 || range.getStep() > 1);
+    return reachesSunday ? SUNDAY_ALIAS : maximum;
   }
 
   private List<Range> replaceSundayAlias(Range range) {

@@ -1,5 +1,6 @@
 package dev.anabranch.server.schedule;
 
+import java.util.stream.Stream;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.protobuf.Duration;
@@ -45,7 +46,16 @@ final class SpecNormalizer {
         .forEach(text -> normalized.addExcludeStructuredCalendar(parseCalendar(text)));
     spec.getCronStringList().forEach(cronString -> addCronString(normalized, cronString));
     checkSpec(normalized.build());
+    normalized.getStructuredCalendarBuilderList().forEach(SpecNormalizer::fillRangeDefaults);
+    normalized.getExcludeStructuredCalendarBuilderList().forEach(SpecNormalizer::fillRangeDefaults);
     return normalized.build();
+  }
+
+  /** Gives each range an explicit end and step. */
+  private static void fillRangeDefaults(StructuredCalendarSpec.Builder calendar) {
+    Stream.of(calendar.getSecondBuilderList(), calendar.getMinuteBuilderList(), calendar.getHourBuilderList(), calendar.getDayOfMonthBuilderList(), calendar.getMonthBuilderList(), calendar.getYearBuilderList(), calendar.getDayOfWeekBuilderList())
+        .flatMap(List::stream)
+        .forEach(range -> range.setEnd(Math.max(range.getStart(), range.getEnd())).setStep(Math.max(1, range.getStep())));
   }
 
   private static StructuredCalendarSpec parseCalendar(CalendarSpec calendar) {

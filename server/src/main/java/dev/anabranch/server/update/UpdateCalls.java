@@ -1,5 +1,11 @@
 package dev.anabranch.server.update;
 
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.cluster.runtime.NodeClock;
+import com.google.rpc.Code;
+import java.util.function.Predicate;
+import java.util.function.Function;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage.UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_COMPLETED;
 
 import dev.anabranch.engine.state.Errors;
@@ -24,6 +30,7 @@ import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import io.temporal.api.update.v1.WaitPolicy;
 import java.util.concurrent.CompletableFuture;
 
 /** Registers the update calls, and validates them before they travel to the partition leader. */
@@ -48,14 +55,16 @@ public final class UpdateCalls {
               .withMaxWait(MAX_WAIT);
 
   private final WorkflowRouter router;
+private final NodeClock clock;
 
-  private UpdateCalls(WorkflowRouter router) {
+  private UpdateCalls(WorkflowRouter router, NodeClock clock) {
+this.clock = clock;
     this.router = router;
   }
 
   /** Call it before the node starts. */
-  public static void registerCalls(WorkflowApi workflowApi, ApiDispatcher dispatcher) {
-    UpdateCalls calls = new UpdateCalls(workflowApi.getRouter());
+  public static void registerCalls(WorkflowApi workflowApi, ApiDispatcher dispatcher, NodeClock clock) {
+    UpdateCalls calls = new UpdateCalls(workflowApi.getRouter(), clock);
     dispatcher.register(
         WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), calls::updateWorkflow);
     dispatcher.register(
@@ -72,7 +81,8 @@ public final class UpdateCalls {
     WorkflowKey key =
         router.resolveWorkflow(
             request.getNamespace(), request.getWorkflowExecution().getWorkflowId());
-    return router.callWorkflow(UPDATE, key, normalizeUpdate(request), context);
+    UpdateWorkflowExecutionRequest normalized = normalizeUpdate(request);
+return awaitStage(context, callContext -> router.callWorkflow(UPDATE, key, normalized, callContext), response -> hasReachedStage(response.getStageValue(), normalized.getWaitPolicy()));
   }
 
   private CompletableFuture<PollWorkflowExecutionUpdateResponse> pollUpdate(
@@ -81,7 +91,7 @@ public final class UpdateCalls {
         router.resolveWorkflow(
             request.getNamespace(), request.getUpdateRef().getWorkflowExecution().getWorkflowId());
     WorkflowLimits.DEFAULTS.checkRequiredId("UpdateId", request.getUpdateRef().getUpdateId());
-    return router.callWorkflow(POLL_UPDATE, key, request, context);
+    return awaitStage(context, callContext -> router.callWorkflow(POLL_UPDATE, key, request, callContext), response -> hasReachedStage(response.getStageValue(), request.getWaitPolicy()));
   }
 
   private CompletableFuture<ExecuteMultiOperationResponse> updateWithStart(
@@ -102,7 +112,39 @@ public final class UpdateCalls {
         .getOperationsBuilder(1)
         .setUpdateWorkflow(
             MultiOperationErrors.runUpdate(() -> normalizeUpdateOfStart(update, key)));
-    return router.callWorkflow(UPDATE_WITH_START, key, normalized.build(), context);
+    WaitPolicy policy = normalized.getOperations(1).getUpdateWorkflow().getWaitPolicy();
+return awaitStage(context, callContext -> router.callWorkflow(UPDATE_WITH_START, key, normalized.build(), callContext), response -> hasReachedStage(response.getResponses(1).getUpdateWorkflow().getStageValue(), policy));
+  }
+
+  /**
+   * Runs the idempotent {@code call}. A long poll returns shortly before the deadline, and SDKs repeat
+   * one that has not reached its stage with a new deadline, so the caller's timeout would never
+   * elapse. A call whose deadline is within {@link #MAX_WAIT} therefore waits until that deadline.
+   */
+  private <R> CompletableFuture<R> awaitStage(CallContext context, Function<CallContext, CompletableFuture<R>> call, Predicate<R> hasReachedStage) {
+    if (context.getRemainingTime().compareTo(MAX_WAIT) > 0) {
+      return call.apply(context);
+    }
+    return call.apply(context)
+        .thenCompose(response -> hasReachedStage.test(response) || context.isCancelled() ? completedFuture(response) : call.apply(extendPastDeadline(context)))
+        .thenApply(response -> {
+          if (!hasReachedStage.test(response) && context.getRemainingTime().isZero()) {
+            throw new ApiException(Code.DEADLINE_EXCEEDED, "The update did not reach its wait stage before the deadline.");
+          }
+          return response;
+        });
+  }
+
+  /** Returns a context whose long poll ends after the deadline of {@code context}. */
+  private CallContext extendPastDeadline(CallContext context) {
+    Duration timeout = context.getRemainingTime().multipliedBy(2);
+    CallContext extended = new CallContext(clock, timeout, context.getHeaders());
+    context.addCancellationListener(extended::cancelCall);
+    return extended;
+  }
+
+  private static boolean hasReachedStage(int stageValue, WaitPolicy policy) {
+    return stageValue >= policy.getLifecycleStageValue();
   }
 
   private StartWorkflowExecutionRequest normalizeStart(StartWorkflowExecutionRequest start) {
