@@ -118,7 +118,7 @@ public final class MessageReceiver {
     if (SignalHandler.isAtSignalLimit(decision.getRun(), decision.getLimits())) {
       return Outcome.OUTCOME_SIGNAL_LIMIT_EXCEEDED;
     }
-    SignalHandler.checkNotClosing(decision.getRun());
+    SignalHandler.checkBackpressure(decision.getRun(), event);
     EventBuffer.deliverInput(decision, event, receipt);
     return Outcome.OUTCOME_ACCEPTED;
   }

@@ -4,6 +4,7 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_S
 import static io.temporal.api.enums.v1.ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_BUSY_WORKFLOW;
 import static io.temporal.api.enums.v1.WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_FAIL;
 
+import com.google.common.collect.Iterables;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StartRequests;
 import dev.anabranch.engine.run.StartResult;
@@ -22,6 +23,7 @@ import io.temporal.api.history.v1.WorkflowExecutionSignaledEventAttributes;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import java.util.List;
 
 /**
  * Handles signals from clients. The caller looks up {@link InputIds#forSignal} of the request ID on
@@ -37,9 +39,10 @@ public final class SignalHandler {
     if (isDuplicate) {
       return;
     }
-    checkSignalable(decision, decision.requireOpenRun(request.getWorkflowExecution().getRunId()));
-    EventBuffer.deliverInput(
-        decision, createEvent(decision, request), createReceipt(decision, request).build());
+    RunState run = decision.requireOpenRun(request.getWorkflowExecution().getRunId());
+    HistoryEvent.Builder event = createEvent(decision, request);
+    checkSignalable(decision, run, event);
+    EventBuffer.deliverInput(decision, event, createReceipt(decision, request).build());
   }
 
   public static StartResult signalWithStart(
@@ -61,16 +64,15 @@ public final class SignalHandler {
       RunState run = isDeleted ? deletedRun : decision.getRun();
       return StartResult.fromRun(run, StartHandler.isStartedBy(run, request.getRequestId()));
     }
+    HistoryEvent.Builder event = createEvent(decision, signal);
     boolean startsRun = !decision.hasOpenRun() || StartHandler.terminatesOpenRun(start);
     if (startsRun) {
       StartHandler.beginChain(decision, start);
     } else {
-      checkSignalable(decision, decision.getRun());
+      checkSignalable(decision, decision.getRun(), event);
     }
     EventBuffer.deliverInput(
-        decision,
-        createEvent(decision, signal),
-        createReceipt(decision, signal).setStart(start).build());
+        decision, event, createReceipt(decision, signal).setStart(start).build());
     if (!startsRun) {
       WorkflowTaskScheduler.skipFirstTaskBackoff(decision);
     }
@@ -95,7 +97,26 @@ public final class SignalHandler {
     }
   }
 
-  private static void checkSignalable(Decision decision, RunState run) {
+  /**
+   * Throws a retryable error if the event {@code signal} would starve the run: while the run
+   * retries a close, or if it would be the second in a row to fail a workflow task by overflowing
+   * the buffer.
+   */
+  public static void checkBackpressure(RunState run, HistoryEvent.Builder signal) {
+    checkNotClosing(run);
+    if (run.getBufferOverflowed()
+        && Runs.hasStartedTask(run)
+        && EventBuffer.exceedsLimits(
+            Iterables.concat(run.getBufferedEventsList(), List.of(signal.build())))) {
+      throw Errors.createResourceExhausted(
+          RESOURCE_EXHAUSTED_CAUSE_BUSY_WORKFLOW,
+          "The buffer of the running workflow task is full: %d events."
+              .formatted(run.getBufferedEventsCount()));
+    }
+  }
+
+  private static void checkSignalable(
+      Decision decision, RunState run, HistoryEvent.Builder signal) {
     WorkflowLimits limits = decision.getLimits();
     if (isAtSignalLimit(run, limits)) {
       throw Errors.createInvalidArgument(
@@ -107,7 +128,7 @@ public final class SignalHandler {
           "Workflow history size exceeds limit: %d bytes, limit %d.",
           run.getHistorySizeBytes(), limits.maxHistoryBytes());
     }
-    checkNotClosing(run);
+    checkBackpressure(run, signal);
   }
 
   private static void checkRequest(SignalWorkflowExecutionRequest request, WorkflowLimits limits) {

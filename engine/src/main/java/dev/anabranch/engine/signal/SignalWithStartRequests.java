@@ -11,14 +11,15 @@ final class SignalWithStartRequests {
 
   static SignalWorkflowExecutionRequest toSignalRequest(
       SignalWithStartWorkflowExecutionRequest request) {
-    var signal = SignalWorkflowExecutionRequest.newBuilder()
-        .setSignalName(request.getSignalName())
-        .setIdentity(request.getIdentity())
-        .setRequestId(request.getRequestId())
-        .addAllLinks(request.getLinksList());
-Fields.copyIfPresent(request.hasSignalInput(), request.getSignalInput(), signal::setInput);
-Fields.copyIfPresent(request.hasHeader(), request.getHeader(), signal::setHeader);
-return signal.build();
+    var signal =
+        SignalWorkflowExecutionRequest.newBuilder()
+            .setSignalName(request.getSignalName())
+            .setIdentity(request.getIdentity())
+            .setRequestId(request.getRequestId())
+            .addAllLinks(request.getLinksList());
+    Fields.copyIfPresent(request.hasSignalInput(), request.getSignalInput(), signal::setInput);
+    Fields.copyIfPresent(request.hasHeader(), request.getHeader(), signal::setHeader);
+    return signal.build();
   }
 
   static StartWorkflowExecutionRequest toStartRequest(
@@ -35,8 +36,14 @@ return signal.build();
             .setCronSchedule(request.getCronSchedule())
             .addAllLinks(request.getLinksList());
     Fields.copyIfPresent(request.hasInput(), request.getInput(), start::setInput);
-    Fields.copyIfPresent(request.hasWorkflowExecutionTimeout(), request.getWorkflowExecutionTimeout(), start::setWorkflowExecutionTimeout);
-    Fields.copyIfPresent(request.hasWorkflowRunTimeout(), request.getWorkflowRunTimeout(), start::setWorkflowRunTimeout);
+    Fields.copyIfPresent(
+        request.hasWorkflowExecutionTimeout(),
+        request.getWorkflowExecutionTimeout(),
+        start::setWorkflowExecutionTimeout);
+    Fields.copyIfPresent(
+        request.hasWorkflowRunTimeout(),
+        request.getWorkflowRunTimeout(),
+        start::setWorkflowRunTimeout);
     Fields.copyIfSet(request.getWorkflowTaskTimeout(), start::setWorkflowTaskTimeout);
     Fields.copyIfSet(request.getWorkflowStartDelay(), start::setWorkflowStartDelay);
     Fields.copyIfSet(request.getMemo(), start::setMemo);

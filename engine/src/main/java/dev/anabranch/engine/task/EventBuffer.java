@@ -15,7 +15,21 @@ import java.util.Map;
  * outcome directly follows its Started event.
  */
 public final class EventBuffer {
+  private static final int MAX_EVENT_COUNT = 100;
+  private static final int MAX_BYTES = 2 << 20;
+
   private EventBuffer() {}
+
+  /** Returns whether buffering {@code events} fails the started workflow task. */
+  public static boolean exceedsLimits(Iterable<HistoryEvent> events) {
+    int eventCount = 0;
+    long byteCount = 0;
+    for (HistoryEvent event : events) {
+      eventCount++;
+      byteCount += event.getSerializedSize();
+    }
+    return eventCount > MAX_EVENT_COUNT || byteCount > MAX_BYTES;
+  }
 
   /** Appends or buffers {@code event}. Returns its ID, or 0 if it was buffered. */
   public static long addEvent(Decision decision, HistoryEvent.Builder event) {

@@ -1,6 +1,7 @@
 package dev.anabranch.engine.task;
 
 import static io.temporal.api.enums.v1.TaskQueueKind.TASK_QUEUE_KIND_STICKY;
+import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_FORCE_CLOSE_COMMAND;
 import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_RESET_WORKFLOW;
 import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_UNHANDLED_COMMAND;
 
@@ -59,6 +60,7 @@ public final class WorkflowTaskApplier {
     run.clearWorkflowTask()
         .clearTaskFailureCount()
         .clearCloseAttempted()
+        .clearBufferOverflowed()
         .clearRejectedUpdates()
         .setPreviousStartedEventId(
             event.getWorkflowTaskCompletedEventAttributes().getStartedEventId())
@@ -68,13 +70,12 @@ public final class WorkflowTaskApplier {
   /** Applies a Failed or a TimedOut event. */
   public static void applyFailed(RunState.Builder run, HistoryEvent event) {
     WorkflowTaskFailedCause cause = event.getWorkflowTaskFailedEventAttributes().getCause();
-    if (cause == WORKFLOW_TASK_FAILED_CAUSE_UNHANDLED_COMMAND) {
-      run.setCloseAttempted(true);
-    }
     if (cause == WORKFLOW_TASK_FAILED_CAUSE_RESET_WORKFLOW) {
-      run.clearWorkflowTask().clearTaskFailureCount().clearCloseAttempted();
+      run.clearWorkflowTask().clearTaskFailureCount().clearCloseAttempted().clearBufferOverflowed();
     } else {
       countFailure(run);
+      run.setCloseAttempted(cause == WORKFLOW_TASK_FAILED_CAUSE_UNHANDLED_COMMAND)
+          .setBufferOverflowed(cause == WORKFLOW_TASK_FAILED_CAUSE_FORCE_CLOSE_COMMAND);
     }
   }
 
@@ -106,6 +107,6 @@ public final class WorkflowTaskApplier {
     if (!run.hasStickyQueue()) {
       run.setTaskFailureCount(run.getTaskFailureCount() + 1);
     }
-    run.clearWorkflowTask().clearStickyQueue();
+    run.clearWorkflowTask().clearStickyQueue().clearCloseAttempted().clearBufferOverflowed();
   }
 }

@@ -24,8 +24,6 @@ import io.temporal.api.taskqueue.v1.TaskQueue;
  * may reject. Its events are in the state, and enter the history only if its outcome does.
  */
 public final class WorkflowTaskScheduler {
-  private static final int MAX_BUFFERED_EVENT_COUNT = 100;
-  private static final int MAX_BUFFERED_BYTES = 2 << 20;
   private static final int ATTEMPTS_WITHOUT_BACKOFF = 3;
   private static final long INITIAL_BACKOFF_MILLIS = 5_000;
   private static final long MAX_BACKOFF_MILLIS = 600_000;
@@ -37,7 +35,7 @@ public final class WorkflowTaskScheduler {
     RunState run = decision.getRun();
     if (StandaloneActivityHandler.isStandalone(run)) {
       StandaloneActivityHandler.advanceRun(decision);
-    } else if (isBufferFull(run)) {
+    } else if (EventBuffer.exceedsLimits(run.getBufferedEventsList())) {
       WorkflowTaskFailures.failTask(decision, WORKFLOW_TASK_FAILED_CAUSE_FORCE_CLOSE_COMMAND);
       scheduleTask(decision);
     } else if (Runs.isOpen(run) && !run.hasWorkflowTask() && run.getFirstTaskTimeMillis() == 0) {
@@ -59,13 +57,13 @@ public final class WorkflowTaskScheduler {
 
   /**
    * Schedules a transient task for admitted updates, unless a task is pending. A run that still
-   * waits for its first task gets a stored one, because discarding it would leave the run without any.
+   * waits for its first task gets a stored one, because discarding it would leave the run without
+   * any.
    */
   public static void scheduleSpeculativeTask(Decision decision) {
     skipFirstTaskBackoff(decision);
     RunState run = decision.getRun();
-    if (!run.hasWorkflowTask()
-        && !StandaloneActivityHandler.isStandalone(run)) {
+    if (!run.hasWorkflowTask() && !StandaloneActivityHandler.isStandalone(run)) {
       scheduleTransientTask(decision, 1);
     }
   }
@@ -147,14 +145,5 @@ public final class WorkflowTaskScheduler {
     double backoffMillis =
         Math.scalb((double) INITIAL_BACKOFF_MILLIS, attempt - ATTEMPTS_WITHOUT_BACKOFF - 1);
     return Math.min((long) backoffMillis, MAX_BACKOFF_MILLIS);
-  }
-
-  private static boolean isBufferFull(RunState run) {
-    long bufferedBytes = 0;
-    for (HistoryEvent event : run.getBufferedEventsList()) {
-      bufferedBytes += event.getSerializedSize();
-    }
-    return run.getBufferedEventsCount() > MAX_BUFFERED_EVENT_COUNT
-        || bufferedBytes > MAX_BUFFERED_BYTES;
   }
 }
