@@ -32,8 +32,10 @@ public final class ActivityDescriptions {
             .setLastWorkerIdentity(activity.getWorkerIdentity())
             .setPaused(activity.hasPause())
             .setActivityOptions(ActivityOptionsCodec.toOptions(attributes));
-    if (!attributes.hasPriority()) { info.getActivityOptionsBuilder().clearPriority(); }
-Fields.copyIfSet(activity.getHeartbeatDetails(), info::setHeartbeatDetails);
+    if (!attributes.hasPriority()) {
+      info.getActivityOptionsBuilder().clearPriority();
+    }
+    Fields.copyIfSet(activity.getHeartbeatDetails(), info::setHeartbeatDetails);
     Fields.copyIfSet(activity.getLastFailure(), info::setLastFailure);
     Fields.copyIfSet(activity.getPause(), info::setPauseInfo);
     Fields.copyIfSet(attributes.getPriority(), info::setPriority);

@@ -1,6 +1,5 @@
 package dev.anabranch.engine.activity;
 
-import io.temporal.api.common.v1.RetryPolicy;
 import static io.temporal.api.enums.v1.RetryState.RETRY_STATE_CANCEL_REQUESTED;
 import static io.temporal.api.enums.v1.RetryState.RETRY_STATE_IN_PROGRESS;
 import static io.temporal.api.enums.v1.RetryState.RETRY_STATE_TIMEOUT;
@@ -14,6 +13,7 @@ import dev.anabranch.engine.state.RetryPolicies.RetryOutcome;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.transition.ActivityAttemptFailed;
 import dev.anabranch.protocol.transition.TransitionRecord;
+import io.temporal.api.common.v1.RetryPolicy;
 import io.temporal.api.enums.v1.RetryState;
 import io.temporal.api.enums.v1.TimeoutType;
 import io.temporal.api.failure.v1.Failure;
@@ -31,11 +31,11 @@ final class ActivityRetries {
   static RetryState retryAttempt(Decision decision, PendingActivity activity, Failure failure) {
     RetryOutcome outcome = evaluateRetry(activity, failure, decision.getTimeMillis());
     if (outcome.isRetry()) {
-      var failed = 
-                  ActivityAttemptFailed.newBuilder()
-                      .setScheduledEventId(activity.getScheduledEventId())
-                      .setFailure(truncateFailure(failure))
-                      .setRetryTimeMillis(decision.getTimeMillis() + outcome.delayMillis());
+      var failed =
+          ActivityAttemptFailed.newBuilder()
+              .setScheduledEventId(activity.getScheduledEventId())
+              .setFailure(truncateFailure(failure))
+              .setRetryTimeMillis(decision.getTimeMillis() + outcome.delayMillis());
       if (activity.getResetAttempts()) {
         // The first record only performs the pending reset. The second counts the failure.
         decision.appendRecord(TransitionRecord.newBuilder().setActivityAttemptFailed(failed));
@@ -56,12 +56,13 @@ final class ActivityRetries {
       return RetryOutcome.stop(RETRY_STATE_TIMEOUT);
     }
     RetryPolicy policy = activity.getAttributes().getRetryPolicy();
-if (activity.hasPause() && RetryPolicies.isRetryable(policy, failure)) {
+    if (activity.hasPause() && RetryPolicies.isRetryable(policy, failure)) {
       // The operator interrupted the attempt, so its failure does not count against the policy.
       return new RetryOutcome(RETRY_STATE_IN_PROGRESS, 0);
     }
     return RetryPolicies.evaluatePolicy(
-        policy, Activities.getCountedAttempt(activity),
+        policy,
+        Activities.getCountedAttempt(activity),
         failure,
         nowMillis,
         ActivityTimeouts.getExpirationMillis(activity));

@@ -89,7 +89,8 @@ public final class ActivityTimeouts {
     if (!Activities.isRunning(activity)) {
       return getEarlier(activity, TIMEOUT_TYPE_SCHEDULE_TO_START, TIMEOUT_TYPE_SCHEDULE_TO_CLOSE);
     }
-    TimeoutType attemptTimeout = getEarlier(activity, TIMEOUT_TYPE_START_TO_CLOSE, TIMEOUT_TYPE_HEARTBEAT);
+    TimeoutType attemptTimeout =
+        getEarlier(activity, TIMEOUT_TYPE_START_TO_CLOSE, TIMEOUT_TYPE_HEARTBEAT);
     return getEarlier(activity, TIMEOUT_TYPE_SCHEDULE_TO_CLOSE, attemptTimeout);
   }
 

@@ -118,7 +118,6 @@ public final class ChildCommandHandler {
                 queueName.isEmpty()
                     ? decision.getRun().getStart().getTaskQueue()
                     : Runs.toNormalQueue(queueName))
-            .setWorkflowExecutionTimeout(command.getWorkflowExecutionTimeout())
             .setWorkflowRunTimeout(runTimeout)
             .setWorkflowTaskTimeout(
                 StartRequests.normalizeTaskTimeout(command.getWorkflowTaskTimeout(), runTimeout))
@@ -135,8 +134,12 @@ public final class ChildCommandHandler {
     if (command.hasRetryPolicy()) {
       attributes.setRetryPolicy(RetryPolicies.normalizePolicy(command.getRetryPolicy()));
     }
-    Fields.copyIfSet(command.getInput(), attributes::setInput);
-    Fields.copyIfSet(command.getHeader(), attributes::setHeader);
+    Fields.copyIfPresent(
+        command.hasWorkflowExecutionTimeout(),
+        command.getWorkflowExecutionTimeout(),
+        attributes::setWorkflowExecutionTimeout);
+    Fields.copyIfPresent(command.hasInput(), command.getInput(), attributes::setInput);
+    Fields.copyIfPresent(command.hasHeader(), command.getHeader(), attributes::setHeader);
     Fields.copyIfSet(command.getMemo(), attributes::setMemo);
     Fields.copyIfSet(
         AnnotationCommandHandler.validateCommandAttributes(decision, command.getSearchAttributes()),
@@ -153,18 +156,21 @@ public final class ChildCommandHandler {
             .setWorkflowId(child.getWorkflowId())
             .setWorkflowType(child.getWorkflowType())
             .setTaskQueue(child.getTaskQueue())
-            .setWorkflowExecutionTimeout(child.getWorkflowExecutionTimeout())
             .setWorkflowRunTimeout(child.getWorkflowRunTimeout())
             .setWorkflowTaskTimeout(child.getWorkflowTaskTimeout())
             .setWorkflowIdReusePolicyValue(child.getWorkflowIdReusePolicyValue())
             .setCronSchedule(child.getCronSchedule())
-            .setInput(child.getInput())
-            .setHeader(child.getHeader())
             .setMemo(child.getMemo())
             .setSearchAttributes(child.getSearchAttributes())
             .setUserMetadata(initiated.getUserMetadata())
             .setPriority(
                 Priorities.inheritPriority(parent.getStart().getPriority(), child.getPriority()));
+    Fields.copyIfPresent(
+        child.hasWorkflowExecutionTimeout(),
+        child.getWorkflowExecutionTimeout(),
+        request::setWorkflowExecutionTimeout);
+    Fields.copyIfPresent(child.hasInput(), child.getInput(), request::setInput);
+    Fields.copyIfPresent(child.hasHeader(), child.getHeader(), request::setHeader);
     if (child.hasRetryPolicy()) {
       request.setRetryPolicy(child.getRetryPolicy());
     }

@@ -30,7 +30,7 @@ public final class ExternalCommandHandler {
     Decision decision = context.decision();
     var command = context.command().getSignalExternalWorkflowExecutionCommandAttributes();
     checkTarget(decision, command.getNamespace(), command.getExecution().getWorkflowId());
-Runs.checkRunId(command.getExecution().getRunId());
+    Runs.checkRunId(command.getExecution().getRunId());
     decision.getLimits().checkRequiredId("SignalName", command.getSignalName());
     decision.getLimits().checkPayloadSize("Input", command.getInput());
     CommandException.checkPendingCount(
@@ -60,7 +60,7 @@ Runs.checkRunId(command.getExecution().getRunId());
     Decision decision = context.decision();
     var command = context.command().getRequestCancelExternalWorkflowExecutionCommandAttributes();
     checkTarget(decision, command.getNamespace(), command.getWorkflowId());
-Runs.checkRunId(command.getRunId());
+    Runs.checkRunId(command.getRunId());
     CommandException.checkPendingCount(
         decision,
         countPendingRequests(decision.getRun(), /* isSignal= */ false),

@@ -64,8 +64,8 @@ public final class ContinueAsNewHandler {
             .clearContinuedFailure()
             .clearLastCompletionResult()
             .setAttempt(1)
-// As in Temporal, an unset run timeout becomes zero here.
-.setWorkflowRunTimeout(run.getStart().getWorkflowRunTimeout())
+            // As in Temporal, an unset run timeout becomes zero here.
+            .setWorkflowRunTimeout(run.getStart().getWorkflowRunTimeout())
             .setCronSchedule(command.getCronSchedule())
             .setFirstWorkflowTaskBackoff(command.getBackoffStartInterval())
             .setInitiator(CONTINUE_AS_NEW_INITIATOR_WORKFLOW);

@@ -1,16 +1,17 @@
 package dev.anabranch.engine.run;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
-import java.util.Set;
-import java.time.temporal.ChronoUnit;
 import java.time.LocalDate;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.BitSet;
 import java.util.List;
-import com.google.common.base.Splitter;
-import java.time.ZonedDateTime;
 import java.util.Locale;
-import static com.google.common.base.Preconditions.checkArgument;
-import com.google.common.base.CharMatcher;
+import java.util.Set;
 
 /**
  * The five fields of a workflow's cron schedule, read as Temporal reads them with robfig/cron. In
@@ -80,13 +81,20 @@ final class CronExpression {
     }
 
     private int parseValue(String text) {
-      int nameIndex = Splitter.on(' ').omitEmptyStrings().splitToList(valueNames).indexOf(text.toUpperCase(Locale.ROOT));
+      int nameIndex =
+          Splitter.on(' ')
+              .omitEmptyStrings()
+              .splitToList(valueNames)
+              .indexOf(text.toUpperCase(Locale.ROOT));
       if (nameIndex >= 0) {
         return minimum + nameIndex;
       }
       Integer value = Ints.tryParse(text);
-      if (value == null || value < minimum || value > (this == DAY_OF_WEEK ? SUNDAY_ALIAS : maximum)) {
-        throw new IllegalArgumentException("%s must be between %d and %d: '%s'".formatted(this, minimum, maximum, text));
+      if (value == null
+          || value < minimum
+          || value > (this == DAY_OF_WEEK ? SUNDAY_ALIAS : maximum)) {
+        throw new IllegalArgumentException(
+            "%s must be between %d and %d: '%s'".formatted(this, minimum, maximum, text));
       }
       return value;
     }
@@ -94,7 +102,8 @@ final class CronExpression {
 
   /** Throws {@link IllegalArgumentException} if {@code expression} is malformed. */
   CronExpression(String expression) {
-    List<String> fields = Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().splitToList(expression);
+    List<String> fields =
+        Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().splitToList(expression);
     checkArgument(fields.size() == 5, "expected 5 fields, found %s", fields.size());
     minutes = CronField.MINUTE.parseValues(fields.get(0));
     hours = CronField.HOUR.parseValues(fields.get(1));
@@ -105,8 +114,8 @@ final class CronExpression {
   }
 
   /**
-   * Returns the first match after {@code start}, or throws {@link IllegalArgumentException}. A local
-   * time that the zone skips does not match, and one that it repeats matches twice.
+   * Returns the first match after {@code start}, or throws {@link IllegalArgumentException}. A
+   * local time that the zone skips does not match, and one that it repeats matches twice.
    */
   ZonedDateTime findNextTime(ZonedDateTime start) {
     ZonedDateTime time = start.truncatedTo(ChronoUnit.MINUTES).plusMinutes(1);
@@ -126,7 +135,10 @@ final class CronExpression {
   private boolean matchesDate(LocalDate date) {
     boolean matchesDayOfMonth = daysOfMonth.get(date.getDayOfMonth());
     boolean matchesDayOfWeek = daysOfWeek.get(date.getDayOfWeek().getValue() % SUNDAY_ALIAS);
-    boolean matchesDay = matchesEitherDay ? matchesDayOfMonth || matchesDayOfWeek : matchesDayOfMonth && matchesDayOfWeek;
+    boolean matchesDay =
+        matchesEitherDay
+            ? matchesDayOfMonth || matchesDayOfWeek
+            : matchesDayOfMonth && matchesDayOfWeek;
     return matchesDay && months.get(date.getMonthValue());
   }
 

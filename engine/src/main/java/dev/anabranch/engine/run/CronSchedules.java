@@ -32,6 +32,15 @@ public final class CronSchedules {
     }
   }
 
+  /** A stored schedule can be empty, or have a syntax that only release 0.1.0 accepted. */
+  static boolean isValidSchedule(String schedule) {
+    try {
+      return !schedule.isEmpty() && getBackoffMillis(schedule, 0, 0) > 0;
+    } catch (IllegalArgumentException | DateTimeException e) {
+      return false;
+    }
+  }
+
   /** Returns the delay until the first match after both the previous match and the present. */
   public static long getBackoffMillis(String schedule, long previousMillis, long nowMillis) {
     String expression = schedule.strip();
@@ -50,7 +59,8 @@ public final class CronSchedules {
           - nowMillis;
     }
     ZonedDateTime next =
-        new CronExpression(expandNickname(expression)).findNextTime(Instant.ofEpochMilli(afterMillis).atZone(zone));
+        new CronExpression(expandNickname(expression))
+            .findNextTime(Instant.ofEpochMilli(afterMillis).atZone(zone));
     return next.toInstant().toEpochMilli() - nowMillis;
   }
 

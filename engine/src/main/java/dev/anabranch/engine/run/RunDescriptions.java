@@ -31,14 +31,21 @@ public final class RunDescriptions {
     var config =
         WorkflowExecutionConfig.newBuilder()
             .setTaskQueue(start.getTaskQueue())
-            
             .setDefaultWorkflowTaskTimeout(start.getWorkflowTaskTimeout());
-    Fields.copyIfPresent(start.hasWorkflowExecutionTimeout(), start.getWorkflowExecutionTimeout(), config::setWorkflowExecutionTimeout);
-Fields.copyIfPresent(start.hasWorkflowRunTimeout(), start.getWorkflowRunTimeout(), config::setWorkflowRunTimeout);
-Fields.copyIfSet(run.getUserMetadata(), config::setUserMetadata);
+    Fields.copyIfPresent(
+        start.hasWorkflowExecutionTimeout(),
+        start.getWorkflowExecutionTimeout(),
+        config::setWorkflowExecutionTimeout);
+    Fields.copyIfPresent(
+        start.hasWorkflowRunTimeout(),
+        start.getWorkflowRunTimeout(),
+        config::setWorkflowRunTimeout);
+    Fields.copyIfSet(run.getUserMetadata(), config::setUserMetadata);
     // The Go SDK dereferences the search attributes of a description, so they are always present.
-var info = buildExecutionInfo(workflowId, run).toBuilder().setSearchAttributes(run.getSearchAttributes());
-var response =
+    var info =
+        buildExecutionInfo(workflowId, run).toBuilder()
+            .setSearchAttributes(run.getSearchAttributes());
+    var response =
         DescribeWorkflowExecutionResponse.newBuilder()
             .setExecutionConfig(config)
             .setWorkflowExecutionInfo(info)

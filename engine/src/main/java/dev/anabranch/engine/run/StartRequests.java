@@ -88,14 +88,19 @@ public final class StartRequests {
         WorkflowExecutionStartedEventAttributes.newBuilder()
             .setWorkflowType(request.getWorkflowType())
             .setTaskQueue(Runs.toNormalQueue(request.getTaskQueue().getName()))
-            
             .setIdentity(request.getIdentity())
             .setAttempt(1)
             .setCronSchedule(request.getCronSchedule())
             .setFirstWorkflowTaskBackoff(Times.toDuration(backoffMillis));
-    Fields.copyIfPresent(request.hasWorkflowExecutionTimeout(), request.getWorkflowExecutionTimeout(), attributes::setWorkflowExecutionTimeout);
-Fields.copyIfPresent(request.hasWorkflowRunTimeout(), request.getWorkflowRunTimeout(), attributes::setWorkflowRunTimeout);
-setTimeouts(attributes, request.getWorkflowRunTimeout(), request.getWorkflowTaskTimeout());
+    Fields.copyIfPresent(
+        request.hasWorkflowExecutionTimeout(),
+        request.getWorkflowExecutionTimeout(),
+        attributes::setWorkflowExecutionTimeout);
+    Fields.copyIfPresent(
+        request.hasWorkflowRunTimeout(),
+        request.getWorkflowRunTimeout(),
+        attributes::setWorkflowRunTimeout);
+    setTimeouts(attributes, request.getWorkflowRunTimeout(), request.getWorkflowTaskTimeout());
     RunTimeouts.setExpirationTime(attributes, decision.getTimeMillis() + backoffMillis);
     if (!request.getCronSchedule().isEmpty()) {
       attributes.setInitiator(CONTINUE_AS_NEW_INITIATOR_CRON_SCHEDULE);
@@ -124,7 +129,9 @@ setTimeouts(attributes, request.getWorkflowRunTimeout(), request.getWorkflowTask
       WorkflowExecutionStartedEventAttributes.Builder attributes,
       Duration runTimeout,
       Duration taskTimeout) {
-    Fields.copyIfSet(Times.getShorterTimeout(runTimeout, attributes.getWorkflowExecutionTimeout()), attributes::setWorkflowRunTimeout);
+    Fields.copyIfSet(
+        Times.getShorterTimeout(runTimeout, attributes.getWorkflowExecutionTimeout()),
+        attributes::setWorkflowRunTimeout);
     attributes.setWorkflowTaskTimeout(
         normalizeTaskTimeout(taskTimeout, attributes.getWorkflowRunTimeout()));
   }

@@ -8,7 +8,8 @@ public final class Fields {
   private Fields() {}
 
   /** Passes {@code value} to {@code setter} if its field is present, even if it is empty. */
-  public static <T extends MessageLite> void copyIfPresent(boolean isPresent, T value, Consumer<T> setter) {
+  public static <T extends MessageLite> void copyIfPresent(
+      boolean isPresent, T value, Consumer<T> setter) {
     if (isPresent) {
       setter.accept(value);
     }

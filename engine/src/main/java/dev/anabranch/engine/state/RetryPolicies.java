@@ -47,7 +47,8 @@ public final class RetryPolicies {
       result.setInitialInterval(Times.toDuration(DEFAULT_INITIAL_INTERVAL_MILLIS));
     }
     if (Times.toMillis(policy.getMaximumInterval()) == 0) {
-      result.setMaximumInterval(Times.multiplyDuration(result.getInitialInterval(), DEFAULT_MAXIMUM_INTERVAL_FACTOR));
+      result.setMaximumInterval(
+          Times.multiplyDuration(result.getInitialInterval(), DEFAULT_MAXIMUM_INTERVAL_FACTOR));
     }
     if (policy.getBackoffCoefficient() == 0) {
       result.setBackoffCoefficient(DEFAULT_BACKOFF_COEFFICIENT);
@@ -117,7 +118,7 @@ public final class RetryPolicies {
   }
 
   /** Returns whether the type of {@code failure} allows another attempt. */
-public static boolean isRetryable(RetryPolicy policy, Failure failure) {
+  public static boolean isRetryable(RetryPolicy policy, Failure failure) {
     List<String> excludedTypes = policy.getNonRetryableErrorTypesList();
     return switch (failure.getFailureInfoCase()) {
       case TERMINATED_FAILURE_INFO, CANCELED_FAILURE_INFO -> false;

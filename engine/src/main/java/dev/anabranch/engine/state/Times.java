@@ -9,7 +9,7 @@ public final class Times {
   public static final long MAX_DURATION_MILLIS = 100L * 365 * 24 * 60 * 60 * 1_000;
 
   private static final int NANOS_PER_MILLI = 1_000_000;
-private static final int NANOS_PER_SECOND = 1_000_000_000;
+  private static final int NANOS_PER_SECOND = 1_000_000_000;
 
   private Times() {}
 
@@ -34,7 +34,10 @@ private static final int NANOS_PER_SECOND = 1_000_000_000;
   static Duration multiplyDuration(Duration duration, int factor) {
     long seconds = Math.min(duration.getSeconds(), MAX_DURATION_MILLIS / 1_000) * factor;
     long nanos = (long) duration.getNanos() * factor;
-    return Duration.newBuilder().setSeconds(seconds + nanos / NANOS_PER_SECOND).setNanos((int) (nanos % NANOS_PER_SECOND)).build();
+    return Duration.newBuilder()
+        .setSeconds(seconds + nanos / NANOS_PER_SECOND)
+        .setNanos((int) (nanos % NANOS_PER_SECOND))
+        .build();
   }
 
   public static Timestamp toTimestamp(long millis) {

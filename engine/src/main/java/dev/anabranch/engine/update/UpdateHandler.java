@@ -79,10 +79,15 @@ public final class UpdateHandler {
     return true;
   }
 
-  /** Moves the updates that {@code previous} did not accept to the run that continues it. One that a worker already ignored is left to its caller to send again: it would otherwise end the backoff of every later run. */
+  /**
+   * Moves the updates that {@code previous} did not accept to the run that continues it. One that a
+   * worker already ignored is left to its caller to send again: it would otherwise end the backoff
+   * of every later run.
+   */
   public static void carryOverUpdates(Decision decision, RunState previous) {
     for (PendingUpdate update : previous.getUpdatesList()) {
-      if (!Updates.isAccepted(update) && (!update.getDelivered() || update.hasReinjection())) { readmitUpdate(decision, update);
+      if (!Updates.isAccepted(update) && (!update.getDelivered() || update.hasReinjection())) {
+        readmitUpdate(decision, update);
       }
     }
   }

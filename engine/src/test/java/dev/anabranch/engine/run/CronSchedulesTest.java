@@ -1,16 +1,20 @@
 package dev.anabranch.engine.run;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.google.rpc.Code;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.anabranch.engine.testing.TestBranch.assertFailsWith;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.rpc.Code;
 import java.time.Instant;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** The expected times are those of robfig/cron 3.0.1, which Temporal uses. */
 class CronSchedulesTest {
   @ParameterizedTest
-  @CsvSource(delimiter = '|', value = {
+  @CsvSource(
+      delimiter = '|',
+      value = {
         "0 9 * * SUN-THU | 2027-01-08T00:00:00Z | 2027-01-10T09:00:00Z",
         "0 */24 * * * | 2027-01-08T00:00:00Z | 2027-01-09T00:00:00Z",
         "*/90 * * * * | 2027-01-08T00:00:00Z | 2027-01-08T01:00:00Z",
@@ -29,13 +33,26 @@ class CronSchedulesTest {
   @ParameterizedTest
   @ValueSource(strings = {"0 0 * * 7", "0 0 * * 5-7", "0 0 * * FRI-SUN"})
   void alsoReadsSundayAsTheLastDayOfTheWeek(String schedule) {
-    assertThat(findNextTime(schedule, Instant.parse("2027-01-09T00:00:00Z"))).isEqualTo("2027-01-10T00:00:00Z");
+    assertThat(findNextTime(schedule, Instant.parse("2027-01-09T00:00:00Z")))
+        .isEqualTo("2027-01-10T00:00:00Z");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"* * * *", "60 * * * *", "*/0 * * * *", "5-1 * * * *", "1-2-3 * * * *", "0 0 30 2 *", "0 0 * * 8", "0 0 * * x", ", * * * *"})
+  @ValueSource(
+      strings = {
+        "* * * *",
+        "60 * * * *",
+        "*/0 * * * *",
+        "5-1 * * * *",
+        "1-2-3 * * * *",
+        "0 0 30 2 *",
+        "0 0 * * 8",
+        "0 0 * * x",
+        ", * * * *"
+      })
   void refusesAMalformedSchedule(String schedule) {
     assertFailsWith(Code.INVALID_ARGUMENT, () -> CronSchedules.checkSchedule(schedule));
+    assertThat(CronSchedules.isValidSchedule(schedule)).isFalse();
   }
 
   private static Instant findNextTime(String schedule, Instant after) {

@@ -63,7 +63,13 @@ class FoldPropertyTest {
   private static void checkProgress(TestBranch branch) {
     RunState run = branch.getRun();
     assertThat(run.getBufferedEventsCount() == 0 || Runs.hasStartedTask(run)).isTrue();
-    if (!Runs.isOpen(run) || run.hasWorkflowTask()) { return; } assertThat(Updates.hasUnacceptedUpdate(run)).isFalse(); if (run.getFirstTaskTimeMillis() != 0) { return; }
+    if (!Runs.isOpen(run) || run.hasWorkflowTask()) {
+      return;
+    }
+    assertThat(Updates.hasUnacceptedUpdate(run)).isFalse();
+    if (run.getFirstTaskTimeMillis() != 0) {
+      return;
+    }
     assertThat(branch.getHistory().stream().skip(run.getPreviousStartedEventId()))
         .noneMatch(
             event ->

@@ -1,9 +1,10 @@
 package dev.anabranch.engine.timer;
 
-import org.junit.jupiter.api.Test;
-import dev.anabranch.engine.testing.TestBranch;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.anabranch.engine.testing.Commands.startTimer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.engine.testing.TestBranch;
+import org.junit.jupiter.api.Test;
 
 class TimerTest {
   private final TestBranch branch = TestBranch.createStarted();
@@ -13,7 +14,8 @@ class TimerTest {
     branch.completeTask(startTimer("zero", 0));
     branch.advanceTime(0);
 
-    assertThat(branch.getEventTypes(5)).containsExactly("TimerStarted", "TimerFired", "WorkflowTaskScheduled");
+    assertThat(branch.getEventTypes(5))
+        .containsExactly("TimerStarted", "TimerFired", "WorkflowTaskScheduled");
   }
 
   @Test

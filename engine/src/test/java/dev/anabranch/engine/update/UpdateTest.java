@@ -1,9 +1,7 @@
 package dev.anabranch.engine.update;
 
-import dev.anabranch.engine.state.Runs;
-import dev.anabranch.engine.state.Times;
-import static dev.anabranch.engine.testing.Commands.failRun;
 import static dev.anabranch.engine.testing.Commands.continueAsNew;
+import static dev.anabranch.engine.testing.Commands.failRun;
 import static dev.anabranch.engine.testing.Commands.recordMarker;
 import static dev.anabranch.engine.testing.TestBranch.assertFailsWith;
 import static dev.anabranch.engine.testing.UpdateMessages.acceptUpdate;
@@ -12,6 +10,8 @@ import static dev.anabranch.engine.testing.UpdateMessages.rejectUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.rpc.Code;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.protocol.transition.UpdateRejected;
 import java.util.stream.IntStream;

@@ -134,6 +134,7 @@ public final class ApiDispatcher {
     for (CallFilter filter : filters) {
       filter.checkCall(method, request, context);
     }
+    RunIdValidator.checkRequest(request);
     return getRegistration(method);
   }
 

@@ -1,8 +1,8 @@
 package dev.anabranch.server.frontend;
 
-import dev.anabranch.engine.state.WorkflowLimits;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.server.matching.CacheEvictions;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.store.WorkflowKey;
@@ -79,9 +79,12 @@ final class ExecutionCalls {
     dispatcher.register(
         WorkflowServiceGrpc.getQueryWorkflowMethod(),
         createHandler(
-            WorkflowMethods.QUERY, request -> {
-WorkflowLimits.DEFAULTS.checkPayloadSize("QueryArgs", request.getQuery().getQueryArgs());
-return resolveKey(request.getNamespace(), request.getExecution()); }));
+            WorkflowMethods.QUERY,
+            request -> {
+              WorkflowLimits.DEFAULTS.checkPayloadSize(
+                  "QueryArgs", request.getQuery().getQueryArgs());
+              return resolveKey(request.getNamespace(), request.getExecution());
+            }));
     dispatcher.register(
         WorkflowServiceGrpc.getResetStickyTaskQueueMethod(),
         createHandler(

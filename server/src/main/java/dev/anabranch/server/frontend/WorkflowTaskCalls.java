@@ -52,7 +52,11 @@ final class WorkflowTaskCalls {
     List<QueueKey> expectedQueues = listActivityQueues(key, request);
     return router
         .callWithoutParsing(
-            WorkflowMethods.COMPLETE_WORKFLOW_TASK, key, request, context, expectedQueues)
+            WorkflowMethods.COMPLETE_WORKFLOW_TASK,
+            key,
+            QueryResultLimit.limitResults(request),
+            context,
+            expectedQueues)
         .thenApply(
             response -> {
               context.setDiscardHandler(
@@ -80,7 +84,8 @@ final class WorkflowTaskCalls {
     QueryToken token = QueryTokens.parseToken(request.getTaskToken());
     WorkflowKey key =
         router.resolveToken(request.getNamespace(), token.getNamespaceId(), token.getWorkflowId());
-    return router.callWorkflow(WorkflowMethods.COMPLETE_QUERY, key, request, context);
+    return router.callWorkflow(
+        WorkflowMethods.COMPLETE_QUERY, key, QueryResultLimit.limitResult(request), context);
   }
 
   private WorkflowKey resolveKey(String namespace, ByteString tokenBytes) {

@@ -105,7 +105,10 @@ enum CalendarField {
     return range.build();
   }
 
-  /** In Temporal's schedules, days of the week such as {@code 1/2} run on to Sunday; {@code 1/1} does not. */
+  /**
+   * In Temporal's schedules, days of the week such as {@code 1/2} run on to Sunday; {@code 1/1}
+   * does not.
+   */
   private int getOpenEnd(Range.Builder range) {
     boolean reachesSunday = this == DAY_OF_WEEK && (range.getStart() > 1 || range.getStep() > 1);
     return reachesSunday ? SUNDAY_ALIAS : maximum;

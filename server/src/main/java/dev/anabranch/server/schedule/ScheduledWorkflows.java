@@ -8,6 +8,7 @@ import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTIO
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Fields;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.job.ScheduledAction;
 import dev.anabranch.server.attribute.SearchAttributeTypes;
@@ -48,16 +49,22 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
                 workflow.getWorkflowId() + "-" + nominalTime.truncatedTo(ChronoUnit.SECONDS))
             .setWorkflowType(workflow.getWorkflowType())
             .setTaskQueue(workflow.getTaskQueue())
-            .setInput(workflow.getInput())
-            .setWorkflowExecutionTimeout(workflow.getWorkflowExecutionTimeout())
-            .setWorkflowRunTimeout(workflow.getWorkflowRunTimeout())
             .setWorkflowTaskTimeout(workflow.getWorkflowTaskTimeout())
             .setIdentity(ServerCalls.IDENTITY)
             .setMemo(workflow.getMemo())
             .setSearchAttributes(workflow.getSearchAttributes())
-            .setHeader(workflow.getHeader())
             .setUserMetadata(workflow.getUserMetadata())
             .setPriority(workflow.getPriority());
+    Fields.copyIfPresent(
+        workflow.hasWorkflowExecutionTimeout(),
+        workflow.getWorkflowExecutionTimeout(),
+        request::setWorkflowExecutionTimeout);
+    Fields.copyIfPresent(
+        workflow.hasWorkflowRunTimeout(),
+        workflow.getWorkflowRunTimeout(),
+        request::setWorkflowRunTimeout);
+    Fields.copyIfPresent(workflow.hasInput(), workflow.getInput(), request::setInput);
+    Fields.copyIfPresent(workflow.hasHeader(), workflow.getHeader(), request::setHeader);
     if (workflow.hasRetryPolicy()) {
       request.setRetryPolicy(workflow.getRetryPolicy());
     }

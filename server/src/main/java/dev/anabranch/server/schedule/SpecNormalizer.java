@@ -1,6 +1,5 @@
 package dev.anabranch.server.schedule;
 
-import java.util.stream.Stream;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.protobuf.Duration;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Validates a schedule's spec, and turns its text forms into structured calendars and intervals.
@@ -53,9 +53,20 @@ final class SpecNormalizer {
 
   /** Gives each range an explicit end and step. */
   private static void fillRangeDefaults(StructuredCalendarSpec.Builder calendar) {
-    Stream.of(calendar.getSecondBuilderList(), calendar.getMinuteBuilderList(), calendar.getHourBuilderList(), calendar.getDayOfMonthBuilderList(), calendar.getMonthBuilderList(), calendar.getYearBuilderList(), calendar.getDayOfWeekBuilderList())
+    Stream.of(
+            calendar.getSecondBuilderList(),
+            calendar.getMinuteBuilderList(),
+            calendar.getHourBuilderList(),
+            calendar.getDayOfMonthBuilderList(),
+            calendar.getMonthBuilderList(),
+            calendar.getYearBuilderList(),
+            calendar.getDayOfWeekBuilderList())
         .flatMap(List::stream)
-        .forEach(range -> range.setEnd(Math.max(range.getStart(), range.getEnd())).setStep(Math.max(1, range.getStep())));
+        .forEach(
+            range ->
+                range
+                    .setEnd(Math.max(range.getStart(), range.getEnd()))
+                    .setStep(Math.max(1, range.getStep())));
   }
 
   private static StructuredCalendarSpec parseCalendar(CalendarSpec calendar) {

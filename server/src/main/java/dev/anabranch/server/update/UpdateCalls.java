@@ -1,17 +1,15 @@
 package dev.anabranch.server.update;
 
-import dev.anabranch.protocol.ApiException;
-import dev.anabranch.cluster.runtime.NodeClock;
-import com.google.rpc.Code;
-import java.util.function.Predicate;
-import java.util.function.Function;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage.UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_COMPLETED;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.update.UpdateHandler;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.WorkflowApi;
@@ -21,6 +19,7 @@ import dev.anabranch.server.workflow.CallKind;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.update.v1.Meta;
+import io.temporal.api.update.v1.WaitPolicy;
 import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
 import io.temporal.api.workflowservice.v1.ExecuteMultiOperationResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
@@ -30,8 +29,9 @@ import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
-import io.temporal.api.update.v1.WaitPolicy;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Registers the update calls, and validates them before they travel to the partition leader. */
 public final class UpdateCalls {
@@ -55,15 +55,16 @@ public final class UpdateCalls {
               .withMaxWait(MAX_WAIT);
 
   private final WorkflowRouter router;
-private final NodeClock clock;
+  private final NodeClock clock;
 
   private UpdateCalls(WorkflowRouter router, NodeClock clock) {
-this.clock = clock;
+    this.clock = clock;
     this.router = router;
   }
 
   /** Call it before the node starts. */
-  public static void registerCalls(WorkflowApi workflowApi, ApiDispatcher dispatcher, NodeClock clock) {
+  public static void registerCalls(
+      WorkflowApi workflowApi, ApiDispatcher dispatcher, NodeClock clock) {
     UpdateCalls calls = new UpdateCalls(workflowApi.getRouter(), clock);
     dispatcher.register(
         WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), calls::updateWorkflow);
@@ -82,7 +83,10 @@ this.clock = clock;
         router.resolveWorkflow(
             request.getNamespace(), request.getWorkflowExecution().getWorkflowId());
     UpdateWorkflowExecutionRequest normalized = normalizeUpdate(request);
-return awaitStage(context, callContext -> router.callWorkflow(UPDATE, key, normalized, callContext), response -> hasReachedStage(response.getStageValue(), normalized.getWaitPolicy()));
+    return awaitStage(
+        context,
+        callContext -> router.callWorkflow(UPDATE, key, normalized, callContext),
+        response -> hasReachedStage(response.getStageValue(), normalized.getWaitPolicy()));
   }
 
   private CompletableFuture<PollWorkflowExecutionUpdateResponse> pollUpdate(
@@ -91,7 +95,10 @@ return awaitStage(context, callContext -> router.callWorkflow(UPDATE, key, norma
         router.resolveWorkflow(
             request.getNamespace(), request.getUpdateRef().getWorkflowExecution().getWorkflowId());
     WorkflowLimits.DEFAULTS.checkRequiredId("UpdateId", request.getUpdateRef().getUpdateId());
-    return awaitStage(context, callContext -> router.callWorkflow(POLL_UPDATE, key, request, callContext), response -> hasReachedStage(response.getStageValue(), request.getWaitPolicy()));
+    return awaitStage(
+        context,
+        callContext -> router.callWorkflow(POLL_UPDATE, key, request, callContext),
+        response -> hasReachedStage(response.getStageValue(), request.getWaitPolicy()));
   }
 
   private CompletableFuture<ExecuteMultiOperationResponse> updateWithStart(
@@ -113,26 +120,41 @@ return awaitStage(context, callContext -> router.callWorkflow(UPDATE, key, norma
         .setUpdateWorkflow(
             MultiOperationErrors.runUpdate(() -> normalizeUpdateOfStart(update, key)));
     WaitPolicy policy = normalized.getOperations(1).getUpdateWorkflow().getWaitPolicy();
-return awaitStage(context, callContext -> router.callWorkflow(UPDATE_WITH_START, key, normalized.build(), callContext), response -> hasReachedStage(response.getResponses(1).getUpdateWorkflow().getStageValue(), policy));
+    return awaitStage(
+        context,
+        callContext -> router.callWorkflow(UPDATE_WITH_START, key, normalized.build(), callContext),
+        response ->
+            hasReachedStage(response.getResponses(1).getUpdateWorkflow().getStageValue(), policy));
   }
 
   /**
-   * Runs the idempotent {@code call}. A long poll returns shortly before the deadline, and SDKs repeat
-   * one that has not reached its stage with a new deadline, so the caller's timeout would never
-   * elapse. A call whose deadline is within {@link #MAX_WAIT} therefore waits until that deadline.
+   * Runs the idempotent {@code call}. A long poll returns shortly before the deadline, and SDKs
+   * repeat one that has not reached its stage with a new deadline, so the caller's timeout would
+   * never elapse. A call whose deadline is within {@link #MAX_WAIT} therefore waits until that
+   * deadline.
    */
-  private <R> CompletableFuture<R> awaitStage(CallContext context, Function<CallContext, CompletableFuture<R>> call, Predicate<R> hasReachedStage) {
+  private <R> CompletableFuture<R> awaitStage(
+      CallContext context,
+      Function<CallContext, CompletableFuture<R>> call,
+      Predicate<R> hasReachedStage) {
     if (context.getRemainingTime().compareTo(MAX_WAIT) > 0) {
       return call.apply(context);
     }
     return call.apply(context)
-        .thenCompose(response -> hasReachedStage.test(response) || context.isCancelled() ? completedFuture(response) : call.apply(extendPastDeadline(context)))
-        .thenApply(response -> {
-          if (!hasReachedStage.test(response) && context.getRemainingTime().isZero()) {
-            throw new ApiException(Code.DEADLINE_EXCEEDED, "The update did not reach its wait stage before the deadline.");
-          }
-          return response;
-        });
+        .thenCompose(
+            response ->
+                hasReachedStage.test(response) || context.isCancelled()
+                    ? completedFuture(response)
+                    : call.apply(extendPastDeadline(context)))
+        .thenApply(
+            response -> {
+              if (!hasReachedStage.test(response) && context.getRemainingTime().isZero()) {
+                throw new ApiException(
+                    Code.DEADLINE_EXCEEDED,
+                    "The update did not reach its wait stage before the deadline.");
+              }
+              return response;
+            });
   }
 
   /** Returns a context whose long poll ends after the deadline of {@code context}. */

@@ -60,7 +60,9 @@ final class FilterTranslator {
       case AndExpression _, OrExpression _ -> {
         List<Filter> operands = translateOperands((BinaryExpression) expression, isNegated);
         boolean isConjunction = (expression instanceof AndExpression) != isNegated;
-        yield isConjunction ? Filters.matchAllOf(Filters.intersectRanges(operands)) : Filters.matchAnyOf(operands);
+        yield isConjunction
+            ? Filters.matchAllOf(Filters.intersectRanges(operands))
+            : Filters.matchAnyOf(operands);
       }
       case NotExpression not -> translateCondition(not.getExpression(), !isNegated);
       case ParenthesedExpressionList<?> group when group.size() == 1 ->
@@ -94,23 +96,27 @@ final class FilterTranslator {
     QueryAttribute attribute = getAttribute(comparison.getLeftExpression());
     String literal = getLiteral(comparison.getRightExpression());
     String operator = comparison.getStringExpression();
-    if (operator.equals("=") && !isNegated && attribute.name().equals(SearchAttributeTypes.DIVISION)) {
+    if (operator.equals("=")
+        && !isNegated
+        && attribute.name().equals(SearchAttributeTypes.DIVISION)) {
       division = literal;
     }
     if (operator.equals("=") || operator.equals("!=") || operator.equals("<>")) {
-      return applyNegation(attribute, matchValue(attribute, literal), operator.equals("=") == isNegated);
+      return applyNegation(
+          attribute, matchValue(attribute, literal), operator.equals("=") == isNegated);
     }
     ByteString term = attribute.encodeOrderedTerm(literal);
     ByteString typeStart = Terms.getTypePrefix(term);
     ByteString typeEnd = Terms.getPrefixEnd(typeStart);
-    Filter range = switch (operator) {
-      case "<" -> Filters.matchRange(attribute.name(), typeStart, term);
-      case "<=" -> Filters.matchRange(attribute.name(), typeStart, Terms.getPrefixEnd(term));
-      case ">" -> Filters.matchRange(attribute.name(), Terms.getPrefixEnd(term), typeEnd);
-      case ">=" -> Filters.matchRange(attribute.name(), term, typeEnd);
-      default -> throw createQueryError("the operator " + operator + " is not supported");
-    };
-return applyNegation(attribute, range, isNegated);
+    Filter range =
+        switch (operator) {
+          case "<" -> Filters.matchRange(attribute.name(), typeStart, term);
+          case "<=" -> Filters.matchRange(attribute.name(), typeStart, Terms.getPrefixEnd(term));
+          case ">" -> Filters.matchRange(attribute.name(), Terms.getPrefixEnd(term), typeEnd);
+          case ">=" -> Filters.matchRange(attribute.name(), term, typeEnd);
+          default -> throw createQueryError("the operator " + operator + " is not supported");
+        };
+    return applyNegation(attribute, range, isNegated);
   }
 
   private Filter translateMembership(InExpression in, boolean isNegated) {

@@ -40,8 +40,9 @@ final class QueryParser {
               + "|(?<illegal>[^\\w\\s=<>!(),.+-])",
           Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
   private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
-  private static final Pattern ESCAPE_OR_DOUBLED_QUOTE = Pattern.compile("[\\\\'](.)", Pattern.DOTALL);
-private static final Pattern CLAUSES =
+  private static final Pattern ESCAPE_OR_DOUBLED_QUOTE =
+      Pattern.compile("[\\\\'](.)", Pattern.DOTALL);
+  private static final Pattern CLAUSES =
       Pattern.compile(
           "(?<condition>.*?)(?:#(?<clause>[OG])\\s*(?<items>.*))?",
           Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
@@ -109,7 +110,7 @@ private static final Pattern CLAUSES =
   private static String unquoteString(String literal) {
     String content = literal.substring(1, literal.length() - 1);
     Pattern escape = literal.startsWith("'") ? ESCAPE_OR_DOUBLED_QUOTE : ESCAPE;
-return escape.matcher(content).replaceAll("$1");
+    return escape.matcher(content).replaceAll("$1");
   }
 
   private static Expression parseCondition(String condition) {
