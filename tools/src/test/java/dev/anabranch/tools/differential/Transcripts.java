@@ -3,6 +3,7 @@ package dev.anabranch.tools.differential;
 import com.google.common.base.Throwables;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import com.google.protobuf.Timestamp;
 import io.grpc.StatusRuntimeException;
 import io.temporal.api.common.v1.Payload;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -15,6 +16,7 @@ import io.temporal.failure.TimeoutFailure;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -30,6 +32,11 @@ final class Transcripts {
               + "|prev_auto_reset_points"
               // Temporal delays the successor of a run that lasted less than a second.
               + "|first_workflow_task_backoff|backoff_start_interval");
+
+  /** The fields of a description that docs/compatibility.md lists as different. */
+  private static final Set<String> DESCRIPTION_DIFFERENCES =
+      Set.of(
+          "auto_reset_points", "state_transition_count", "indexed_fields", "run_expiration_time");
 
   private Transcripts() {}
 
@@ -55,6 +62,32 @@ final class Transcripts {
                 event -> !isExact && event.getEventType().name().startsWith("EVENT_TYPE_EXTERNAL")))
         .map(event -> describeMessage(event, isExact))
         .toList();
+  }
+
+  /** Returns a line for each field that is present, even if it is an empty message. */
+  static List<String> listFields(String path, Message message) {
+    List<String> lines = new ArrayList<>(List.of(path));
+    message
+        .getAllFields()
+        .forEach(
+            (field, value) -> {
+              String fieldPath = path + "." + field.getName();
+              if (DESCRIPTION_DIFFERENCES.contains(field.getName())) {
+                return;
+              }
+              if (value instanceof Timestamp || field.getName().equals("execution_duration")) {
+                lines.add(fieldPath);
+              } else if (isCompared(field, /* isExact= */ true)) {
+                List<?> elements = value instanceof List<?> list ? list : List.of(value);
+                for (Object element : elements) {
+                  lines.addAll(
+                      element instanceof Message nested
+                          ? listFields(fieldPath, nested)
+                          : List.of(fieldPath + " = " + element));
+                }
+              }
+            });
+    return lines;
   }
 
   private static String describeCause(Throwable cause) {

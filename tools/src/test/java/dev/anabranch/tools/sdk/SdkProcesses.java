@@ -11,17 +11,17 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Installs and runs programs in other languages, with one log file for each. Thread-safe. */
-final class SdkProcesses implements AutoCloseable {
+public final class SdkProcesses implements AutoCloseable {
   private final Path outputDirectory;
   private final List<Process> processes = new CopyOnWriteArrayList<>();
 
-  SdkProcesses(Path outputDirectory) {
+  public SdkProcesses(Path outputDirectory) {
     this.outputDirectory = outputDirectory;
   }
 
   /** A command with its working directory and additional environment variables. */
-  record Program(Path directory, List<String> command, Map<String, String> environment) {
-    Program(Path directory, List<String> command) {
+  public record Program(Path directory, List<String> command, Map<String, String> environment) {
+    public Program(Path directory, List<String> command) {
       this(directory, command, Map.of());
     }
 
@@ -45,7 +45,7 @@ final class SdkProcesses implements AutoCloseable {
   }
 
   /** Creates a virtual environment from the file {@code requirementsName} beside the script. */
-  Program installPython(Path script, String requirementsName) throws IOException {
+  public Program installPython(Path script, String requirementsName) throws IOException {
     Path project = script.toAbsolutePath().resolveSibling("");
     Path environment = Files.createTempDirectory(outputDirectory, "venv");
     String python = environment.resolve("bin/python").toString();
@@ -75,7 +75,8 @@ final class SdkProcesses implements AutoCloseable {
   }
 
   /** Returns the output lines of a program that exits with status 0. */
-  List<String> runProgram(String logName, Program program, String... arguments) throws IOException {
+  public List<String> runProgram(String logName, Program program, String... arguments)
+      throws IOException {
     int exitStatus = startProgram(logName, program, arguments).onExit().join().exitValue();
     List<String> output = readLog(logName);
     assertThat(exitStatus).as("exit status of %s: %s", program, String.join("\n", output)).isZero();
