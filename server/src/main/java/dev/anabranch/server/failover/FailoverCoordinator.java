@@ -12,9 +12,13 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.DirectoryChange;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Starts automatic failovers and finishes every pending attempt, on the global leader.
@@ -24,8 +28,10 @@ import java.util.function.Consumer;
  * outcome is staged only if the attempt is still the pending one, so each attempt has exactly one.
  */
 final class FailoverCoordinator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FailoverCoordinator.class);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
   private static final Duration FAILOVER_TICK_INTERVAL = Duration.ofMillis(50);
+  private static final Duration REFUSAL_RETRY_INTERVAL = Duration.ofSeconds(2);
 
   private final EventLoop loop;
   private final DirectoryWriter writer;
@@ -35,6 +41,9 @@ final class FailoverCoordinator {
 
   /** By namespace ID: the last attempt for which this session has called the partitions. */
   private final Map<String, Long> startedAttemptIds = new HashMap<>();
+
+  /** The namespaces whose standbys are being probed before an automatic failover. */
+  private final Set<String> probedNamespaceIds = new HashSet<>();
 
   FailoverCoordinator(
       EventLoop loop,
@@ -55,8 +64,9 @@ final class FailoverCoordinator {
     Map<Lapse, Boolean> lapses = new HashMap<>();
     for (NamespaceRecord namespace : writer.getStaged().listLiveNamespaces()) {
       if (isAutomaticFailoverDue(namespace, lapses)) {
-        startAutomaticFailover(namespace);
-      } else if (namespace.hasPendingFailover()) {
+        probeStandbys(namespace);
+      }
+      if (namespace.hasPendingFailover()) {
         advanceAttempt(namespace);
       }
     }
@@ -83,11 +93,35 @@ final class FailoverCoordinator {
         && monitor.hasLapsed(lapse.site(), Duration.ofMillis(lapse.delayMillis()));
   }
 
-  private void startAutomaticFailover(NamespaceRecord namespace) {
+  private void probeStandbys(NamespaceRecord namespace) {
+    String namespaceId = namespace.getId();
+    if (probedNamespaceIds.add(namespaceId)) {
+      Futures.handleOnLoop(
+          loop,
+          probe.rankEligibleSites(namespaceId, listHealthyStandbys(namespace)),
+          eligibleSites -> startAutomaticFailover(namespace, eligibleSites),
+          _ -> probedNamespaceIds.remove(namespaceId));
+    }
+  }
+
+  private void startAutomaticFailover(NamespaceRecord namespace, List<String> eligibleSites) {
+    if (eligibleSites.isEmpty()) {
+      LOGGER.warn(
+          "Namespace {} cannot fail over from site {}: every healthy standby is receiving a full copy",
+          namespace.getName(),
+          namespace.getActiveSite());
+      loop.schedule(REFUSAL_RETRY_INTERVAL, () -> probedNamespaceIds.remove(namespace.getId()));
+      return;
+    }
+    probedNamespaceIds.remove(namespace.getId());
+    if (!namespace.equals(writer.getStaged().findById(namespace.getId()))
+        || !isAutomaticFailoverDue(namespace, new HashMap<>())) {
+      return;
+    }
     FailoverRecord.Builder attempt =
         FailoverRecord.newBuilder()
             .setKind(FAILOVER_KIND_AUTOMATIC)
-            .setTargetSite(listHealthyStandbys(namespace).getFirst())
+            .setTargetSite(eligibleSites.getFirst())
             .setReason("the lease of site " + namespace.getActiveSite() + " lapsed");
     writer.stageChange(change -> editor.startAttempt(change, namespace.getId(), attempt));
   }
@@ -124,14 +158,19 @@ final class FailoverCoordinator {
 
   private void activateSuccessor(NamespaceRecord namespace, FailoverRecord attempt) {
     List<String> candidates = listHealthyStandbys(namespace);
-    if (attempt.getKind() != FAILOVER_KIND_AUTOMATIC || candidates.isEmpty()) {
+    if (attempt.getKind() != FAILOVER_KIND_AUTOMATIC
+        || candidates.stream().allMatch(attempt.getTargetSite()::equals)) {
       completeAttempt(namespace.getId(), attempt, attempt.getTargetSite());
       return;
     }
     Futures.handleOnLoop(
         loop,
-        probe.selectLeastLaggingSite(namespace.getId(), candidates),
-        site -> completeAttempt(namespace.getId(), attempt, site),
+        probe.rankEligibleSites(namespace.getId(), candidates),
+        sites ->
+            completeAttempt(
+                namespace.getId(),
+                attempt,
+                sites.isEmpty() ? attempt.getTargetSite() : sites.getFirst()),
         _ -> completeAttempt(namespace.getId(), attempt, attempt.getTargetSite()));
   }
 

@@ -15,6 +15,7 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.StartFailoverCommand;
 import dev.anabranch.server.namespace.DirectoryChange;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Validates operators' failover commands on the global leader, and records them as attempts. */
@@ -42,10 +43,47 @@ final class FailoverRequests {
   CompletableFuture<?> startFailover(StartFailoverCommand command) {
     DirectoryChange current = new DirectoryChange(writer.getStaged());
     NamespaceRecord namespace = current.getNamespace(command.getNamespaceId());
-    if (command.getForce() || !needsAttempt(namespace, command)) {
-      writer.stageChange(change -> recordAttempt(change, command));
+    if (!needsAttempt(namespace, command)) {
       return CompletableFuture.completedFuture(true);
     }
+    CompletableFuture<?> precondition =
+        command.getForce()
+            ? requireCompleteCopy(namespace, command.getTargetSite())
+            : awaitLowLag(namespace, command);
+    return precondition.thenRunAsync(
+        () -> writer.stageChange(change -> recordAttempt(change, command)), controlLoop);
+  }
+
+  /**
+   * Fails if {@code targetSite} could not activate until a full copy has arrived. Without a better
+   * site that has a lease it passes, since a lost site can be retired only after a failover.
+   */
+  private CompletableFuture<?> requireCompleteCopy(NamespaceRecord namespace, String targetSite) {
+    List<String> otherLiveSites =
+        namespace.getSitesList().stream()
+            .filter(site -> !site.equals(targetSite) && !monitor.hasLapsed(site, Duration.ZERO))
+            .toList();
+    return probe
+        .countCopyingPartitions(namespace.getId(), targetSite)
+        .thenCompose(
+            copyingCount ->
+                copyingCount == 0
+                    ? CompletableFuture.completedFuture(List.<String>of())
+                    : probe.rankEligibleSites(namespace.getId(), otherLiveSites))
+        .thenAccept(
+            betterSites -> {
+              if (!betterSites.isEmpty()) {
+                throw new ApiException(
+                    Code.FAILED_PRECONDITION,
+                    "Site %s is receiving a full copy of namespace %s, so it cannot become active yet. Sites with complete data: %s."
+                        .formatted(
+                            targetSite, namespace.getName(), String.join(", ", betterSites)));
+              }
+            });
+  }
+
+  private CompletableFuture<?> awaitLowLag(
+      NamespaceRecord namespace, StartFailoverCommand command) {
     Duration timeout = Duration.ofMillis(Durations.toMillis(command.getTimeout()));
     return probe
         .awaitLowLag(namespace, command.getTargetSite(), timeout)
@@ -57,9 +95,7 @@ final class FailoverRequests {
                       .formatted(
                           namespace.getActiveSite(),
                           Futures.requireApiException(failure).getMessage()));
-            })
-        .thenRunAsync(
-            () -> writer.stageChange(change -> recordAttempt(change, command)), controlLoop);
+            });
   }
 
   /** Refuses a command whose sender judged the risk before another failover. */

@@ -39,6 +39,7 @@ final class LeaseAuthority implements NamespaceAuthority {
   private final AtomicBoolean wasExpiryObserved = new AtomicBoolean();
   private volatile Lease lease;
   private volatile boolean siteRegistered;
+  private volatile boolean hasHeldLease;
   private @Nullable ScheduledTask expiryTask;
 
   LeaseAuthority(NodeRuntime runtime, NamespaceDirectory directory, String localSite) {
@@ -69,6 +70,16 @@ final class LeaseAuthority implements NamespaceAuthority {
             ? hasLease && reportedVersions.getOrDefault(namespaceId, 0L) <= version
             : isRegistered;
     return isConfirmed ? new Authority.Active(version) : Authority.UNCONFIRMED;
+  }
+
+  @Override
+  public boolean isSiteRegistered() {
+    return siteRegistered;
+  }
+
+  @Override
+  public boolean hasHeldLease() {
+    return hasHeldLease;
   }
 
   @Override
@@ -110,6 +121,7 @@ final class LeaseAuthority implements NamespaceAuthority {
 
   /** Call it on the control loop, after the lease's directory has been merged. */
   void extendLease(Lease newLease) {
+    hasHeldLease = true;
     Lease previousLease = lease;
     ClockReading now = ClockReading.readClock(clock);
     long remainingNanos = newLease.getRemainingNanos(now);

@@ -13,9 +13,9 @@ import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.PeerLag;
 import dev.anabranch.server.replication.ReplicationControl;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
@@ -29,6 +29,7 @@ final class ReplicationProbe {
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
   private static final Duration COMPARISON_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration TARGET_CHECK_TIMEOUT = Duration.ofSeconds(2);
 
   private final ReplicationControl control;
   private final NodeClock clock;
@@ -72,30 +73,48 @@ final class ReplicationProbe {
   }
 
   /**
-   * Returns the one of {@code candidates} with the most answering partitions and then the most log
-   * entries. The first candidate wins a tie.
+   * Returns those of {@code sites} at which no partition reports that it awaits a full copy. Sites
+   * with more answering partitions come first, and then those with more log entries.
    */
-  CompletableFuture<String> selectLeastLaggingSite(String namespaceId, List<String> candidates) {
-    if (candidates.size() == 1) {
-      return CompletableFuture.completedFuture(candidates.getFirst());
-    }
+  CompletableFuture<List<String>> rankEligibleSites(String namespaceId, List<String> sites) {
     Comparator<SiteProgress> order =
         Comparator.comparingInt(SiteProgress::partitionCount)
             .thenComparingLong(SiteProgress::entryCount);
     return Futures.collectAll(
-            candidates.stream().map(site -> measureProgress(namespaceId, site)).toList())
-        .thenApply(sites -> Collections.max(sites, order).site());
+            sites.stream()
+                .map(site -> measureProgress(namespaceId, site, COMPARISON_TIMEOUT))
+                .toList())
+        .thenApply(
+            measurements ->
+                measurements.stream()
+                    .filter(progress -> progress.copyingPartitionCount() == 0)
+                    .sorted(order.reversed())
+                    .map(SiteProgress::site)
+                    .toList());
   }
 
-  private CompletableFuture<SiteProgress> measureProgress(String namespaceId, String site) {
-    SiteProgress none = new SiteProgress(site, 0, 0);
+  /** Returns how many partitions of {@code site} report that they await a full copy. */
+  CompletableFuture<Long> countCopyingPartitions(String namespaceId, String site) {
+    return measureProgress(namespaceId, site, TARGET_CHECK_TIMEOUT)
+        .thenApply(SiteProgress::copyingPartitionCount);
+  }
+
+  private CompletableFuture<SiteProgress> measureProgress(
+      String namespaceId, String site, Duration timeout) {
     return callAllPartitions(
             partitionIndex ->
                 control
-                    .getStatus(site, partitionIndex, namespaceId, COMPARISON_TIMEOUT)
-                    .thenApply(status -> new SiteProgress(site, 1, countEntries(status)))
-                    .exceptionally(_ -> none))
-        .thenApply(partitions -> partitions.stream().reduce(none, SiteProgress::addProgress));
+                    .getStatus(site, partitionIndex, namespaceId, timeout)
+                    .thenApply(Optional::of)
+                    .exceptionally(_ -> Optional.empty()))
+        .thenApply(responses -> responses.stream().flatMap(Optional::stream).toList())
+        .thenApply(
+            statuses ->
+                new SiteProgress(
+                    site,
+                    statuses.size(),
+                    statuses.stream().mapToLong(ReplicationProbe::countEntries).sum(),
+                    statuses.stream().filter(PartitionStatus::getAwaitsCopy).count()));
   }
 
   private <T> CompletableFuture<List<T>> retryOnAllPartitions(
@@ -143,10 +162,6 @@ final class ReplicationProbe {
     return status.getLogsList().stream().mapToLong(log -> log.getWatermark().getSequence()).sum();
   }
 
-  private record SiteProgress(String site, int partitionCount, long entryCount) {
-    SiteProgress addProgress(SiteProgress other) {
-      return new SiteProgress(
-          site, partitionCount + other.partitionCount, entryCount + other.entryCount);
-    }
-  }
+  private record SiteProgress(
+      String site, int partitionCount, long entryCount, long copyingPartitionCount) {}
 }

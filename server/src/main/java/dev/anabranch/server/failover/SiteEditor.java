@@ -43,9 +43,11 @@ final class SiteEditor {
     for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
       if (namespace.getRetiredSitesList().contains(site)) {
         change.putNamespace(setRetired(namespace, site, false));
+        recordReplacement(change, namespace.getId(), command);
       } else if (namespace.getSitesList().contains(site) && previous.getIncarnation() != 0) {
         discardPreviousIncarnation(change, namespace, site);
         markWindowsLost(change, namespace.getId(), site);
+        recordReplacement(change, namespace.getId(), command);
       }
     }
   }
@@ -98,6 +100,17 @@ final class SiteEditor {
       }
     } else if (isDraining && pending.getTargetSite().equals(site)) {
       failoverEditor.abortAttempt(change, namespace.getId(), reason);
+    }
+  }
+
+  /** Makes the site catch up before it serves reads or counts toward a quorum of sites (R9). */
+  private static void recordReplacement(
+      DirectoryChange change, String namespaceId, RegisterSiteCommand command) {
+    NamespaceRecord namespace = change.getNamespace(namespaceId);
+    if (namespace.getReplicated()) {
+      change.putNamespace(
+          namespace.toBuilder()
+              .putReplacementIncarnations(command.getSite(), command.getIncarnation()));
     }
   }
 

@@ -14,6 +14,18 @@ public interface NamespaceAuthority {
   Authority getAuthority(String namespaceId);
 
   /**
+   * Returns whether the directory names this site's incarnation. If so, a namespace record that is
+   * read afterwards shows whether the site has started with empty disks or from a backup.
+   */
+  boolean isSiteRegistered();
+
+  /**
+   * Returns whether this process has had the site's lease. The voters have then checked that the
+   * site's disks are not old copies.
+   */
+  boolean hasHeldLease();
+
+  /**
    * Reports that a transition with {@code version} exists. From now on this node is not active
    * under a lower version.
    */

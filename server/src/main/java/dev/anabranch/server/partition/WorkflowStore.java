@@ -137,6 +137,10 @@ public final class WorkflowStore implements Partition {
 
   @Override
   public CompletableFuture<WorkflowSnapshot> readWorkflow(WorkflowKey key) {
+    return gate.runRead(key.namespaceId(), () -> submitRead(key));
+  }
+
+  private CompletableFuture<WorkflowSnapshot> submitRead(WorkflowKey key) {
     return queues.submitOperation(
         key,
         List.of(),
@@ -182,8 +186,11 @@ public final class WorkflowStore implements Partition {
   @Override
   public CompletableFuture<WorkflowSnapshot> awaitWorkflow(
       WorkflowKey key, Predicate<WorkflowSnapshot> condition, Duration timeout) {
-    return queues.submitOperation(
-        key, List.of(), (entry, _) -> waiters.addWaiter(entry, condition, timeout));
+    return gate.runRead(
+        key.namespaceId(),
+        () ->
+            queues.submitOperation(
+                key, List.of(), (entry, _) -> waiters.addWaiter(entry, condition, timeout)));
   }
 
   @Override

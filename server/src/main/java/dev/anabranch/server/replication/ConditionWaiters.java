@@ -42,6 +42,10 @@ final class ConditionWaiters {
     return waiter.result;
   }
 
+  boolean isEmpty() {
+    return waiters.isEmpty();
+  }
+
   /** Completes the waiters whose condition holds, in the order in which they arrived. */
   void recheckConditions() {
     for (Waiter waiter : List.copyOf(waiters)) {

@@ -1,6 +1,5 @@
 package dev.anabranch.server.replication;
 
-import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.Fence;
@@ -22,17 +21,7 @@ final class FenceTable {
   }
 
   static Map<String, Fence> readStoredFences(KeyValueReader reader) {
-    Map<String, Fence> fences = new HashMap<>();
-    KeyBuilder prefix = LogKeys.startFenceKey();
-    reader.scan(
-        prefix.build(),
-        prefix.buildPrefixEnd(),
-        (key, value) -> {
-          String namespaceId = LogKeys.parseStateKey(key).readString();
-          fences.put(namespaceId, MessageCodec.parseMessage(Fence.parser(), value));
-          return true;
-        });
-    return fences;
+    return LogKeys.readNamespaceRows(reader, LogKeys.startFenceKey(), Fence.parser());
   }
 
   /** Stages {@code fence}, unless it is a delayed request of an earlier attempt. */

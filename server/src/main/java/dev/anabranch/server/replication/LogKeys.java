@@ -1,8 +1,13 @@
 package dev.anabranch.server.replication;
 
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyParser;
+import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.server.store.PartitionTable;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The keys of the rows that replication stores in a partition. */
 final class LogKeys {
@@ -27,6 +32,20 @@ final class LogKeys {
   /** The namespace ID follows. */
   static KeyBuilder startFenceKey() {
     return PartitionTable.REPLICATION_FENCE.startKey();
+  }
+
+  /** Reads the rows whose key is {@code prefix} and a namespace ID, by that ID. */
+  static <M extends MessageLite> Map<String, M> readNamespaceRows(
+      KeyValueReader reader, KeyBuilder prefix, Parser<M> parser) {
+    Map<String, M> rows = new HashMap<>();
+    reader.scan(
+        prefix.build(),
+        prefix.buildPrefixEnd(),
+        (key, value) -> {
+          rows.put(parseStateKey(key).readString(), MessageCodec.parseMessage(parser, value));
+          return true;
+        });
+    return rows;
   }
 
   /** Returns a parser at the namespace ID of a descriptor key or fence key. */

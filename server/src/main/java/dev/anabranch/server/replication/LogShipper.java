@@ -36,6 +36,7 @@ final class LogShipper {
   private Watermark acknowledged;
   private long sequenceAtLastExchange;
   private long peerSequenceAtLastExchange;
+  private long awaitedSequence;
   private boolean isRelaying;
   private Pipeline pipeline;
 
@@ -106,6 +107,14 @@ final class LogShipper {
     shipEntries();
   }
 
+  /** Exempts the entries up to {@code sequence} from the batch interval. */
+  void expediteEntries(long sequence) {
+    awaitedSequence = Math.max(awaitedSequence, sequence);
+    if (sequence <= log.getCommitted().getSequence()) {
+      shipEntries();
+    }
+  }
+
   void shipEntries() {
     pipeline.sendNextSegment();
   }
@@ -138,11 +147,13 @@ final class LogShipper {
     // Grows with each stored segment, so that a healed link does not start with a burst.
     private long windowBytes = INITIAL_IN_FLIGHT_BYTES;
     private boolean isPaused;
+    private boolean isBatching;
 
     void sendNextSegment() {
       long firstSequence = Math.max(sentSequence, acknowledged.getSequence()) + 1;
       if (pipeline != this
           || isPaused
+          || (isBatching && firstSequence > awaitedSequence)
           || !(isOrigin || isRelaying)
           || !peer.acceptsEntries(log.getNamespaceId())
           || firstSequence > log.getCommitted().getSequence()
@@ -190,10 +201,25 @@ final class LogShipper {
           session.callPeer(peer.getSite(), ReplicationMethods.SHIP, request, CALL_TIMEOUT),
           lastSequence,
           segmentBytes);
-      pauseShipping(
-          segmentBytes >= SEGMENT_BYTES
-              ? peer.chargeBacklogRead(log, segment)
-              : getDelayUntilNextBatch());
+      if (segmentBytes >= SEGMENT_BYTES) {
+        pauseShipping(peer.chargeBacklogRead(log, segment));
+      } else {
+        isPaused = false;
+        startBatch();
+        sendNextSegment();
+      }
+    }
+
+    private void startBatch() {
+      if (!isBatching) {
+        isBatching = true;
+        session.schedule(
+            getDelayUntilNextBatch(),
+            () -> {
+              isBatching = false;
+              sendNextSegment();
+            });
+      }
     }
 
     private void awaitResponse(
@@ -205,6 +231,7 @@ final class LogShipper {
     }
 
     private void handleResponse(ShipResponse response, long lastSequence, int segmentBytes) {
+      peer.recordShipResponse(log, response);
       if (pipeline != this) {
         return;
       }

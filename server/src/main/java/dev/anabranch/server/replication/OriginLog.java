@@ -128,6 +128,16 @@ final class OriginLog {
     }
   }
 
+  void setFencedSequence(long sequence) {
+    storeDescriptor(descriptor.toBuilder().setFencedSequence(sequence).build());
+  }
+
+  void raiseConfirmedSequence(long sequence) {
+    if (sequence > descriptor.getConfirmedSequence()) {
+      storeDescriptor(descriptor.toBuilder().setConfirmedSequence(sequence).build());
+    }
+  }
+
   void setOverflowedSites(List<String> sites) {
     if (!sites.equals(descriptor.getOverflowedSitesList())) {
       storeDescriptor(

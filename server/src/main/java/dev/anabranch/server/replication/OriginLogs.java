@@ -4,6 +4,7 @@ import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.replication.LogDescriptor;
 import dev.anabranch.protocol.replication.LogSegment;
+import dev.anabranch.protocol.replication.LogStatus;
 import dev.anabranch.protocol.replication.SiteWatermarks;
 import dev.anabranch.protocol.replication.Watermark;
 import java.util.ArrayList;
@@ -81,6 +82,19 @@ final class OriginLogs {
     return listLogs(namespaceId).stream().map(OriginLog::getCommitted).toList();
   }
 
+  /** Returns the staged position and the activation of each log that has an entry. */
+  List<LogStatus> describeLogs(String namespaceId) {
+    return listLogs(namespaceId).stream()
+        .filter(log -> log.getDescriptor().hasActivation())
+        .map(
+            log ->
+                LogStatus.newBuilder()
+                    .setWatermark(log.getStaged())
+                    .setActivation(log.getDescriptor().getActivation())
+                    .build())
+        .toList();
+  }
+
   /** Returns whether this site has committed every log up to {@code positions}. */
   boolean hasCommitted(String namespaceId, List<Watermark> positions) {
     List<Watermark> committed = listCommittedWatermarks(namespaceId);
@@ -90,6 +104,21 @@ final class OriginLogs {
                 position.getSequence()
                     <= Watermarks.getOrStart(committed, position.getFailoverVersion())
                         .getSequence());
+  }
+
+  /**
+   * Returns {@code sequence}, or the start of a later version's lag window if that is lower. An
+   * entry of {@code version} inside such a window is never confirmed.
+   */
+  long limitToLagWindows(String namespaceId, long version, long sequence) {
+    long limit = sequence;
+    for (OriginLog later : getLogsByVersion(namespaceId).tailMap(version, false).values()) {
+      if (later.getDescriptor().hasActivation()) {
+        List<Watermark> window = later.getDescriptor().getActivation().getWatermarksList();
+        limit = Math.min(limit, Watermarks.getOrStart(window, version).getSequence());
+      }
+    }
+    return limit;
   }
 
   /** Returns whether a site at {@code positions} lacks an entry that this site has trimmed. */

@@ -12,15 +12,12 @@ import dev.anabranch.protocol.replication.BranchPage;
 import dev.anabranch.protocol.replication.BranchRequest;
 import dev.anabranch.protocol.replication.Fence;
 import dev.anabranch.protocol.replication.FenceRequest;
-import dev.anabranch.protocol.replication.LogSegment;
 import dev.anabranch.protocol.replication.PartitionStatus;
-import dev.anabranch.protocol.replication.ShipRequest;
-import dev.anabranch.protocol.replication.ShipResponse;
 import dev.anabranch.protocol.replication.SiteWatermarks;
+import dev.anabranch.protocol.replication.VersionFence;
 import dev.anabranch.server.namespace.Subscription;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,10 +31,14 @@ public final class PartitionReplication implements PeerBranches {
   private final ReplicationSession session;
   private final OriginLogs logs;
   private final FenceTable fences;
+  private final VersionFences versionFences;
+  private final ConfirmationTracker confirmations;
+  private final StandbyRecovery recovery;
   private final PeerSites peers;
   private final PartitionWriteGate gate;
   private final StatusReporter reporter;
-  private final Map<OriginLog, LogReceiver> logReceivers = new LinkedHashMap<>();
+  private final LogReceivers receivers;
+  private final SegmentFetcher fetcher;
   private final List<Subscription> subscriptions = new ArrayList<>();
   private @Nullable TransitionSink sink;
   private @Nullable SnapshotTransferReceiver snapshotTransferReceiver;
@@ -46,9 +47,17 @@ public final class PartitionReplication implements PeerBranches {
     this.session = session;
     this.logs = new OriginLogs(session, stored.logs());
     this.fences = new FenceTable(session, stored.fences());
+    this.versionFences = new VersionFences(session, logs, stored.versionFences());
+    this.confirmations = new ConfirmationTracker(session, logs, versionFences);
+    this.recovery = new StandbyRecovery(session, logs, versionFences);
     this.peers = new PeerSites(session, logs);
-    this.gate = new PartitionWriteGate(session, logs, peers, fences);
-    this.reporter = new StatusReporter(session, logs, peers, gate);
+    this.receivers = new LogReceivers(session, logs, versionFences);
+    this.fetcher = new SegmentFetcher(session, logs, receivers);
+    Activator activator = new Activator(session, logs, peers, versionFences, fetcher);
+    this.gate =
+        new PartitionWriteGate(
+            session, logs, peers, fences, versionFences, confirmations, activator);
+    this.reporter = new StatusReporter(session, logs, peers, confirmations, gate);
   }
 
   /** Loads the partition's watermarks and fences. Nothing is written before {@link #start}. */
@@ -58,7 +67,9 @@ public final class PartitionReplication implements PeerBranches {
         .read(
             reader ->
                 new StoredState(
-                    OriginLogs.readStoredLogs(reader), FenceTable.readStoredFences(reader)))
+                    OriginLogs.readStoredLogs(reader),
+                    FenceTable.readStoredFences(reader),
+                    VersionFences.readStoredFences(reader)))
         .thenApply(
             stored -> new PartitionReplication(new ReplicationSession(leader, context), stored));
   }
@@ -68,14 +79,16 @@ public final class PartitionReplication implements PeerBranches {
       LeaderEndpoint<L> endpoint, Function<L, PartitionReplication> accessor) {
     endpoint.register(
         ReplicationMethods.SHIP,
-        (leader, request) -> accessor.apply(leader).receiveSegment(request));
+        (leader, request) -> accessor.apply(leader).receivers.receiveSegment(request));
     endpoint.register(
         ReplicationMethods.AWAIT_SEGMENT,
-        (leader, request) ->
-            accessor
-                .apply(leader)
-                .getReceiver(request.getNamespaceId(), request.getFailoverVersion())
-                .awaitSegment(request.getLastSequence()));
+        (leader, request) -> accessor.apply(leader).receivers.awaitSegment(request));
+    endpoint.register(
+        ReplicationMethods.FETCH_SEGMENT,
+        (leader, request) -> accessor.apply(leader).fetcher.readSegment(request));
+    endpoint.register(
+        ReplicationMethods.FENCE_VERSIONS,
+        (leader, request) -> accessor.apply(leader).versionFences.handleFenceRequest(request));
     endpoint.register(
         ReplicationMethods.EXCHANGE_WATERMARKS,
         (leader, request) -> accessor.apply(leader).exchangeWatermarks(request));
@@ -102,8 +115,9 @@ public final class PartitionReplication implements PeerBranches {
   public void start(TransitionSink transitionSink) {
     sink = transitionSink;
     snapshotTransferReceiver =
-        new SnapshotTransferReceiver(session, logs, transitionSink, this::resumeReceiver);
-    peers.start(transitionSink);
+        new SnapshotTransferReceiver(session, logs, transitionSink, receivers::resumeAfterSkip);
+    receivers.start(transitionSink);
+    peers.start(confirmations, transitionSink);
     new LogTrimmer(session, logs, peers).start();
 
     ReplicationContext context = session.context();
@@ -142,35 +156,21 @@ public final class PartitionReplication implements PeerBranches {
   public void close() {
     subscriptions.forEach(Subscription::cancel);
     gate.close();
+    confirmations.close();
     peers.close();
-    logReceivers.values().forEach(LogReceiver::close);
+    receivers.close();
     if (snapshotTransferReceiver != null) {
       snapshotTransferReceiver.close();
     }
   }
 
   private void submitNamespaceChange(String namespaceId) {
-    session.leader().getLoop().execute(() -> gate.handleNamespaceChange(namespaceId));
+    session.leader().getLoop().execute(() -> handleNamespaceChange(namespaceId));
   }
 
-  private CompletableFuture<ShipResponse> receiveSegment(ShipRequest request) {
-    LogSegment segment =
-        MessageCodec.decompressMessage(LogSegment.parser(), request.getCompressedSegment());
-    return getReceiver(request.getNamespaceId(), segment.getEnd().getFailoverVersion())
-        .receiveSegment(segment);
-  }
-
-  private LogReceiver getReceiver(String namespaceId, long failoverVersion) {
-    return logReceivers.computeIfAbsent(
-        logs.getOrCreateLog(namespaceId, failoverVersion),
-        log -> new LogReceiver(session, log, requireNonNull(sink)));
-  }
-
-  private void resumeReceiver(OriginLog log) {
-    LogReceiver receiver = logReceivers.get(log);
-    if (receiver != null) {
-      receiver.resumeAfterSkip();
-    }
+  private void handleNamespaceChange(String namespaceId) {
+    recovery.handleNamespaceChange(namespaceId);
+    gate.handleNamespaceChange(namespaceId);
   }
 
   private CompletableFuture<SiteWatermarks> exchangeWatermarks(SiteWatermarks request) {
@@ -193,5 +193,8 @@ public final class PartitionReplication implements PeerBranches {
     return session.leader().awaitCommit().thenApply(committed -> status);
   }
 
-  private record StoredState(List<OriginLogs.StoredLog> logs, Map<String, Fence> fences) {}
+  private record StoredState(
+      List<OriginLogs.StoredLog> logs,
+      Map<String, Fence> fences,
+      Map<String, VersionFence> versionFences) {}
 }

@@ -36,6 +36,8 @@ final class PartitionWriteGate implements WriteGate {
   private final OriginLogs logs;
   private final PeerSites peers;
   private final FenceTable fences;
+  private final VersionFences versionFences;
+  private final ConfirmationTracker confirmations;
   private final GarbageCollectionWatermarks floors;
   private final Activator activator;
   private final ConditionWaiters waiters;
@@ -43,13 +45,21 @@ final class PartitionWriteGate implements WriteGate {
   private final Set<String> activatingNamespaceIds = new HashSet<>();
 
   PartitionWriteGate(
-      ReplicationSession session, OriginLogs logs, PeerSites peers, FenceTable fences) {
+      ReplicationSession session,
+      OriginLogs logs,
+      PeerSites peers,
+      FenceTable fences,
+      VersionFences versionFences,
+      ConfirmationTracker confirmations,
+      Activator activator) {
     this.session = session;
     this.logs = logs;
     this.peers = peers;
     this.fences = fences;
+    this.versionFences = versionFences;
+    this.confirmations = confirmations;
     this.floors = new GarbageCollectionWatermarks(logs);
-    this.activator = new Activator(session, logs, peers);
+    this.activator = activator;
     this.waiters = new ConditionWaiters(session);
   }
 
@@ -116,18 +126,27 @@ final class PartitionWriteGate implements WriteGate {
 
   @Override
   public CompletableFuture<Void> awaitSecondSite(String namespaceId, TransitionId id) {
-    return peers.awaitSecondSite(namespaceId, id, WAIT_TIMEOUT);
+    return peers.awaitSecondSite(namespaceId, id);
   }
 
   @Override
   public boolean isConfirmed(String namespaceId, TransitionId id) {
-    return peers.isStoredAtSecondSite(namespaceId, id);
+    return confirmations.isConfirmed(namespaceId, id);
   }
 
   @Override
   public CompletableFuture<Void> awaitConfirmed(
       String namespaceId, TransitionId id, Duration timeout) {
-    return peers.awaitSecondSite(namespaceId, id, timeout);
+    peers.expediteShipping(namespaceId, id);
+    return confirmations.awaitConfirmed(namespaceId, id, timeout);
+  }
+
+  @Override
+  public boolean isReadable(String namespaceId) {
+    NamespaceRecord namespace = session.context().directory().findById(namespaceId);
+    return (namespace != null && !namespace.getReplicated())
+        || (session.context().authority().isSiteRegistered()
+            && !versionFences.isRecovering(namespaceId));
   }
 
   @Override
@@ -173,10 +192,11 @@ final class PartitionWriteGate implements WriteGate {
    * writable then, because a lapse of the lease can have passed without a notification.
    */
   void handleNamespaceChange(String namespaceId) {
-    if (getAuthority(namespaceId) instanceof Authority.Active(long version)
-        && needsActivation(namespaceId, version)
+    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
+    if (namespace != null
+        && needsActivation(namespace)
         && activatingNamespaceIds.add(namespaceId)) {
-      activator.catchUp(namespaceId, version, () -> finishActivation(namespaceId, version));
+      activator.catchUp(namespace, () -> finishActivation(namespace));
     }
     waiters.recheckConditions();
     if (isWritable(namespaceId)) {
@@ -190,19 +210,24 @@ final class PartitionWriteGate implements WriteGate {
     waiters.close();
   }
 
-  private void finishActivation(String namespaceId, long version) {
-    activatingNamespaceIds.remove(namespaceId);
-    if (getAuthority(namespaceId).equals(new Authority.Active(version))
-        && needsActivation(namespaceId, version)) {
-      activator.activateVersion(namespaceId, version);
+  private void finishActivation(NamespaceRecord namespace) {
+    activatingNamespaceIds.remove(namespace.getId());
+    if (needsActivation(namespace)) {
+      activator.activateVersion(namespace);
     }
-    handleNamespaceChange(namespaceId);
+    handleNamespaceChange(namespace.getId());
   }
 
-  private boolean needsActivation(String namespaceId, long version) {
-    OriginLog latest = logs.findLatestLog(namespaceId);
-    return (latest == null || latest.getVersion() < version)
-        && !fences.isFenced(namespaceId, version);
+  private boolean needsActivation(NamespaceRecord namespace) {
+    long version = namespace.getFailoverVersion();
+    OriginLog latest = logs.findLatestLog(namespace.getId());
+    return getAuthority(namespace.getId()).equals(new Authority.Active(version))
+        && (latest == null || latest.getVersion() < version)
+        && !isFenced(namespace.getId(), version);
+  }
+
+  private boolean isFenced(String namespaceId, long version) {
+    return fences.isFenced(namespaceId, version) || versionFences.isFenced(namespaceId, version);
   }
 
   private @Nullable OriginLog findWritableLog(String namespaceId) {
@@ -211,7 +236,7 @@ final class PartitionWriteGate implements WriteGate {
             && latest.getDescriptor().hasActivation()
             && getAuthority(namespaceId) instanceof Authority.Active(long version)
             && version == latest.getVersion()
-            && !fences.isFenced(namespaceId, version)
+            && !isFenced(namespaceId, version)
         ? latest
         : null;
   }

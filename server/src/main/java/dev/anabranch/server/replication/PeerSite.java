@@ -5,6 +5,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.replication.LogSegment;
 import dev.anabranch.protocol.replication.NamespaceWatermarks;
+import dev.anabranch.protocol.replication.ShipResponse;
 import dev.anabranch.protocol.replication.SiteWatermarks;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.server.namespace.Authority;
@@ -36,6 +37,7 @@ final class PeerSite {
 
   private final ReplicationSession session;
   private final OriginLogs logs;
+  private final ConfirmationTracker confirmations;
   private final TransitionSink sink;
   private final String site;
   private final Consumer<OriginLog> progressListener;
@@ -43,17 +45,20 @@ final class PeerSite {
   private final CoveredWatermarks coveredWatermarks;
   private final Map<OriginLog, LogShipper> shippers = new LinkedHashMap<>();
   private final Set<String> transferringNamespaceIds = new HashSet<>();
+  private SiteWatermarks lastResponse = SiteWatermarks.getDefaultInstance();
   private @Nullable ScheduledTask nextExchange;
   private Reachability reachability = Reachability.UNKNOWN;
 
   PeerSite(
       ReplicationSession session,
       OriginLogs logs,
+      ConfirmationTracker confirmations,
       TransitionSink sink,
       String site,
       Consumer<OriginLog> progressListener) {
     this.session = session;
     this.logs = logs;
+    this.confirmations = confirmations;
     this.sink = sink;
     this.site = site;
     this.progressListener = progressListener;
@@ -71,6 +76,14 @@ final class PeerSite {
 
   boolean isTransferringSnapshot(String namespaceId) {
     return transferringNamespaceIds.contains(namespaceId);
+  }
+
+  /** Returns whether this site lacks entries that the peer can only replace with a full copy. */
+  boolean isCopyExpected(String namespaceId) {
+    NamespaceWatermarks report = Watermarks.getNamespace(lastResponse, namespaceId);
+    return reachability == Reachability.REACHABLE
+        && report.getCallerNeedsCopy()
+        && !logs.hasCommitted(namespaceId, report.getWatermarksList());
   }
 
   boolean acceptsEntries(String namespaceId) {
@@ -133,6 +146,10 @@ final class PeerSite {
     metrics.recordLag(lagNanos);
   }
 
+  void recordShipResponse(OriginLog log, ShipResponse response) {
+    confirmations.recordShipResponse(site, log, response);
+  }
+
   void notifyProgress(OriginLog log) {
     progressListener.accept(log);
   }
@@ -144,12 +161,13 @@ final class PeerSite {
 
   /** Exchanges watermarks, and asks the peer to relay at once what this site lacks. */
   CompletableFuture<SiteWatermarks> requestMissingEntries() {
-    SiteWatermarks request = logs.describeWatermarks(site).setActivating(true).build();
+    SiteWatermarks request = confirmations.describeWatermarks(site).setActivating(true).build();
     return session.callPeer(site, ReplicationMethods.EXCHANGE_WATERMARKS, request, CALL_TIMEOUT);
   }
 
   /** Answers the peer's exchange. The request can be old, so it only ever raises a position. */
   SiteWatermarks handleExchangeRequest(SiteWatermarks request) {
+    confirmations.recordExchange(request);
     for (NamespaceWatermarks namespace : request.getNamespacesList()) {
       for (Watermark watermark : namespace.getWatermarksList()) {
         OriginLog log = logs.findLog(namespace.getNamespaceId(), watermark.getFailoverVersion());
@@ -164,7 +182,7 @@ final class PeerSite {
       reachability = Reachability.REACHABLE;
       logs.listNamespaceIds().forEach(this::relayNamespace);
     }
-    SiteWatermarks.Builder response = logs.describeWatermarks(site);
+    SiteWatermarks.Builder response = confirmations.describeWatermarks(site);
     for (NamespaceWatermarks.Builder namespace : response.getNamespacesBuilderList()) {
       String namespaceId = namespace.getNamespaceId();
       List<Watermark> positions = Watermarks.getNamespace(request, namespaceId).getWatermarksList();
@@ -234,6 +252,7 @@ final class PeerSite {
     if (reachability != Reachability.UNKNOWN) {
       publishLag();
     }
+    confirmations.storeConfirmedSequences();
     beginExchange();
   }
 
@@ -244,7 +263,7 @@ final class PeerSite {
   private void beginExchange() {
     long heartbeatMillis = session.getWallClockMillis();
     if (logs.listNamespaceIds().stream().noneMatch(this::isActive)) {
-      exchangeWatermarks(logs.describeWatermarks(site).build());
+      exchangeWatermarks(confirmations.describeWatermarks(site).build());
       return;
     }
     session.continueWith(
@@ -254,7 +273,7 @@ final class PeerSite {
   }
 
   private SiteWatermarks describeHeartbeat(long heartbeatMillis) {
-    SiteWatermarks.Builder request = logs.describeWatermarks(site);
+    SiteWatermarks.Builder request = confirmations.describeWatermarks(site);
     for (NamespaceWatermarks.Builder namespace : request.getNamespacesBuilderList()) {
       for (Watermark.Builder watermark : namespace.getWatermarksBuilderList()) {
         if (session.context().authority().getAuthority(namespace.getNamespaceId())
@@ -289,7 +308,9 @@ final class PeerSite {
       SiteWatermarks response, Map<OriginLog, Long> sequencesBeforeCall) {
     reachability = Reachability.REACHABLE;
     nextExchange = session.scheduleTick(EXCHANGE_INTERVAL, this::runScheduledExchange);
+    lastResponse = response;
     coveredWatermarks.addReport(response);
+    confirmations.recordExchange(response);
     for (String namespaceId : logs.listNamespaceIds()) {
       List<Watermark> watermarks =
           Watermarks.getNamespace(response, namespaceId).getWatermarksList();

@@ -28,10 +28,11 @@ final class PeerSites {
     this.waiters = new ConditionWaiters(session);
   }
 
-  void start(TransitionSink sink) {
+  void start(ConfirmationTracker confirmations, TransitionSink sink) {
     for (String site : session.context().topology().getSites()) {
       if (!site.equals(session.getLocalSite())) {
-        PeerSite peer = new PeerSite(session, logs, sink, site, this::handleProgress);
+        PeerSite peer =
+            new PeerSite(session, logs, confirmations, sink, site, this::handleProgress);
         peersBySite.put(site, peer);
         peer.start();
       }
@@ -83,11 +84,20 @@ final class PeerSites {
         () -> createTimeoutError("Site " + site + " has not received all entries"));
   }
 
-  CompletableFuture<Void> awaitSecondSite(String namespaceId, TransitionId id, Duration timeout) {
+  CompletableFuture<Void> awaitSecondSite(String namespaceId, TransitionId id) {
     return waiters.await(
         () -> isStoredAtSecondSite(namespaceId, id),
-        timeout,
+        WAIT_TIMEOUT,
         () -> createTimeoutError("No second site has received the transition"));
+  }
+
+  /** Ships the entries up to {@code id} as soon as they commit, and not with the next batch. */
+  void expediteShipping(String namespaceId, TransitionId id) {
+    OriginLog log = logs.findLog(namespaceId, id.getFailoverVersion());
+    if (log != null) {
+      listPeers(namespaceId)
+          .forEach(peer -> peer.getShipper(log).expediteEntries(id.getOriginSequence()));
+    }
   }
 
   /** Returns the least acknowledgementState over the peers that store the namespace. */
@@ -125,7 +135,7 @@ final class PeerSites {
     peersBySite.values().forEach(PeerSite::close);
   }
 
-  boolean isStoredAtSecondSite(String namespaceId, TransitionId id) {
+  private boolean isStoredAtSecondSite(String namespaceId, TransitionId id) {
     OriginLog log = logs.findLog(namespaceId, id.getFailoverVersion());
     if (log == null || !session.isStoredAt(namespaceId, session.getLocalSite())) {
       return false;

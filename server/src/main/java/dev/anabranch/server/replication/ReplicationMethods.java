@@ -5,11 +5,14 @@ import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.replication.AwaitSegmentRequest;
 import dev.anabranch.protocol.replication.BranchPage;
 import dev.anabranch.protocol.replication.BranchRequest;
+import dev.anabranch.protocol.replication.FetchSegmentRequest;
 import dev.anabranch.protocol.replication.ShipRequest;
 import dev.anabranch.protocol.replication.ShipResponse;
 import dev.anabranch.protocol.replication.SiteWatermarks;
 import dev.anabranch.protocol.replication.SnapshotTransferRequest;
 import dev.anabranch.protocol.replication.SnapshotTransferResponse;
+import dev.anabranch.protocol.replication.VersionFenceRequest;
+import dev.anabranch.protocol.replication.VersionFenceResponse;
 
 /** The calls between the leaders of one partition at different sites. */
 final class ReplicationMethods {
@@ -31,6 +34,20 @@ final class ReplicationMethods {
           TrafficClass.REPLICATION,
           SiteWatermarks.parser(),
           SiteWatermarks.parser());
+  static final PeerMethod<VersionFenceRequest, VersionFenceResponse> FENCE_VERSIONS =
+      new PeerMethod<>(
+          "replication.fence-versions",
+          TrafficClass.CONTROL,
+          VersionFenceRequest.parser(),
+          VersionFenceResponse.parser());
+
+  static final PeerMethod<FetchSegmentRequest, ShipRequest> FETCH_SEGMENT =
+      new PeerMethod<>(
+          "replication.fetch-segment",
+          TrafficClass.DATA,
+          FetchSegmentRequest.parser(),
+          ShipRequest.parser());
+
   static final PeerMethod<SnapshotTransferRequest, SnapshotTransferResponse> SEED =
       new PeerMethod<>(
           "replication.seed",

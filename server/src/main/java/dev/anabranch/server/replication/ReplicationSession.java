@@ -10,6 +10,7 @@ import dev.anabranch.server.namespace.FailoverVersions;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A partition's leader session, with the operations that all parts of its replication share. */
 record ReplicationSession(LeaderSession leader, ReplicationContext context) {
@@ -18,14 +19,23 @@ record ReplicationSession(LeaderSession leader, ReplicationContext context) {
   }
 
   boolean isLocalVersion(long failoverVersion) {
+    return isOriginSite(getLocalSite(), failoverVersion);
+  }
+
+  boolean isOriginSite(String site, long failoverVersion) {
     return FailoverVersions.getSiteIndex(failoverVersion)
-        == context.topology().getSites().indexOf(getLocalSite());
+        == context.topology().getSites().indexOf(site);
+  }
+
+  @Nullable NamespaceRecord findLiveNamespace(String namespaceId) {
+    NamespaceRecord namespace = context.directory().findById(namespaceId);
+    return namespace == null || namespace.getDeleted() ? null : namespace;
   }
 
   /** Returns whether {@code site} is known to store the namespace. */
   boolean isStoredAt(String namespaceId, String site) {
-    NamespaceRecord namespace = context.directory().findById(namespaceId);
-    return namespace != null && !namespace.getDeleted() && namespace.getSitesList().contains(site);
+    NamespaceRecord namespace = findLiveNamespace(namespaceId);
+    return namespace != null && namespace.getSitesList().contains(site);
   }
 
   long getWallClockMillis() {

@@ -1,28 +1,37 @@
 package dev.anabranch.server.replication;
 
+import dev.anabranch.protocol.replication.LogStatus;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.PeerLag;
 import dev.anabranch.protocol.replication.Watermark;
 
 /** Describes a partition's logs and the lag of its peers. */
 record StatusReporter(
-    ReplicationSession session, OriginLogs logs, PeerSites peers, WriteGate gate) {
+    ReplicationSession session,
+    OriginLogs logs,
+    PeerSites peers,
+    ConfirmationTracker confirmations,
+    WriteGate gate) {
   PartitionStatus describeStatus(String namespaceId) {
     PartitionStatus.Builder status =
         PartitionStatus.newBuilder()
             .setPartitionIndex(session.leader().getGroupId().index())
             .setWritable(gate.isWritable(namespaceId))
+            .setAwaitsCopy(awaitsCopy(namespaceId))
             .addAllAwaitedVersions(gate.listAwaitedVersions(namespaceId));
-    for (OriginLog log : logs.listLogs(namespaceId)) {
-      if (log.getDescriptor().hasActivation()) {
-        status
-            .addLogsBuilder()
-            .setWatermark(log.getStaged())
-            .setActivation(log.getDescriptor().getActivation());
-      }
+    for (LogStatus log : logs.describeLogs(namespaceId)) {
+      long version = log.getWatermark().getFailoverVersion();
+      status.addLogs(
+          log.toBuilder()
+              .setConfirmedSequence(confirmations.computeConfirmedSequence(namespaceId, version)));
     }
     peers.listPeers(namespaceId).forEach(peer -> status.addPeers(describeLag(peer, namespaceId)));
     return status.build();
+  }
+
+  private boolean awaitsCopy(String namespaceId) {
+    return !gate.isReadable(namespaceId)
+        || peers.listPeers(namespaceId).stream().anyMatch(peer -> peer.isCopyExpected(namespaceId));
   }
 
   private PeerLag describeLag(PeerSite peer, String namespaceId) {

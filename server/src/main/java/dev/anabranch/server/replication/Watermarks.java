@@ -25,6 +25,11 @@ public final class Watermarks {
     return id.getOriginSequence() <= getOrStart(watermarks, id.getFailoverVersion()).getSequence();
   }
 
+  /** Returns whether the first entry of {@code version}, its activation, is stored. */
+  static boolean hasActivation(List<Watermark> watermarks, long version) {
+    return getOrStart(watermarks, version).getSequence() > 0;
+  }
+
   static NamespaceWatermarks getNamespace(SiteWatermarks site, String namespaceId) {
     for (NamespaceWatermarks namespace : site.getNamespacesList()) {
       if (namespace.getNamespaceId().equals(namespaceId)) {

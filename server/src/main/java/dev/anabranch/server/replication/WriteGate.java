@@ -1,11 +1,14 @@
 package dev.anabranch.server.replication;
 
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Decides whether a partition may write for a namespace, and logs what it writes (R1). Called on
@@ -33,6 +36,23 @@ public interface WriteGate {
 
   /** Stages {@code transition} in the origin log. It is shipped once it has committed. */
   void appendTransition(String namespaceId, SerializedTransition transition);
+
+  /**
+   * Returns whether clients may read the namespace here. After its site has started with empty or
+   * restored disks, a partition lacks events that it has shown, until it has caught up.
+   */
+  boolean isReadable(String namespaceId);
+
+  /** Runs {@code read} if {@link #isReadable}, and otherwise fails with {@code UNAVAILABLE}. */
+  default <T> CompletableFuture<T> runRead(
+      String namespaceId, Supplier<CompletableFuture<T>> read) {
+    return isReadable(namespaceId)
+        ? read.get()
+        : CompletableFuture.failedFuture(
+            new ApiException(
+                Code.UNAVAILABLE,
+                "This site started with empty or restored disks, and has not caught up yet."));
+  }
 
   /** Returns the floors that each new root must carry. */
   GarbageCollectionWatermarks getGcWatermarks();

@@ -46,6 +46,8 @@ public enum PartitionTable {
   REPLICATION_DESCRIPTOR(0x21),
   /** The fences of graceful failovers. The replication package defines the keys. */
   REPLICATION_FENCE(0x22),
+  /** (namespace ID): the failover version below which the partition accepts no entry (R9). */
+  VERSION_FENCE(0x23),
   /** Tasks that wait for a poller. The matching package defines the keys. */
   TASK_BACKLOG(0x30),
   /** Messages to other workflows that are not yet confirmed. */

@@ -16,6 +16,7 @@ import dev.anabranch.protocol.visibility.ScanRequest;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.partition.StateChange.RunChange;
+import dev.anabranch.server.replication.WriteGate;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,11 +33,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionVisibility implements GroupLeader {
   private final LeaderSession session;
+  private final WriteGate gate;
   private final NodeClock clock;
   private final RunCounters counters;
 
   PartitionVisibility(Partition partition, NodeClock clock) {
     this.session = partition.getSession();
+    this.gate = partition.getWriteGate();
     this.clock = clock;
     this.counters = new RunCounters(session);
     partition.addStateListener(this::indexChange);
@@ -61,8 +64,7 @@ final class PartitionVisibility implements GroupLeader {
 
   CompletableFuture<RunCounts> countRuns(ScanRequest request) {
     if (Filters.dependsOnlyOnStatus(request.getFilter())) {
-      return session
-          .confirmLeadership()
+      return awaitReadable(request)
           .thenCompose(_ -> session.readScan(reader -> readCounters(reader, request)));
     }
     Map<Integer, Long> counts = new TreeMap<>();
@@ -97,7 +99,11 @@ final class PartitionVisibility implements GroupLeader {
   private CompletableFuture<Boolean> runScan(IndexScan scan, ScanRequest request) {
     long deadlineNanos =
         clock.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(request.getTimeoutMillis());
-    return session.confirmLeadership().thenCompose(_ -> runSlices(scan, deadlineNanos));
+    return awaitReadable(request).thenCompose(_ -> runSlices(scan, deadlineNanos));
+  }
+
+  private CompletableFuture<Void> awaitReadable(ScanRequest request) {
+    return gate.runRead(request.getNamespaceId(), session::confirmLeadership);
   }
 
   /** Each slice queues behind the slices of other scans, and is dropped after the deadline. */

@@ -64,6 +64,15 @@ public sealed interface Observation {
       boolean reachesEnd)
       implements Observation {}
 
+  /** The site reported that the partition's log is confirmed up to {@code sequence} (R9). */
+  record Confirmation(Call call, int partitionIndex, long failoverVersion, long sequence)
+      implements Observation {
+    @Override
+    public String workflowId() {
+      return "";
+    }
+  }
+
   /** A run that the site described as open. */
   record OpenRun(Call call, String workflowId, String runId) implements Observation {}
 

@@ -36,7 +36,10 @@ final class ActiveSiteRule implements Rule {
         // A standby site may relay a completion, but an isolated site cannot.
         case Observation.SavedStep _ ->
             checkIsolation(record, new Action(call, observation), violations);
-        case Observation.HistoryView _, Observation.OpenRun _, Observation.OpenRunList _ -> {}
+        case Observation.HistoryView _,
+            Observation.OpenRun _,
+            Observation.OpenRunList _,
+            Observation.Confirmation _ -> {}
       }
     }
     actions.forEach(action -> checkIsolation(record, action, violations));

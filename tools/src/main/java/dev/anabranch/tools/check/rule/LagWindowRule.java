@@ -66,7 +66,7 @@ final class LagWindowRule implements Rule {
                     < range.getFirstSequence());
   }
 
-  private static long getWatermark(Activation activation, long failoverVersion) {
+  static long getWatermark(Activation activation, long failoverVersion) {
     return activation.getWatermarksList().stream()
         .filter(watermark -> watermark.getFailoverVersion() == failoverVersion)
         .mapToLong(Watermark::getSequence)

@@ -2,6 +2,7 @@ package dev.anabranch.tools.check.workload;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import dev.anabranch.protocol.admin.DescribeNamespaceRequest;
 import dev.anabranch.tools.check.record.SdkPayloads;
 import dev.anabranch.tools.check.workload.CheckedWorkflow.Parameters;
 import dev.anabranch.tools.client.SiteClient;
@@ -37,6 +38,7 @@ final class ClientTraffic implements AutoCloseable {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration RETRY_DELAY = Duration.ofMillis(300);
   private static final int MAX_ATTEMPTS = 4;
+  private static final long CONFIRMATION_SAMPLE_MILLIS = 500;
   private static final Parameters SHORT_LIVED_PARAMETERS = new Parameters(2, 300, -1);
 
   private final SiteConnections connections;
@@ -75,6 +77,14 @@ final class ClientTraffic implements AutoCloseable {
         0,
         (long) (1e9 / operationsPerSecondPerSite),
         TimeUnit.NANOSECONDS);
+    scheduler.scheduleAtFixedRate(
+        () ->
+            connections
+                .getSites()
+                .forEach(site -> calls.execute(() -> runCalls(site, this::describePartitions))),
+        0,
+        CONFIRMATION_SAMPLE_MILLIS,
+        TimeUnit.MILLISECONDS);
   }
 
   /** Returns the responses that no fault explains, such as INTERNAL. */
@@ -178,6 +188,17 @@ final class ClientTraffic implements AutoCloseable {
           .resetWorkflowExecution(
               requests.createReset(createExecution(workflowId, runId), eventId));
     }
+  }
+
+  private void describePartitions(SiteClient client) {
+    client
+        .getAdminService()
+        .withDeadlineAfter(CALL_TIMEOUT)
+        .describeNamespace(
+            DescribeNamespaceRequest.newBuilder()
+                .setNamespace(requests.namespace())
+                .setIncludePartitions(true)
+                .build());
   }
 
   private void listRuns(SiteClient client, String workflowId) {

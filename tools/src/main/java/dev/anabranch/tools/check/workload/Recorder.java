@@ -4,6 +4,9 @@ import com.google.common.collect.Multimaps;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Timestamps;
+import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
+import dev.anabranch.protocol.replication.LogStatus;
+import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.tools.check.record.Call;
 import dev.anabranch.tools.check.record.Observation;
 import dev.anabranch.tools.check.record.Observation.StepDispatch;
@@ -33,6 +36,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -43,7 +47,10 @@ public final class Recorder {
 
   private final Queue<Observation> observations = new ConcurrentLinkedQueue<>();
   private final Map<ByteString, StepDispatch> dispatchesByToken = new ConcurrentHashMap<>();
+  private final Set<LogPosition> recordedConfirmations = ConcurrentHashMap.newKeySet();
   private final RunIndex runs = new RunIndex();
+
+  private record LogPosition(int partitionIndex, long failoverVersion, long sequence) {}
 
   public List<Observation> getObservations() {
     return List.copyOf(observations);
@@ -76,6 +83,7 @@ public final class Recorder {
               !isWorker && page.getNextPageToken().isEmpty());
       case DescribeWorkflowExecutionResponse description ->
           recordDescription(call, description.getWorkflowExecutionInfo());
+      case DescribeNamespaceResponse namespace -> recordConfirmations(call, namespace);
       case ListWorkflowExecutionsResponse list -> recordList(call, list);
       case UpdateWorkflowExecutionResponse update -> {
         if (update.getOutcome().hasSuccess()) {
@@ -199,6 +207,19 @@ public final class Recorder {
     runs.addRun(run.getWorkflowId(), run.getRunId());
     if (isOpen(info)) {
       observations.add(new Observation.OpenRun(call, run.getWorkflowId(), run.getRunId()));
+    }
+  }
+
+  private void recordConfirmations(Call call, DescribeNamespaceResponse namespace) {
+    for (PartitionStatus partition : namespace.getPartitionsList()) {
+      for (LogStatus log : partition.getLogsList()) {
+        int index = partition.getPartitionIndex();
+        long version = log.getWatermark().getFailoverVersion();
+        long sequence = log.getConfirmedSequence();
+        if (recordedConfirmations.add(new LogPosition(index, version, sequence))) {
+          observations.add(new Observation.Confirmation(call, index, version, sequence));
+        }
+      }
     }
   }
 

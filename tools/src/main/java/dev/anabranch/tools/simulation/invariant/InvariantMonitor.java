@@ -51,6 +51,7 @@ public final class InvariantMonitor implements WorkerListener {
             new RollbackReportInvariant(),
             new RepeatedStepInvariant(ledger),
             new LagWindowInvariant(),
+            new ConfirmedHistoryInvariant(),
             new SignalDeliveryInvariant(),
             dispatchInvariant,
             new SingleActiveSiteInvariant(ledger, relays, new ActivationLog(scheduler), sites),

@@ -15,6 +15,7 @@ import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.tools.check.record.CheckRecord;
 import dev.anabranch.tools.check.record.Isolation;
 import dev.anabranch.tools.check.record.Observation;
+import dev.anabranch.tools.check.record.Observation.Confirmation;
 import dev.anabranch.tools.check.record.Observation.OpenRun;
 import dev.anabranch.tools.check.record.Observation.OpenRunList;
 import dev.anabranch.tools.check.record.Observation.Write;
@@ -74,6 +75,22 @@ class PromiseTest {
   void detectsLostStepThatNoRecordLists() {
     record.rollback.clearSteps();
     assertViolated(Promise.SAVED_STEPS);
+  }
+
+  @Test
+  void acceptsConfirmationUpToTheLagWindow() {
+    addObservations(new Confirmation(createCall("east", 2_000), 0, 10, RecordBuilder.WATERMARK));
+    assertViolated();
+  }
+
+  @Test
+  void detectsConfirmedTransitionThatMissesAnActivationAndRollsBack() {
+    addObservations(
+        new Confirmation(createCall("east", 3_000), 0, 10, RecordBuilder.WATERMARK + 1));
+    assertThat(Promise.CONFIRMED_HISTORY.findViolations(record.build(true)))
+        .satisfiesExactly(
+            violation -> assertThat(violation).contains("east rolled back shipment"),
+            violation -> assertThat(violation).contains("version 22 activated without it"));
   }
 
   @Test

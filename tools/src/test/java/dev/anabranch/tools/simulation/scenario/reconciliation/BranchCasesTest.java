@@ -139,10 +139,12 @@ class BranchCasesTest extends ThreeSiteFixture {
     startReplicated(AWAIT_RELEASE);
     holdReplication(east, central);
     NetworkFault relayHold = holdReplication(west, central);
+    NetworkFault westHold = holdReplication(east, west);
     String stranded = sendSignal(east, "stranded");
+    central.getClient().failOverByForce();
+    westHold.heal();
     awaitEvents(west, EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED, 1);
     east.killNodes();
-    central.getClient().failOverByForce();
     String rival = sendSignal(central, "rival");
     relayHold.heal();
     scenario.checkConvergence(List.of("central", "west"));
@@ -157,9 +159,11 @@ class BranchCasesTest extends ThreeSiteFixture {
     holdReplication(east, central);
     holdReplication(west, central);
     central.holdReplication();
+    NetworkFault westHold = holdReplication(east, west);
     String first = sendSignal(east, "first");
-    awaitEvents(west, EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED, 1);
     central.getClient().failOverByForce();
+    westHold.heal();
+    awaitEvents(west, EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED, 1);
     String second = sendSignal(central, "second");
     west.getClient().failOverByForce();
     String third = hasActiveSiteWritten ? sendSignal(west, "third") : "";

@@ -3,18 +3,13 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
-import dev.anabranch.cluster.transport.TrafficClass;
-import dev.anabranch.engine.state.Transitions;
-import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
-import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.environment.VirtualClock;
-import dev.anabranch.tools.simulation.ledger.PartitionRows;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
@@ -25,22 +20,13 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Deleted runs free their rows at every site, and never return. */
-class RetentionCasesTest extends ThreeSiteFixture {
-  private static final Duration RETENTION = Duration.ofSeconds(20);
-
-  private boolean hasTrimmedSite;
+class RetentionCasesTest extends RetentionFixture {
 
   RetentionCasesTest() {
-    super(
-        OPTIONS
-            .withSettings(
-                SettingsUpdate.newBuilder()
-                    .setRetention(Durations.fromSeconds(RETENTION.toSeconds())))
-            .withConfigValue("replication.log-limit", "1KiB"));
+    super(OPTIONS);
   }
 
   @Test
@@ -247,30 +233,26 @@ class RetentionCasesTest extends ThreeSiteFixture {
   }
 
   @Test
-  void winningTailThatForksInsideDeletedDataBringsItsHistory() {
+  void siteBehindTheTrimmedLogActivatesOnlyWithAConfirmedDeletion() {
     String runId = startReplicated(AWAIT_RELEASE);
     central.getClient().failOverGracefully();
-    scenario.awaitReplication();
-    scenario
-        .getNetwork()
-        .cutRoutes(Route.matchSite("west").and(Route.matchClass(TrafficClass.REPLICATION)));
-    String lostSignal = sendSignal(central, "lost");
+    scenario.getNetwork().cutRoutes(Route.matchSite("west").and(Route.matchReplication()));
     deleteRun(central, runId);
     fallBehindTheLog();
     List.of(east, central).forEach(this::awaitTombstone);
-    west.getClient().failOverByForce();
-    String signal = sendSignal(west, "revived");
 
+    west.getClient()
+        .callOnce(
+            AdminServiceGrpc.getFailoverNamespaceMethod(),
+            scenario.getRequests().createFailover("west", true));
+    assertThat(catchApiException(() -> sendSignal(west, "revived")).getCode())
+        .isEqualTo(Code.UNAVAILABLE);
     scenario.healFaults();
-    scenario.runFor(Duration.ofSeconds(10));
-    finishScenario();
+    west.getClient().awaitActive();
 
-    scenario
-        .getSites()
-        .forEach(site -> assertThat(getSignals(site)).containsExactly(signal, lostSignal));
-    hasTrimmedSite = false;
-    deleteRun(west, runId);
-    scenario.getSites().forEach(this::awaitTombstone);
+    assertThat(catchApiException(() -> sendSignal(west, "revived")).getCode())
+        .isEqualTo(Code.NOT_FOUND);
+    finishScenario();
   }
 
   @Test
@@ -328,30 +310,8 @@ class RetentionCasesTest extends ThreeSiteFixture {
   }
 
   /** Writes more than the log limit at central, and waits until the log has been trimmed. */
-  private void fallBehindTheLog() {
-    hasTrimmedSite = true;
-    central.getClient().startWorkflow("filler", AWAIT_RELEASE);
-    IntStream.range(0, 20).forEach(_ -> central.getClient().signalWorkflow("filler", "filler"));
-    scenario.runFor(Duration.ofSeconds(65));
-  }
-
   private void awaitSameCurrentRun() {
     String runId = getCurrentRunId(central);
     east.getClient().pollUntil("the copy at east", () -> getCurrentRunId(east), runId::equals);
-  }
-
-  private void awaitTombstone(SimulatedSite site) {
-    scenario.waitUntil(
-        "one remaining transition at " + site.getName(),
-        () ->
-            readRows(site, PartitionTable.TRANSITION).stream()
-                    .map(value -> PartitionRows.parseRow(Transition.parser(), value))
-                    .filter(transition -> transition.getWorkflowId().equals(WORKFLOW_ID))
-                    // While a site is behind, a purge keeps the inputs.
-                    .filter(
-                        transition ->
-                            !hasTrimmedSite || Transitions.getInputIds(transition).isEmpty())
-                    .count()
-                == 1);
   }
 }

@@ -149,6 +149,7 @@ class TaskCasesTest extends PaymentFixture {
     startReplicated(Step.runActivity(), AWAIT_RELEASE);
     scenario.getNetwork().holdFrames(Route.matchReplication().and(Route.matchSite("west")));
     NetworkFault eastHold = east.holdReplication();
+    NetworkFault centralHold = central.holdReplication();
     List<String> savedResults = runStepsAtEast(1);
     central.getClient().failOverByForce();
     completeWorkflowTask(
@@ -158,9 +159,10 @@ class TaskCasesTest extends PaymentFixture {
             .setCompleteWorkflowExecutionCommandAttributes(
                 CompleteWorkflowExecutionCommandAttributes.getDefaultInstance()));
     String nextRunId = central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
-    eastHold.heal();
-    east.getClient().pollUntil("the next run", () -> getCurrentRunId(east), nextRunId::equals);
     west.getClient().failOverByForce();
+    eastHold.heal();
+    centralHold.heal();
+    east.getClient().pollUntil("the next run", () -> getCurrentRunId(east), nextRunId::equals);
     sendSignal(west, "third branch");
     finishScenario();
     east.getClient().failOverGracefully();

@@ -1,0 +1,156 @@
+package dev.anabranch.server.replication;
+
+import com.google.common.collect.Maps;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.replication.LogStatus;
+import dev.anabranch.protocol.replication.VersionFenceResponse;
+import dev.anabranch.protocol.replication.Watermark;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+
+/**
+ * Collects the fences that the activation of one version needs, and the entries that the fenced
+ * sites can have confirmed (R9).
+ */
+final class ActivationQuorum {
+  private final ReplicationSession session;
+  private final OriginLogs logs;
+  private final VersionFences fences;
+  private final SegmentFetcher fetcher;
+  private final NamespaceRecord namespace;
+  private final Map<String, VersionFenceResponse> responsesBySite = new TreeMap<>();
+  private boolean isFetching;
+
+  ActivationQuorum(
+      ReplicationSession session,
+      OriginLogs logs,
+      VersionFences fences,
+      SegmentFetcher fetcher,
+      NamespaceRecord namespace) {
+    this.session = session;
+    this.logs = logs;
+    this.fences = fences;
+    this.fetcher = fetcher;
+    this.namespace = namespace;
+  }
+
+  /** Asks {@code site} for its fence, unless its response is final. */
+  void requestFence(String site, Runnable onResponse) {
+    if (isIntact(site)) {
+      return;
+    }
+    Consumer<VersionFenceResponse> recordResponse =
+        response -> {
+          responsesBySite.put(site, response);
+          onResponse.run();
+        };
+    session.continueWith(
+        fences.requestFence(site, namespace),
+        recordResponse,
+        error -> {
+          // During an upgrade, a site of format version 1 cannot fence and must not block
+          // failovers.
+          if (error.getCode() == Code.UNIMPLEMENTED
+              && session.context().directory().getFormatVersion() == FormatVersions.VERSION_1) {
+            recordResponse.accept(VersionFenceResponse.getDefaultInstance());
+          }
+        });
+  }
+
+  boolean isReached() {
+    Set<String> caughtUpSites =
+        new HashSet<>(
+            Maps.filterValues(responsesBySite, response -> countMissingEntries(response) == 0)
+                .keySet());
+    caughtUpSites.add(session.getLocalSite());
+    NamespaceRecord current = session.findLiveNamespace(namespace.getId());
+    return current != null
+        && SiteQuorums.isActivationQuorum(current, caughtUpSites, this::isIntact);
+  }
+
+  /** Starts to pull from the fenced site that brings the quorum closest with the fewest entries. */
+  void fetchMissingEntries() {
+    if (isFetching) {
+      return;
+    }
+    Comparator<VersionFenceResponse> order =
+        Comparator.comparing(VersionFenceResponse::getRecovering)
+            .thenComparingLong(this::countMissingEntries);
+    responsesBySite.entrySet().stream()
+        .filter(entry -> countMissingEntries(entry.getValue()) > 0)
+        .min(Map.Entry.comparingByValue(order))
+        .ifPresent(
+            entry -> fetchFrom(entry.getKey(), entry.getValue(), this::getConfirmableSequence));
+  }
+
+  /** Fetches each log of {@code response} up to {@code endSequence}, earliest version first. */
+  private void fetchFrom(
+      String site, VersionFenceResponse response, ToLongFunction<Watermark> endSequence) {
+    Optional<Watermark> incomplete =
+        response.getLogsList().stream()
+            .map(LogStatus::getWatermark)
+            .filter(position -> getCommittedSequence(position) < endSequence.applyAsLong(position))
+            .findFirst();
+    isFetching = incomplete.isPresent() && !isReached();
+    if (!isFetching) {
+      return;
+    }
+    session.continueWith(
+        fetcher.fetchNextSegment(
+            site, namespace.getId(), incomplete.orElseThrow().getFailoverVersion()),
+        // The parent of a confirmable entry can be part of a stranded tail that has won.
+        stored ->
+            fetchFrom(
+                site, response, stored.getParentMissing() ? Watermark::getSequence : endSequence),
+        _ -> {
+          // The site can have failed, or lost its disks, since its response.
+          responsesBySite.remove(site);
+          isFetching = false;
+        });
+  }
+
+  private boolean isIntact(String site) {
+    if (site.equals(session.getLocalSite())) {
+      return !fences.isRecovering(namespace.getId());
+    }
+    VersionFenceResponse response = responsesBySite.get(site);
+    return response != null && !response.getRecovering();
+  }
+
+  private long countMissingEntries(VersionFenceResponse response) {
+    return response.getLogsList().stream()
+        .map(LogStatus::getWatermark)
+        .mapToLong(
+            position ->
+                Math.max(0, getConfirmableSequence(position) - getCommittedSequence(position)))
+        .sum();
+  }
+
+  /** Excludes a tail that an earlier failover stranded, by the lag windows that any site knows. */
+  private long getConfirmableSequence(Watermark position) {
+    long version = position.getFailoverVersion();
+    return responsesBySite.values().stream()
+        .flatMap(response -> response.getLogsList().stream())
+        .filter(log -> log.getWatermark().getFailoverVersion() > version)
+        .mapToLong(
+            later ->
+                Watermarks.getOrStart(later.getActivation().getWatermarksList(), version)
+                    .getSequence())
+        .reduce(
+            logs.limitToLagWindows(namespace.getId(), version, position.getSequence()), Math::min);
+  }
+
+  private long getCommittedSequence(Watermark position) {
+    List<Watermark> committed = logs.listCommittedWatermarks(namespace.getId());
+    return Watermarks.getOrStart(committed, position.getFailoverVersion()).getSequence();
+  }
+}

@@ -1,0 +1,185 @@
+package dev.anabranch.server.replication;
+
+import com.google.rpc.Code;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.replication.LogConfirmation;
+import dev.anabranch.protocol.replication.NamespaceWatermarks;
+import dev.anabranch.protocol.replication.ShipResponse;
+import dev.anabranch.protocol.replication.SiteWatermarks;
+import dev.anabranch.protocol.replication.Watermark;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Tracks how far each origin log is confirmed: accepted by a majority of the namespace's sites
+ * (R9). An origin has accepted every entry that exists, since it writes none after a fence.
+ *
+ * <p>Both facts are permanent, so a report counts however old it is.
+ */
+final class ConfirmationTracker {
+  private final ReplicationSession session;
+  private final OriginLogs logs;
+  private final VersionFences fences;
+  private final ConditionWaiters waiters;
+  private final Map<OriginLog, PeerReports> reportsByLog = new HashMap<>();
+
+  ConfirmationTracker(ReplicationSession session, OriginLogs logs, VersionFences fences) {
+    this.session = session;
+    this.logs = logs;
+    this.fences = fences;
+    this.waiters = new ConditionWaiters(session);
+    logs.addCommitListener(this::releaseWaiters);
+  }
+
+  boolean isConfirmed(String namespaceId, TransitionId id) {
+    return id.getOriginSequence() <= computeConfirmedSequence(namespaceId, id.getFailoverVersion());
+  }
+
+  long computeConfirmedSequence(String namespaceId, long version) {
+    OriginLog log = logs.findLog(namespaceId, version);
+    if (log == null) {
+      return 0;
+    }
+    updateConfirmedSequence(log);
+    return getConfirmedSequence(log);
+  }
+
+  CompletableFuture<Void> awaitConfirmed(String namespaceId, TransitionId id, Duration timeout) {
+    if (isConfirmed(namespaceId, id)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return waiters.await(
+        () -> wasConfirmed(namespaceId, id),
+        timeout,
+        () ->
+            new ApiException(
+                Code.UNAVAILABLE,
+                "No second site has confirmed transition %s within %d ms."
+                    .formatted(TransitionIds.formatId(id), timeout.toMillis())));
+  }
+
+  /** Returns this site's side of a watermark exchange with {@code peerSite}. */
+  SiteWatermarks.Builder describeWatermarks(String peerSite) {
+    SiteWatermarks.Builder watermarks = logs.describeWatermarks(peerSite);
+    for (NamespaceWatermarks.Builder namespace : watermarks.getNamespacesBuilderList()) {
+      for (OriginLog log : logs.listLogs(namespace.getNamespaceId())) {
+        updateConfirmedSequence(log);
+        namespace
+            .addConfirmationsBuilder()
+            .setFailoverVersion(log.getVersion())
+            .setAcceptedSequence(getAcceptedSequence(session.getLocalSite(), log))
+            .setConfirmedSequence(getConfirmedSequence(log));
+      }
+    }
+    return watermarks;
+  }
+
+  /** Stages the confirmed sequences, for a later leader that cannot reach the other sites. */
+  void storeConfirmedSequences() {
+    for (String namespaceId : logs.listNamespaceIds()) {
+      for (OriginLog log : logs.listLogs(namespaceId)) {
+        updateConfirmedSequence(log);
+        log.raiseConfirmedSequence(getConfirmedSequence(log));
+      }
+    }
+  }
+
+  /** A site of format version 1 has no fences, and accepts whatever it stores. */
+  void recordExchange(SiteWatermarks report) {
+    for (NamespaceWatermarks namespace : report.getNamespacesList()) {
+      for (int index = 0; index < namespace.getWatermarksCount(); index++) {
+        Watermark stored = namespace.getWatermarks(index);
+        OriginLog log = logs.findLog(namespace.getNamespaceId(), stored.getFailoverVersion());
+        if (log == null) {
+          continue;
+        }
+        if (index < namespace.getConfirmationsCount()) {
+          LogConfirmation confirmation = namespace.getConfirmations(index);
+          getReports(log).raiseConfirmedSequence(confirmation.getConfirmedSequence());
+          recordAcceptance(report.getSite(), log, confirmation.getAcceptedSequence());
+        } else {
+          recordAcceptance(report.getSite(), log, stored.getSequence());
+        }
+      }
+    }
+  }
+
+  void recordShipResponse(String site, OriginLog log, ShipResponse response) {
+    long sequence =
+        response.hasAcceptedSequence()
+            ? response.getAcceptedSequence()
+            : response.getWatermark().getSequence();
+    recordAcceptance(site, log, sequence);
+  }
+
+  void close() {
+    waiters.close();
+  }
+
+  private void recordAcceptance(String site, OriginLog log, long sequence) {
+    getReports(log).acceptedSequencesBySite.merge(site, sequence, Math::max);
+    releaseWaiters(log);
+  }
+
+  /** Counts the quorum only if a request waits, so that other traffic does not pay for it. */
+  private void releaseWaiters(OriginLog log) {
+    if (!waiters.isEmpty()) {
+      updateConfirmedSequence(log);
+      waiters.recheckConditions();
+    }
+  }
+
+  /** Returns whether {@code id} was confirmed at the last {@link #updateConfirmedSequence}. */
+  private boolean wasConfirmed(String namespaceId, TransitionId id) {
+    OriginLog log = logs.findLog(namespaceId, id.getFailoverVersion());
+    return log != null && id.getOriginSequence() <= getConfirmedSequence(log);
+  }
+
+  /** The limit matters for a version that a site of format version 1 activated without a fence. */
+  private long getConfirmedSequence(OriginLog log) {
+    return logs.limitToLagWindows(
+        log.getNamespaceId(), log.getVersion(), getReports(log).confirmedSequence);
+  }
+
+  private void updateConfirmedSequence(OriginLog log) {
+    PeerReports reports = getReports(log);
+    NamespaceRecord namespace = session.findLiveNamespace(log.getNamespaceId());
+    if (namespace != null && reports.confirmedSequence < log.getCommitted().getSequence()) {
+      reports.raiseConfirmedSequence(
+          SiteQuorums.getConfirmedSequence(namespace, site -> getAcceptedSequence(site, log)));
+    }
+  }
+
+  private long getAcceptedSequence(String site, OriginLog log) {
+    long committedSequence = log.getCommitted().getSequence();
+    if (session.isOriginSite(site, log.getVersion())) {
+      return committedSequence;
+    }
+    return site.equals(session.getLocalSite())
+        ? fences.getAcceptedSequence(log, committedSequence)
+        : getReports(log).acceptedSequencesBySite.getOrDefault(site, 0L);
+  }
+
+  private PeerReports getReports(OriginLog log) {
+    return reportsByLog.computeIfAbsent(log, PeerReports::new);
+  }
+
+  /** What the other sites have reported of one log, and what follows from it. */
+  private static final class PeerReports {
+    private final Map<String, Long> acceptedSequencesBySite = new HashMap<>();
+    private long confirmedSequence;
+
+    PeerReports(OriginLog log) {
+      confirmedSequence = log.getDescriptor().getConfirmedSequence();
+    }
+
+    void raiseConfirmedSequence(long sequence) {
+      confirmedSequence = Math.max(confirmedSequence, sequence);
+    }
+  }
+}

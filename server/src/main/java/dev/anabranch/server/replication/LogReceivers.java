@@ -1,0 +1,70 @@
+package dev.anabranch.server.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.anabranch.protocol.replication.AwaitSegmentRequest;
+import dev.anabranch.protocol.replication.LogSegment;
+import dev.anabranch.protocol.replication.ShipRequest;
+import dev.anabranch.protocol.replication.ShipResponse;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The receivers of a partition's origin logs, and the calls that reach them. */
+final class LogReceivers {
+  private final ReplicationSession session;
+  private final OriginLogs logs;
+  private final VersionFences fences;
+  private final Map<OriginLog, LogReceiver> receiversByLog = new LinkedHashMap<>();
+  private @Nullable TransitionSink sink;
+
+  LogReceivers(ReplicationSession session, OriginLogs logs, VersionFences fences) {
+    this.session = session;
+    this.logs = logs;
+    this.fences = fences;
+  }
+
+  void start(TransitionSink transitionSink) {
+    sink = transitionSink;
+  }
+
+  CompletableFuture<ShipResponse> receiveSegment(ShipRequest request) {
+    LogSegment segment =
+        MessageCodec.decompressMessage(LogSegment.parser(), request.getCompressedSegment());
+    OriginLog log =
+        logs.getOrCreateLog(request.getNamespaceId(), segment.getEnd().getFailoverVersion());
+    return getReceiver(log)
+        .receiveSegment(segment)
+        .thenApply(response -> addAcceptedSequence(log, response));
+  }
+
+  CompletableFuture<ShipResponse> awaitSegment(AwaitSegmentRequest request) {
+    OriginLog log = logs.getOrCreateLog(request.getNamespaceId(), request.getFailoverVersion());
+    return getReceiver(log)
+        .awaitSegment(request.getLastSequence())
+        .thenApply(response -> addAcceptedSequence(log, response));
+  }
+
+  /** See {@link LogReceiver#resumeAfterSkip}. */
+  void resumeAfterSkip(OriginLog log) {
+    LogReceiver receiver = receiversByLog.get(log);
+    if (receiver != null) {
+      receiver.resumeAfterSkip();
+    }
+  }
+
+  void close() {
+    receiversByLog.values().forEach(LogReceiver::close);
+  }
+
+  private ShipResponse addAcceptedSequence(OriginLog log, ShipResponse response) {
+    long sequence = fences.getAcceptedSequence(log, response.getWatermark().getSequence());
+    return response.toBuilder().setAcceptedSequence(sequence).build();
+  }
+
+  private LogReceiver getReceiver(OriginLog log) {
+    return receiversByLog.computeIfAbsent(
+        log, _ -> new LogReceiver(session, log, requireNonNull(sink)));
+  }
+}

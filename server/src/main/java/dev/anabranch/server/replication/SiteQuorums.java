@@ -1,0 +1,53 @@
+package dev.anabranch.server.replication;
+
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * The two quorums of a namespace's sites that R9 uses. Each confirmation quorum shares a site with
+ * each activation quorum.
+ *
+ * <p>Retired sites count toward the total, because a transition that one of them helped to confirm
+ * is at fewer of the others. All remaining sites together are always a quorum.
+ */
+final class SiteQuorums {
+  private SiteQuorums() {}
+
+  /** Returns the last sequence that a majority of the sites has accepted. */
+  static long getConfirmedSequence(
+      NamespaceRecord namespace, ToLongFunction<String> acceptedSequenceOfSite) {
+    long[] ascendingSequences =
+        Stream.concat(namespace.getSitesList().stream(), namespace.getRetiredSitesList().stream())
+            .mapToLong(acceptedSequenceOfSite)
+            .sorted()
+            .toArray();
+    long majoritySequence =
+        ascendingSequences[ascendingSequences.length - getMajorityCount(namespace)];
+    long commonSequence =
+        namespace.getSitesList().stream().mapToLong(acceptedSequenceOfSite).min().orElse(0);
+    return Math.max(majoritySequence, commonSequence);
+  }
+
+  /**
+   * Returns whether {@code fencedSites} together have every confirmed transition that still exists.
+   *
+   * @param isIntact whether a site has every entry that it has ever accepted
+   */
+  static boolean isActivationQuorum(
+      NamespaceRecord namespace, Set<String> fencedSites, Predicate<String> isIntact) {
+    long intactCount = fencedSites.stream().filter(isIntact).count();
+    return intactCount + getMajorityCount(namespace) > getSiteCount(namespace)
+        || fencedSites.containsAll(namespace.getSitesList());
+  }
+
+  private static int getMajorityCount(NamespaceRecord namespace) {
+    return getSiteCount(namespace) / 2 + 1;
+  }
+
+  private static int getSiteCount(NamespaceRecord namespace) {
+    return namespace.getSitesCount() + namespace.getRetiredSitesCount();
+  }
+}

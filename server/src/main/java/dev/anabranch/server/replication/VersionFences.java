@@ -1,0 +1,135 @@
+package dev.anabranch.server.replication;
+
+import com.google.rpc.Code;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.replication.VersionFence;
+import dev.anabranch.protocol.replication.VersionFenceRequest;
+import dev.anabranch.protocol.replication.VersionFenceResponse;
+import dev.anabranch.server.namespace.NamespaceAuthority;
+import dev.anabranch.server.store.PartitionTable;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Decides which entries this site accepts (R9). It stores every entry that arrives, but accepts
+ * only those that it stored before it fenced their version. A site that activates a later version
+ * therefore learns of every accepted entry from the response to its fence.
+ *
+ * <p>A site that has lost its disks has lost its fences and accepted entries too. It is recovering,
+ * and accepts nothing, until {@link #recordCatchUp}.
+ */
+final class VersionFences {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+
+  private final ReplicationSession session;
+  private final OriginLogs logs;
+  private final Map<String, VersionFence> fencesByNamespace;
+
+  VersionFences(
+      ReplicationSession session, OriginLogs logs, Map<String, VersionFence> storedFences) {
+    this.session = session;
+    this.logs = logs;
+    this.fencesByNamespace = new HashMap<>(storedFences);
+  }
+
+  static Map<String, VersionFence> readStoredFences(KeyValueReader reader) {
+    return LogKeys.readNamespaceRows(
+        reader, PartitionTable.VERSION_FENCE.startKey(), VersionFence.parser());
+  }
+
+  boolean isFenced(String namespaceId, long version) {
+    return version < getFence(namespaceId).getFailoverVersion();
+  }
+
+  boolean isRecovering(String namespaceId) {
+    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
+    return namespace != null
+        && getReplacementIncarnation(namespace) != 0
+        && getReplacementIncarnation(namespace) != getFence(namespaceId).getRecoveredIncarnation();
+  }
+
+  /** Returns the last entry of {@code log} up to {@code committedSequence} that is accepted. */
+  long getAcceptedSequence(OriginLog log, long committedSequence) {
+    if (!isDiskStateKnown() || isRecovering(log.getNamespaceId())) {
+      return 0;
+    }
+    return isFenced(log.getNamespaceId(), log.getVersion())
+        ? Math.min(committedSequence, log.getDescriptor().getFencedSequence())
+        : committedSequence;
+  }
+
+  /** Asks {@code site} to fence every version below the current one of {@code namespace}. */
+  CompletableFuture<VersionFenceResponse> requestFence(String site, NamespaceRecord namespace) {
+    VersionFenceRequest request =
+        VersionFenceRequest.newBuilder()
+            .setNamespaceId(namespace.getId())
+            .setFailoverVersion(namespace.getFailoverVersion())
+            .build();
+    return session.callPeer(site, ReplicationMethods.FENCE_VERSIONS, request, CALL_TIMEOUT);
+  }
+
+  /** Responds once the fence and the reported positions are durable. */
+  CompletableFuture<VersionFenceResponse> handleFenceRequest(VersionFenceRequest request) {
+    String namespaceId = request.getNamespaceId();
+    if (!isDiskStateKnown() || !session.isStoredAt(namespaceId, session.getLocalSite())) {
+      throw new ApiException(
+          Code.UNAVAILABLE,
+          "Site %s has not verified its disks for namespace %s yet."
+              .formatted(session.getLocalSite(), namespaceId));
+    }
+    raiseFence(namespaceId, request.getFailoverVersion());
+    VersionFenceResponse.Builder response =
+        VersionFenceResponse.newBuilder().setRecovering(isRecovering(namespaceId));
+    response.addAllLogs(logs.describeLogs(namespaceId));
+    return session.leader().confirmLeadership().thenApply(_ -> response.build());
+  }
+
+  /**
+   * Stages the fence at the version of {@code namespace}, which no lost fence exceeded, and ends a
+   * recovery. The partition must have caught up since that record was read.
+   */
+  void recordCatchUp(NamespaceRecord namespace) {
+    raiseFence(namespace.getId(), namespace.getFailoverVersion());
+    storeFence(
+        namespace.getId(),
+        getFence(namespace.getId()).toBuilder()
+            .setRecoveredIncarnation(getReplacementIncarnation(namespace))
+            .build());
+  }
+
+  private void raiseFence(String namespaceId, long version) {
+    VersionFence fence = getFence(namespaceId);
+    if (version <= fence.getFailoverVersion()) {
+      return;
+    }
+    for (OriginLog log : logs.listLogs(namespaceId)) {
+      if (log.getVersion() < version && !isFenced(namespaceId, log.getVersion())) {
+        log.setFencedSequence(getAcceptedSequence(log, log.getStaged().getSequence()));
+      }
+    }
+    storeFence(namespaceId, fence.toBuilder().setFailoverVersion(version).build());
+  }
+
+  private boolean isDiskStateKnown() {
+    NamespaceAuthority authority = session.context().authority();
+    return authority.hasHeldLease() && authority.isSiteRegistered();
+  }
+
+  private long getReplacementIncarnation(NamespaceRecord namespace) {
+    return namespace.getReplacementIncarnationsOrDefault(session.getLocalSite(), 0);
+  }
+
+  private VersionFence getFence(String namespaceId) {
+    return fencesByNamespace.getOrDefault(namespaceId, VersionFence.getDefaultInstance());
+  }
+
+  private void storeFence(String namespaceId, VersionFence fence) {
+    fencesByNamespace.put(namespaceId, fence);
+    byte[] key = PartitionTable.VERSION_FENCE.startKey().addString(namespaceId).build();
+    session.leader().put(key, fence.toByteArray());
+  }
+}

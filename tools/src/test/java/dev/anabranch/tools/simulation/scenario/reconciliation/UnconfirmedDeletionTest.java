@@ -1,0 +1,45 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.tools.simulation.environment.Route;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Two of five sites store a deletion and purge its history, so it is not confirmed. */
+class UnconfirmedDeletionTest extends RetentionFixture {
+  UnconfirmedDeletionTest() {
+    super(OPTIONS.withSites(List.of("east", "central", "west", "north", "south")));
+  }
+
+  @Test
+  void winningTailThatForksInsideDeletedDataBringsItsHistory() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    central.getClient().failOverGracefully();
+    scenario.awaitReplication();
+    for (String site : List.of("west", "north", "south")) {
+      scenario
+          .getNetwork()
+          .cutRoutes(Route.matchSite(site).and(Route.matchClass(TrafficClass.REPLICATION)));
+    }
+    String lostSignal = sendSignal(central, "lost");
+    deleteRun(central, runId);
+    fallBehindTheLog();
+    List.of(east, central).forEach(this::awaitTombstone);
+    west.getClient().failOverByForce();
+    String signal = sendSignal(west, "revived");
+
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(10));
+    finishScenario();
+
+    scenario
+        .getSites()
+        .forEach(site -> assertThat(getSignals(site)).containsExactly(signal, lostSignal));
+    hasTrimmedSite = false;
+    deleteRun(west, runId);
+    scenario.getSites().forEach(this::awaitTombstone);
+  }
+}
