@@ -116,3 +116,12 @@ With three voters, the majority that confirms a leader is everyone else. With fi
 that holds a vote which the recovering replica has forgotten. Tracking incarnations in every message would
 close that without clocks. A ballot lifetime of 4 s, which the leader outwaits, is far less code, and the
 lease assumes bounded clock rates already. It delays the admission of a global voter by 4.5 s.
+
+## From 2 s to 800 ms
+
+A witness attests a disk that is at most three marks ahead of its observation, so it is blind for four mark intervals. The interval
+went from 500 ms to 200 ms. Tolerating fewer marks was not tried: one can be in flight and one unsynced in any power cut.
+
+Two idle sites of three nodes and 12 partitions ran side by side on three shared cores, just after their start. In three windows
+of 7 s, a node's threads other than the compiler's used 1.76, 1.67 and 1.71% of a core at 500 ms, and 2.36, 2.25 and 2.37% at
+200 ms. The other cost is availability: nodes that lose power more than about 0.4 s apart may no longer attest each other.

@@ -63,7 +63,7 @@ final class ReconciliationCalls {
 
   private CompletableFuture<ListRollbacksResponse> listRollbacks(
       ListRollbacksRequest request, CallContext context) {
-    NamespaceRecord namespace = directory.getByName(request.getNamespace());
+    NamespaceRecord namespace = directory.getStoredNamespace(request.getNamespace(), localSite);
     var childReader = new LostChildReader(control, localSite, namespace.getId(), context);
     return reporter
         .listReportGaps(namespace)
@@ -87,7 +87,7 @@ final class ReconciliationCalls {
   private CompletableFuture<List<ReportGap>> listGapsOfPage(
       String namespace, ByteString pageToken) {
     return pageToken.isEmpty()
-        ? reporter.listReportGaps(directory.getByName(namespace))
+        ? reporter.listReportGaps(directory.getStoredNamespace(namespace, localSite))
         : CompletableFuture.completedFuture(List.of());
   }
 
@@ -155,7 +155,7 @@ final class ReconciliationCalls {
 
   private CompletableFuture<RetryStepsResponse> retrySteps(
       RetryStepsRequest request, CallContext context) {
-    NamespaceRecord namespace = directory.getByName(request.getNamespace());
+    NamespaceRecord namespace = directory.getStoredNamespace(request.getNamespace(), localSite);
     PartitionPageToken token = tokens.parseToken(request.getPageToken());
     var partitionRequest =
         dev.anabranch.protocol.reconciliation.RetryStepsRequest.newBuilder()
@@ -190,6 +190,6 @@ final class ReconciliationCalls {
   }
 
   private String getNamespaceId(String name) {
-    return directory.getByName(name).getId();
+    return directory.getStoredNamespace(name, localSite).getId();
   }
 }

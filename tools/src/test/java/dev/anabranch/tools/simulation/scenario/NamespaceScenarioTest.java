@@ -122,6 +122,7 @@ final class NamespaceScenarioTest {
     assertThatThrownBy(
             () -> east.callOnce(WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(), poll))
         .hasMessageContaining(expectedMessage);
+    assertThatThrownBy(east::listRollbacks).hasMessageContaining(expectedMessage);
     assertThatThrownBy(east::listRuns).hasMessageContaining(expectedMessage);
   }
 
