@@ -89,6 +89,16 @@ final class BatchJobs {
     if (job == null || !job.definition().hasBatch()) {
       throw Errors.createNotFound("batch operation not found");
     }
+    if (run.hasCloseEvent()
+        && job.progress().getBatch().getState() == BATCH_OPERATION_STATE_RUNNING) {
+      // A client has terminated the run.
+      JobProgress.Builder progress = job.progress().toBuilder();
+      progress
+          .getBatchBuilder()
+          .setState(BATCH_OPERATION_STATE_FAILED)
+          .setCloseTimeMillis(Times.toMillis(run.getCloseEvent().getEventTime()));
+      return new Job(job.definition(), progress.build());
+    }
     return job;
   }
 

@@ -1,6 +1,7 @@
 package dev.anabranch.server.workflow;
 
 import com.google.protobuf.Message;
+import dev.anabranch.engine.activity.StandaloneActivityHandler;
 import dev.anabranch.engine.state.ReservedIds;
 import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
 import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
@@ -32,7 +33,11 @@ final class SystemRunGuard {
 
   /** Throws {@code INVALID_ARGUMENT} if {@code request} must not address {@code workflowId}. */
   static void checkRequest(String workflowId, Message request) {
-    if (REFUSED_REQUEST_TYPES.contains(request.getClass())) {
+    // RequestCancelActivityExecution arrives as a cancellation of the activity's run.
+    boolean isActivityCancellation =
+        request instanceof RequestCancelWorkflowExecutionRequest
+            && StandaloneActivityHandler.isReservedId(workflowId);
+    if (!isActivityCancellation && REFUSED_REQUEST_TYPES.contains(request.getClass())) {
       ReservedIds.checkNotReserved(workflowId);
     }
   }

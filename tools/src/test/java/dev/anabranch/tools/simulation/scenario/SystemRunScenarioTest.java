@@ -68,11 +68,35 @@ final class SystemRunScenarioTest {
         requests.createSignal(workflowId, "wake"));
     assertRefused(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), update);
     assertRefused(
-        WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
-        requests.createCancel(workflowId));
-    assertRefused(
         WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
         requests.createReset(RequestFactory.createExecution(workflowId, ""), 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"temporal-sys-batch:1", "temporal-sys-scheduler:1"})
+  void cancellationRefusesTheIdOfAJob(String workflowId) {
+    assertRefused(
+        WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
+        requests.createCancel(workflowId));
+  }
+
+  @Test
+  void batchWhoseRunIsTerminatedReadsAsFailed() {
+    var batch =
+        StartBatchOperationRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setJobId("1")
+            .setReason("test")
+            .setMaxOperationsPerSecond(0.01f)
+            .setVisibilityQuery("ExecutionStatus = 'Running'");
+    batch.getSignalOperationBuilder().setSignal("recalled");
+    client.startWorkflow("first", new Step.AwaitSignal("arrived"));
+    client.startWorkflow("second", new Step.AwaitSignal("arrived"));
+    client.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), batch.build());
+
+    client.terminateWorkflow("temporal-sys-batch:1");
+
+    assertBatchFailed();
   }
 
   static List<Command> listCommandsWithAReservedTarget() {
@@ -153,6 +177,10 @@ final class SystemRunScenarioTest {
 
     assertThat(billing.describeRun("invoice", "").getWorkflowExecutionInfo().hasCloseTime())
         .isFalse();
+    assertBatchFailed();
+  }
+
+  private void assertBatchFailed() {
     var describe =
         DescribeBatchOperationRequest.newBuilder()
             .setNamespace(Scenario.NAMESPACE)
