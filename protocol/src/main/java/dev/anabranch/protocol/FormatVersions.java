@@ -14,4 +14,8 @@ public final class FormatVersions {
   public static final int CURRENT = VERSION_2;
 
   private FormatVersions() {}
+
+  public static boolean isSupported(int version) {
+    return version >= OLDEST_SUPPORTED && version <= CURRENT;
+  }
 }

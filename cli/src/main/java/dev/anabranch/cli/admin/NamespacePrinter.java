@@ -1,5 +1,6 @@
 package dev.anabranch.cli.admin;
 
+import dev.anabranch.protocol.FormatVersions;
 import static dev.anabranch.cli.admin.TextFormats.formatDuration;
 import static dev.anabranch.cli.admin.TextFormats.formatEnum;
 import static dev.anabranch.cli.admin.TextFormats.formatTime;
@@ -86,6 +87,7 @@ final class NamespacePrinter {
     printRecord(namespace, output);
     output.println();
     printField(output, "Reported by", response.getSite() + ", " + formatEnum(response.getRole()));
+    printField(output, "Format version", Math.max(FormatVersions.VERSION_1, response.getDeploymentFormatVersion()));
     printField(output, "Site lease", describeLease(response));
     printField(output, "Partitions", describePartitions(response));
     if (response.hasReconciliation()) {

@@ -1,5 +1,7 @@
 package dev.anabranch.cli.tool;
 
+import static java.util.Objects.requireNonNull;
+import dev.anabranch.tools.check.scenario.UpgradeScenario;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
@@ -61,6 +63,7 @@ public final class CheckCommand implements Callable<Integer> {
     NODE_FAULTS,
     SINGLE_SITE,
     RESIZE,
+    UPGRADE,
     OVERLOAD,
     SOAK,
     EXTERNAL;
@@ -103,7 +106,7 @@ public final class CheckCommand implements Callable<Integer> {
       names = "--nodes",
       paramLabel = "N",
       description =
-          "failover, stranded-storm, payments, salvage: nodes per site. Default: ${DEFAULT-VALUE}.")
+          "failover, upgrade, stranded-storm, payments, salvage: nodes per site. Default: ${DEFAULT-VALUE}.")
   private int nodesPerSite = DEFAULT_NODES_PER_SITE;
 
   @Mixin private NodeOptions nodeOptions;
@@ -156,6 +159,12 @@ public final class CheckCommand implements Callable<Integer> {
       description = "overload: concurrent polls per node and task kind. Default: ${DEFAULT-VALUE}.")
   private int pollerCount = 128;
 
+  @Option(
+      names = "--previous-release",
+      paramLabel = "DIR",
+      description = "upgrade: the unpacked archive or built source tree to upgrade from.")
+  private @Nullable Path previousRelease;
+
   @Mixin private OutputOptions output;
 
   @Override
@@ -167,10 +176,14 @@ public final class CheckCommand implements Callable<Integer> {
     checkArgument(
         nodesPerSite == DEFAULT_NODES_PER_SITE
             || scenario == ScenarioName.FAILOVER
+            || scenario == ScenarioName.UPGRADE
             || scenario == ScenarioName.PAYMENTS
             || scenario == ScenarioName.SALVAGE
             || scenario == ScenarioName.STRANDED_STORM,
-        "--nodes applies only to the scenarios failover, stranded-storm, payments and salvage");
+        "--nodes applies only to the scenarios failover, upgrade, stranded-storm, payments and salvage");
+    checkArgument(
+        (previousRelease != null) == (scenario == ScenarioName.UPGRADE),
+        "--previous-release is required for the scenario upgrade, and not allowed for the others");
     WorkDirectory workDirectory = WorkDirectory.create(directory, "check");
     CheckReport report =
         runScenario(
@@ -195,6 +208,7 @@ public final class CheckCommand implements Callable<Integer> {
       case NODE_FAULTS -> checkLocally(checker, new NodeFaultScenario(3, faults));
       case SINGLE_SITE -> checkLocally(checker, new NodeFaultScenario(1, faults));
       case RESIZE -> checkLocally(checker, new ResizeScenario());
+      case UPGRADE -> checkLocally(checker, new UpgradeScenario(requireNonNull(previousRelease)));
       case SOAK -> checkLocally(checker, new SoakScenario(duration));
       case OVERLOAD -> {
         OverloadScenario overload = new OverloadScenario(duration, pollerCount);

@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.consensus;
 
+import dev.anabranch.protocol.UnknownKinds;
 import dev.anabranch.cluster.consensus.raft.GroupMembers;
 import dev.anabranch.protocol.consensus.AppliedState;
 import dev.anabranch.protocol.consensus.EntryId;
@@ -32,7 +33,9 @@ final class LogReplay {
     } else if (record.hasResetBase()) {
       EntryId base = record.getResetBase();
       index.resetBase(base.getIndex(), base.getTerm());
-    }
+    } else {
+ throw UnknownKinds.createError(record);
+}
   }
 
   RecoveredReplica joinRows(AppliedState applied) {

@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.consensus;
 
+import dev.anabranch.protocol.UnknownKinds;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.primitives.Ints;
@@ -74,6 +75,8 @@ final class ReplicaRows {
           next.getIndex());
       if (entry.hasMembers()) {
         next.setMembers(entry.getMembers());
+} else if (!entry.hasWrites()) {
+UnknownKinds.checkKindAbsent(entry);
       } else {
         WriteBatch.replayWrites(entry.getWrites(), rows);
       }

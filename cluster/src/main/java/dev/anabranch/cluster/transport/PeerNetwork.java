@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.transport;
 
+import java.util.function.IntSupplier;
 import com.google.protobuf.ByteString;
 
 /**
@@ -26,6 +27,9 @@ public interface PeerNetwork extends AutoCloseable {
 
   /** Records where {@code peer} listens, as {@code HOST:PORT}. A configured address prevails. */
   default void learnAddress(NodeId peer, String address) {}
+
+  /** Refuses peers that do not support the version that {@code formatVersion} returns. */
+  default void requireFormatVersion(IntSupplier formatVersion) {}
 
   @Override
   void close();

@@ -287,9 +287,10 @@ public final class PeerTransport implements Transport {
     private void receiveMessage(NodeId source, Envelope envelope)
         throws InvalidProtocolBufferException {
       MessageHandler<?> handler = messageHandlers.findHandler(envelope.handlerId());
-      if (handler != null) {
-        handler.handleEnvelope(source, envelope);
+      if (handler == null) {
+        throw new InvalidProtocolBufferException("message has the unknown type ID " + envelope.handlerId());
       }
+      handler.handleEnvelope(source, envelope);
     }
 
     private void receiveRequest(

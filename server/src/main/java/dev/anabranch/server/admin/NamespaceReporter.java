@@ -58,6 +58,7 @@ final class NamespaceReporter {
         DescribeNamespaceResponse.newBuilder()
             .setNamespace(namespace)
             .setSite(site)
+            .setDeploymentFormatVersion(failoverClient.getFormatVersion())
             .setRole(getRole(namespace))
             .setPartitionCount(partitionCount);
     CompletableFuture<Optional<LeaseStatus>> lease =

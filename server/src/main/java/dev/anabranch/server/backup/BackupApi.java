@@ -1,5 +1,6 @@
 package dev.anabranch.server.backup;
 
+import dev.anabranch.protocol.FormatVersions;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.raft.GroupMembers;
@@ -71,7 +72,7 @@ public final class BackupApi {
     String backupId = HexFormat.of().toHexDigits(runtime.getRandom().nextLong());
     BackupManifest.Builder manifest =
         BackupManifest.newBuilder()
-            .setFormatVersion(BackupFiles.FORMAT_VERSION)
+            .setFormatVersion(FormatVersions.CURRENT)
             .setBackupId(backupId)
             .setDeployment(deployment)
             .setSite(topology.getLocalNode().site())

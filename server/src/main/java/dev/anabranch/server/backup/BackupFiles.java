@@ -1,5 +1,6 @@
 package dev.anabranch.server.backup;
 
+import dev.anabranch.protocol.FormatVersions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.Zstd;
@@ -22,8 +23,6 @@ import java.util.Locale;
  * frame of a StateChunk}. The last chunk says that it is the last, which reveals a truncated file.
  */
 public final class BackupFiles {
-  static final int FORMAT_VERSION = 1;
-
   private static final String MANIFEST_PATH = "manifest.json";
   private static final String ROOT_DIRECTORY = "";
   private static final int CHUNK_HEADER_BYTES = 8;
@@ -63,10 +62,10 @@ public final class BackupFiles {
       byte[] json = readBytes(file, MANIFEST_PATH, 0, Math.toIntExact(file.getSize()));
       JsonFormat.parser().ignoringUnknownFields().merge(new String(json, UTF_8), manifest);
     }
-    if (manifest.getFormatVersion() != FORMAT_VERSION) {
+    if (!FormatVersions.isSupported(manifest.getFormatVersion())) {
       throw new IOException(
-          "the backup has format version %d, but this release reads version %d"
-              .formatted(manifest.getFormatVersion(), FORMAT_VERSION));
+          "the backup has format version %d, but this release reads versions %d to %d"
+              .formatted(manifest.getFormatVersion(), FormatVersions.OLDEST_SUPPORTED, FormatVersions.CURRENT));
     }
     return manifest.build();
   }

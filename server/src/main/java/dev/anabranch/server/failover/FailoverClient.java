@@ -37,6 +37,11 @@ public final class FailoverClient {
     this.context = context;
   }
 
+  /** Returns the deployment's format version in this node's directory. */
+  public int getFormatVersion() {
+    return context.cache().getFormatVersion();
+  }
+
   /** Completes when the target site is active, and fails with {@code ABORTED} if it will not be. */
   public CompletableFuture<FailoverNamespaceResponse> failOverNamespace(
       FailoverNamespaceRequest request, Supplier<Duration> remainingTime) {

@@ -1,5 +1,6 @@
 package dev.anabranch.server.failover;
 
+import dev.anabranch.protocol.UnknownKinds;
 import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
@@ -135,7 +136,10 @@ final class GlobalMetadataLeader implements GroupLeader {
           stageChange(change -> siteEditor.registerSite(change, command.getRegisterSite()));
       case RETIRE_SITE ->
           stageChange(change -> siteEditor.retireSite(change, command.getRetireSite().getSite()));
-      case KIND_NOT_SET -> CompletableFuture.completedFuture(true);
+      case KIND_NOT_SET -> {
+UnknownKinds.checkKindAbsent(command);
+yield CompletableFuture.completedFuture(true);
+}
     };
   }
 

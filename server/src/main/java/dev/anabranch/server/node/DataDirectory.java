@@ -1,5 +1,7 @@
 package dev.anabranch.server.node;
 
+import dev.anabranch.protocol.FormatVersions;
+import com.google.common.primitives.Ints;
 import com.google.common.collect.ImmutableMap;
 import dev.anabranch.cluster.storage.FileDisk;
 import dev.anabranch.server.config.NodeConfig;
@@ -20,7 +22,7 @@ import java.util.Properties;
 /** The exclusive use of a data directory, after a check that it belongs to the configured node. */
 final class DataDirectory implements Closeable {
   private static final String IDENTITY_FILE = "identity.properties";
-  private static final int FORMAT_VERSION = 1;
+  private static final String FORMAT_KEY = "format";
 
   private final FileChannel lockFile;
 
@@ -28,7 +30,10 @@ final class DataDirectory implements Closeable {
     this.lockFile = lockFile;
   }
 
-  /** Creates the directory if it does not exist, and stamps a new one with the node's identity. */
+  /**
+   * Creates the directory if it does not exist, and stamps it with the node's identity and the
+   * current format version before any other write. From then on older releases refuse it.
+   */
   static DataDirectory openDirectory(NodeConfig config) throws IOException {
     Path path = Files.createDirectories(config.dataDirectory());
     FileChannel lockFile =
@@ -47,7 +52,7 @@ final class DataDirectory implements Closeable {
     }
   }
 
-  /** Returns false if the directory has no stamp yet. Changes nothing. */
+  /** Returns false if the directory has no stamp, or that of an older format. Changes nothing. */
   static boolean checkIdentity(NodeConfig config) throws IOException {
     Path file = config.dataDirectory().resolve(IDENTITY_FILE);
     if (!Files.exists(file)) {
@@ -57,9 +62,10 @@ final class DataDirectory implements Closeable {
     try (Reader reader = Files.newBufferedReader(file, StandardCharsets.ISO_8859_1)) {
       stored.load(reader);
     }
+    int formatVersion = parseFormatVersion(config, stored.getProperty(FORMAT_KEY, "(missing)"));
     for (Map.Entry<String, String> expected : describeIdentity(config).entrySet()) {
       String storedValue = stored.getProperty(expected.getKey(), "(missing)");
-      if (!storedValue.equals(expected.getValue())) {
+      if (!expected.getKey().equals(FORMAT_KEY) && !storedValue.equals(expected.getValue())) {
         throw new IOException(
             "data directory %s has %s: %s, but this node has %s: %s; correct the configuration or use another directory"
                 .formatted(
@@ -70,7 +76,17 @@ final class DataDirectory implements Closeable {
                     expected.getValue()));
       }
     }
-    return true;
+    return formatVersion == FormatVersions.CURRENT;
+  }
+
+  private static int parseFormatVersion(NodeConfig config, String text) throws IOException {
+    Integer version = Ints.tryParse(text);
+    if (version == null || !FormatVersions.isSupported(version)) {
+      throw new IOException(
+          "data directory %s has format: %s, but this release reads formats %d to %d; start the release that wrote it"
+              .formatted(config.dataDirectory(), text, FormatVersions.OLDEST_SUPPORTED, FormatVersions.CURRENT));
+    }
+    return version;
   }
 
   @Override
@@ -88,7 +104,7 @@ final class DataDirectory implements Closeable {
 
   private static ImmutableMap<String, String> describeIdentity(NodeConfig config) {
     return ImmutableMap.of(
-        "format", Integer.toString(FORMAT_VERSION),
+        FORMAT_KEY, Integer.toString(FormatVersions.CURRENT),
         "deployment", config.deployment(),
         "site", config.site(),
         "node", config.node(),

@@ -74,6 +74,7 @@ public final class Node implements AutoCloseable {
     GroupRouter router = membership.getRouter();
     Topology topology = membership.getTopology();
     failover = new FailoverModule(runtime, transport, router, topology, config.namespaces());
+    environment.network().requireFormatVersion(failover.getDirectory()::getFormatVersion);
     ReplicationContext replication =
         new ReplicationContext(
             runtime,

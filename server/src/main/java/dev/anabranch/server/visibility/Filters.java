@@ -1,5 +1,6 @@
 package dev.anabranch.server.visibility;
 
+import dev.anabranch.protocol.UnknownKinds;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
 
 import com.google.common.collect.Comparators;
@@ -65,7 +66,10 @@ final class Filters {
           AttributeValues.listElements(info, filter.getText().getAttribute()).stream()
               .flatMap(value -> AttributeValues.splitWords(value.asText()).stream())
               .anyMatch(filter.getText().getWordsList()::contains);
-      case KIND_NOT_SET -> true;
+      case KIND_NOT_SET -> {
+UnknownKinds.checkKindAbsent(filter);
+yield true;
+}
     };
   }
 
@@ -80,7 +84,10 @@ final class Filters {
       case RANGE ->
           filter.getRange().getAttribute().equals(RunField.EXECUTION_STATUS.getAttributeName());
       case TEXT -> false;
-      case KIND_NOT_SET -> true;
+      case KIND_NOT_SET -> {
+UnknownKinds.checkKindAbsent(filter);
+yield true;
+}
     };
   }
 
@@ -129,7 +136,11 @@ final class Filters {
               .flatMap(part -> findCoveringRanges(part).stream())
               .findFirst();
       case ANY_OF -> findCoveringUnion(filter.getAnyOf().getFiltersList());
-      case NEGATION, TEXT, KIND_NOT_SET -> Optional.empty();
+      case NEGATION, TEXT -> Optional.empty();
+case KIND_NOT_SET -> {
+UnknownKinds.checkKindAbsent(filter);
+yield Optional.empty();
+}
     };
   }
 

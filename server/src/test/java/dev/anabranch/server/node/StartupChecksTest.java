@@ -61,10 +61,10 @@ final class StartupChecksTest {
 
   @Test
   void refusesADataDirectoryOfANewerFormat() throws IOException {
-    Files.writeString(directory.resolve("identity.properties"), "format=2");
+    Files.writeString(directory.resolve("identity.properties"), "format=3");
 
     assertThatThrownBy(() -> DataDirectory.openDirectory(createBuilder().build()))
-        .hasMessageContaining("has format: 2");
+        .hasMessageContaining("has format: 3");
   }
 
   @Test

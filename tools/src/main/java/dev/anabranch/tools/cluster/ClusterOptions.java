@@ -1,5 +1,7 @@
 package dev.anabranch.tools.cluster;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -23,6 +25,8 @@ import java.util.TreeMap;
  * @param emulateDisks whether each node runs with a {@link DiskEmulator}
  * @param firstSiteCores the cores that the nodes of the first site divide among them, or none for
  *     no limit
+ * @param initialRelease the directory of the release that the nodes run at first, or null for this
+ *     one
  * @param settings values for each node's configuration file, by dotted key
  */
 public record ClusterOptions(
@@ -36,6 +40,7 @@ public record ClusterOptions(
     boolean emulateDisks,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> firstSiteCores,
     List<String> jvmOptions,
+    @Nullable String initialRelease,
     Map<String, String> settings) {
   public static final List<String> SITE_NAMES = List.of("east", "central", "west");
 
@@ -89,6 +94,7 @@ public record ClusterOptions(
     private Duration maxRoundTrip = Duration.ZERO;
     private boolean relayNodeLinks;
     private boolean emulateDisks;
+    private @Nullable String initialRelease;
     private List<Integer> firstSiteCores = List.of();
     private final List<String> jvmOptions = new ArrayList<>();
     private final Map<String, String> settings = new TreeMap<>();
@@ -146,6 +152,12 @@ public record ClusterOptions(
     }
 
     @CanIgnoreReturnValue
+    public Builder setInitialRelease(Path directory) {
+      initialRelease = directory.toAbsolutePath().toString();
+      return this;
+    }
+
+    @CanIgnoreReturnValue
     public Builder addDefaultSetting(String key, String value) {
       settings.putIfAbsent(key, value);
       return this;
@@ -175,6 +187,7 @@ public record ClusterOptions(
           emulateDisks,
           firstSiteCores,
           List.copyOf(jvmOptions),
+          initialRelease,
           new TreeMap<>(settings));
     }
   }

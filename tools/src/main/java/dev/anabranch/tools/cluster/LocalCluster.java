@@ -69,6 +69,12 @@ public final class LocalCluster implements AutoCloseable {
       DiskEmulator.compileLibrary(directory.getDiskEmulatorLibrary());
     }
     NodeConfigWriter.writeConfigFiles(directory, state);
+    if (options.initialRelease() != null) {
+      String classPath = Releases.getClassPath(Path.of(options.initialRelease()));
+      for (LocalNode node : state.nodes()) {
+        directory.getNodeProcess(node).overrideClassPath(classPath);
+      }
+    }
     directory.writeState(state);
     LocalCluster cluster = new LocalCluster(directory);
     cluster.startAll(lifetime);
@@ -135,6 +141,13 @@ public final class LocalCluster implements AutoCloseable {
         process.start(
             jvmOptions, NODE_MAIN_CLASS, arguments, environment, state.getCoresOfNode(node));
       }
+    }
+  }
+
+  /** Makes the nodes of {@code target} run this release from their next start. */
+  public void selectCurrentRelease(String target) throws IOException {
+    for (LocalNode node : directory.readState().resolveTarget(target)) {
+      directory.getNodeProcess(node).resetClassPath();
     }
   }
 

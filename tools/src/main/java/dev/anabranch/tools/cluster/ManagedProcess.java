@@ -65,7 +65,7 @@ public final class ManagedProcess {
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(getLogFile().toFile()));
     builder.environment().putAll(environment);
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().put("CLASSPATH", readClassPath());
     Process process = builder.start();
     process.getOutputStream().close();
     Files.writeString(directory.resolve("pid"), Long.toString(process.pid()));
@@ -121,6 +121,25 @@ public final class ManagedProcess {
 
   public Path getLogFile() {
     return directory.resolve("output.log");
+  }
+
+  /** Makes every later start use {@code classPath} instead of that of the starting process. */
+  void overrideClassPath(String classPath) throws IOException {
+    Files.writeString(getClassPathFile(), classPath);
+  }
+
+  void resetClassPath() throws IOException {
+    Files.deleteIfExists(getClassPathFile());
+  }
+
+  private String readClassPath() throws IOException {
+    return Files.exists(getClassPathFile())
+        ? Files.readString(getClassPathFile())
+        : System.getProperty("java.class.path");
+  }
+
+  private Path getClassPathFile() {
+    return directory.resolve("class-path");
   }
 
   private String getMarker() {

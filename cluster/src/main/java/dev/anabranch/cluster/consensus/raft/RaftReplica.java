@@ -1,5 +1,8 @@
 package dev.anabranch.cluster.consensus.raft;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import dev.anabranch.protocol.UnknownKinds;
 import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.base.Verify.verify;
 
@@ -29,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The first two lose nothing as long as one replica of each majority has kept its data.
  */
 public final class RaftReplica implements ReplicatedLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
+
   private final RaftState state;
   private final Elector elector;
   private @Nullable Leader leader;
@@ -81,7 +86,8 @@ public final class RaftReplica implements ReplicatedLog {
         }
       }
       case VOTE_RESPONSE -> elector.handleVoteResponse(source, message.getVoteResponse());
-      case VOTE_REQUEST, BODY_NOT_SET -> {}
+      case VOTE_REQUEST -> {}
+case BODY_NOT_SET -> LOGGER.error("Refused a message from {}", source, UnknownKinds.createError(message));
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.anabranch.cluster.transport.tcp;
 
+import java.util.function.IntSupplier;
+import dev.anabranch.protocol.transport.FormatRange;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.transport.PeerHello;
@@ -21,11 +24,15 @@ final class Handshake {
   static final int MAX_STRIPES = 64;
 
   private static final int MAGIC = 0x414e4252; // "ANBR"
-  private static final int FORMAT_VERSION = 1;
+
+  /** The version of the preamble and the framing. The hellos negotiate all other formats. */
+  private static final int FRAMING_VERSION = 1;
+
   private static final int DNS_NAME_TYPE = 2;
   private static final List<TrafficClass> TRAFFIC_CLASSES = List.of(TrafficClass.values());
 
   private final TcpOptions options;
+  private volatile IntSupplier deploymentFormat = () -> FormatVersions.OLDEST_SUPPORTED;
 
   /** The unauthenticated opening of a connection. {@code stripeIndex} only selects a loop. */
   record Preamble(TrafficClass trafficClass, int stripeIndex) {}
@@ -37,7 +44,7 @@ final class Handshake {
   static ByteBuf encodePreamble(TrafficClass trafficClass, int stripeIndex) {
     return Unpooled.buffer(PREAMBLE_BYTES)
         .writeInt(MAGIC)
-        .writeShort(FORMAT_VERSION)
+        .writeShort(FRAMING_VERSION)
         .writeByte(TRAFFIC_CLASSES.indexOf(trafficClass))
         .writeByte(stripeIndex);
   }
@@ -47,10 +54,10 @@ final class Handshake {
       throw new RefusedPeerException("it is not an Anabranch node; this is the peer port");
     }
     int version = preamble.readUnsignedShort();
-    if (version != FORMAT_VERSION) {
+    if (version != FRAMING_VERSION) {
       throw new RefusedPeerException(
           "it uses peer format %d, and this node supports format %d"
-              .formatted(version, FORMAT_VERSION));
+              .formatted(version, FRAMING_VERSION));
     }
     int classIndex = preamble.readUnsignedByte();
     if (classIndex >= TRAFFIC_CLASSES.size()) {
@@ -73,6 +80,7 @@ final class Handshake {
         .setTargetSite(target.site())
         .setTargetName(target.name())
         .setStripeIndex(stripeIndex)
+        .setFormats(getLocalFormats(target))
         .build();
   }
 
@@ -100,6 +108,55 @@ final class Handshake {
     if (options.tls() != null) {
       checkCertificate(source, channel.pipeline().get(SslHandler.class));
     }
+    checkFormats(hello);
+  }
+
+  void setDeploymentFormat(IntSupplier formatVersion) {
+    deploymentFormat = formatVersion;
+  }
+
+  int getDeploymentFormat() {
+    return deploymentFormat.getAsInt();
+  }
+
+  /** Checks that this node and the sender of {@code hello} have a format version in common. */
+  void checkFormats(PeerHello hello) throws RefusedPeerException {
+    NodeId peer = getSource(hello);
+    FormatRange local = getLocalFormats(peer);
+    FormatRange remote =
+        hello.hasFormats()
+            ? hello.getFormats()
+            : createRange(FormatVersions.VERSION_1, FormatVersions.VERSION_1);
+    if (remote.getMaxVersion() < local.getMinVersion()
+        || remote.getMinVersion() > local.getMaxVersion()) {
+      String remedy =
+          isInLocalSite(peer)
+              ? "stop all nodes of site " + peer.site() + ", then start them on the newer release"
+              : "the deployment no longer uses the older version, so upgrade the older node";
+      throw new RefusedPeerException(
+          "%s uses format %s, but %s uses format %s; %s"
+              .formatted(peer, formatRange(remote), options.localNode(), formatRange(local), remedy));
+    }
+  }
+
+  /** The nodes of a site replicate each other's rows, so they all need the same version. */
+  private FormatRange getLocalFormats(NodeId peer) {
+    int minVersion = isInLocalSite(peer) ? FormatVersions.CURRENT : getDeploymentFormat();
+    return createRange(minVersion, FormatVersions.CURRENT);
+  }
+
+  private boolean isInLocalSite(NodeId peer) {
+    return peer.site().equals(options.localNode().site());
+  }
+
+  private static FormatRange createRange(int minVersion, int maxVersion) {
+    return FormatRange.newBuilder().setMinVersion(minVersion).setMaxVersion(maxVersion).build();
+  }
+
+  private static String formatRange(FormatRange range) {
+    return range.getMinVersion() == range.getMaxVersion()
+        ? "version " + range.getMinVersion()
+        : "versions %d to %d".formatted(range.getMinVersion(), range.getMaxVersion());
   }
 
   private void checkEqual(NodeId source, String key, Object peerValue, Object localValue)

@@ -40,6 +40,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private @Nullable PeerLink link;
   private @Nullable Channel channel;
+  private PeerHello peerHello = PeerHello.getDefaultInstance();
+  private int checkedDeploymentFormat;
   private boolean established;
   private boolean closed;
   private boolean awaitingRead;
@@ -90,6 +92,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         if (frame != null && !established) {
           receiveHello(PeerHello.parseFrom(frame), context.channel());
         } else if (frame != null && !frame.isEmpty()) {
+          recheckFormats();
           network.deliverFrame(requireNonNull(link), frame);
         }
       }
@@ -143,9 +146,19 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         throw new RefusedPeerException("its address is served by " + Handshake.getSource(hello));
       }
     }
+    peerHello = hello;
     established = true;
     awaitingRead = false;
     flushFrames();
+  }
+
+  /** The deployment's format version can rise above the peer's while the connection is open. */
+  private void recheckFormats() throws RefusedPeerException {
+    int deploymentFormat = network.getHandshake().getDeploymentFormat();
+    if (deploymentFormat != checkedDeploymentFormat) {
+      network.getHandshake().checkFormats(peerHello);
+      checkedDeploymentFormat = deploymentFormat;
+    }
   }
 
   private void acceptHello(PeerHello hello, Channel helloChannel) throws RefusedPeerException {

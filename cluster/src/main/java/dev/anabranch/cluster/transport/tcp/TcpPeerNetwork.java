@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.transport.tcp;
 
+import java.util.function.IntSupplier;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -134,6 +135,11 @@ public final class TcpPeerNetwork implements PeerNetwork {
   @Override
   public void learnAddress(NodeId peer, String address) {
     learnedAddresses.put(peer, address);
+  }
+
+  @Override
+  public void requireFormatVersion(IntSupplier formatVersion) {
+    handshake.setDeploymentFormat(formatVersion);
   }
 
   @Override

@@ -30,7 +30,7 @@ record SiteFaultInjector(LocalCluster cluster, CheckRun run) {
     }
   }
 
-  private void failOverGracefully(String targetSite) throws IOException {
+  void failOverGracefully(String targetSite) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
         run.measureWritePause("graceful failover", () -> run.failOver(targetSite, false));
