@@ -1,12 +1,12 @@
 package dev.anabranch.cli.admin;
 
-import dev.anabranch.protocol.FormatVersions;
 import static dev.anabranch.cli.admin.TextFormats.formatDuration;
 import static dev.anabranch.cli.admin.TextFormats.formatEnum;
 import static dev.anabranch.cli.admin.TextFormats.formatTime;
 
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cli.TextTable;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.admin.FailoverNamespaceResponse;
 import dev.anabranch.protocol.admin.LagWindow;
@@ -87,7 +87,10 @@ final class NamespacePrinter {
     printRecord(namespace, output);
     output.println();
     printField(output, "Reported by", response.getSite() + ", " + formatEnum(response.getRole()));
-    printField(output, "Format version", Math.max(FormatVersions.VERSION_1, response.getDeploymentFormatVersion()));
+    printField(
+        output,
+        "Format version",
+        Math.max(FormatVersions.VERSION_1, response.getDeploymentFormatVersion()));
     printField(output, "Site lease", describeLease(response));
     printField(output, "Partitions", describePartitions(response));
     if (response.hasReconciliation()) {

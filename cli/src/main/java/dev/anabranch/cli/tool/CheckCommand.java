@@ -1,8 +1,7 @@
 package dev.anabranch.cli.tool;
 
-import static java.util.Objects.requireNonNull;
-import dev.anabranch.tools.check.scenario.UpgradeScenario;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
 import dev.anabranch.cli.OutputOptions;
@@ -19,6 +18,7 @@ import dev.anabranch.tools.check.scenario.ResizeScenario;
 import dev.anabranch.tools.check.scenario.SalvageScenario;
 import dev.anabranch.tools.check.scenario.SoakScenario;
 import dev.anabranch.tools.check.scenario.StrandedStormScenario;
+import dev.anabranch.tools.check.scenario.UpgradeScenario;
 import dev.anabranch.tools.check.workload.Deployment;
 import dev.anabranch.tools.client.ProgressLog;
 import dev.anabranch.tools.cluster.ClusterOptions;

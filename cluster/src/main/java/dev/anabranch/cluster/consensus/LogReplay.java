@@ -1,7 +1,7 @@
 package dev.anabranch.cluster.consensus;
 
-import dev.anabranch.protocol.UnknownKinds;
 import dev.anabranch.cluster.consensus.raft.GroupMembers;
+import dev.anabranch.protocol.UnknownKinds;
 import dev.anabranch.protocol.consensus.AppliedState;
 import dev.anabranch.protocol.consensus.EntryId;
 import dev.anabranch.protocol.consensus.HardState;
@@ -34,8 +34,8 @@ final class LogReplay {
       EntryId base = record.getResetBase();
       index.resetBase(base.getIndex(), base.getTerm());
     } else {
- throw UnknownKinds.createError(record);
-}
+      throw UnknownKinds.createError(record);
+    }
   }
 
   RecoveredReplica joinRows(AppliedState applied) {

@@ -1,6 +1,5 @@
 package dev.anabranch.cluster.consensus;
 
-import dev.anabranch.protocol.UnknownKinds;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.primitives.Ints;
@@ -12,6 +11,7 @@ import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.UnknownKinds;
 import dev.anabranch.protocol.consensus.AppliedState;
 import dev.anabranch.protocol.consensus.ChunkRequest;
 import dev.anabranch.protocol.consensus.EntryId;
@@ -75,8 +75,8 @@ final class ReplicaRows {
           next.getIndex());
       if (entry.hasMembers()) {
         next.setMembers(entry.getMembers());
-} else if (!entry.hasWrites()) {
-UnknownKinds.checkKindAbsent(entry);
+      } else if (!entry.hasWrites()) {
+        UnknownKinds.checkKindAbsent(entry);
       } else {
         WriteBatch.replayWrites(entry.getWrites(), rows);
       }

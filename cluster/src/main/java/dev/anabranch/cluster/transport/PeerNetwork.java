@@ -1,7 +1,7 @@
 package dev.anabranch.cluster.transport;
 
-import java.util.function.IntSupplier;
 import com.google.protobuf.ByteString;
+import java.util.function.IntSupplier;
 
 /**
  * Moves opaque frames between nodes: TCP in production, a virtual network in the simulator. A frame

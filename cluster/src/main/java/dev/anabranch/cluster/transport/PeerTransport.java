@@ -288,7 +288,8 @@ public final class PeerTransport implements Transport {
         throws InvalidProtocolBufferException {
       MessageHandler<?> handler = messageHandlers.findHandler(envelope.handlerId());
       if (handler == null) {
-        throw new InvalidProtocolBufferException("message has the unknown type ID " + envelope.handlerId());
+        throw new InvalidProtocolBufferException(
+            "message has the unknown type ID " + envelope.handlerId());
       }
       handler.handleEnvelope(source, envelope);
     }

@@ -1,9 +1,10 @@
 package dev.anabranch.cluster.consensus;
 
-import com.google.protobuf.UnknownFieldSet;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.UnknownFieldSet;
 import dev.anabranch.protocol.consensus.LogRecord;
+import org.junit.jupiter.api.Test;
 
 final class LogReplayTest {
   @Test

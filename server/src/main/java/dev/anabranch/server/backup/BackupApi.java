@@ -1,6 +1,5 @@
 package dev.anabranch.server.backup;
 
-import dev.anabranch.protocol.FormatVersions;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.raft.GroupMembers;
@@ -11,6 +10,7 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.backup.BackupChunkRequest;
 import dev.anabranch.protocol.backup.BackupManifest;
 import dev.anabranch.protocol.backup.BackupServiceGrpc;

@@ -1,6 +1,5 @@
 package dev.anabranch.server.backup;
 
-import dev.anabranch.protocol.FormatVersions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.Zstd;
@@ -9,6 +8,7 @@ import com.google.protobuf.util.JsonFormat;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.DiskFile;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.backup.BackupManifest;
 import dev.anabranch.protocol.backup.SnapshotId;
 import dev.anabranch.protocol.consensus.StateChunk;
@@ -65,7 +65,10 @@ public final class BackupFiles {
     if (!FormatVersions.isSupported(manifest.getFormatVersion())) {
       throw new IOException(
           "the backup has format version %d, but this release reads versions %d to %d"
-              .formatted(manifest.getFormatVersion(), FormatVersions.OLDEST_SUPPORTED, FormatVersions.CURRENT));
+              .formatted(
+                  manifest.getFormatVersion(),
+                  FormatVersions.OLDEST_SUPPORTED,
+                  FormatVersions.CURRENT));
     }
     return manifest.build();
   }

@@ -1,6 +1,5 @@
 package dev.anabranch.server.failover;
 
-import dev.anabranch.protocol.UnknownKinds;
 import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
@@ -8,6 +7,7 @@ import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.UnknownKinds;
 import dev.anabranch.protocol.namespace.CreateNamespaceCommand;
 import dev.anabranch.protocol.namespace.DirectoryCommand;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
@@ -137,9 +137,9 @@ final class GlobalMetadataLeader implements GroupLeader {
       case RETIRE_SITE ->
           stageChange(change -> siteEditor.retireSite(change, command.getRetireSite().getSite()));
       case KIND_NOT_SET -> {
-UnknownKinds.checkKindAbsent(command);
-yield CompletableFuture.completedFuture(true);
-}
+        UnknownKinds.checkKindAbsent(command);
+        yield CompletableFuture.completedFuture(true);
+      }
     };
   }
 

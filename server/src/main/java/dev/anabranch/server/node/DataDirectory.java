@@ -1,9 +1,9 @@
 package dev.anabranch.server.node;
 
-import dev.anabranch.protocol.FormatVersions;
-import com.google.common.primitives.Ints;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.primitives.Ints;
 import dev.anabranch.cluster.storage.FileDisk;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.server.config.NodeConfig;
 import java.io.Closeable;
 import java.io.IOException;
@@ -84,7 +84,11 @@ final class DataDirectory implements Closeable {
     if (version == null || !FormatVersions.isSupported(version)) {
       throw new IOException(
           "data directory %s has format: %s, but this release reads formats %d to %d; start the release that wrote it"
-              .formatted(config.dataDirectory(), text, FormatVersions.OLDEST_SUPPORTED, FormatVersions.CURRENT));
+              .formatted(
+                  config.dataDirectory(),
+                  text,
+                  FormatVersions.OLDEST_SUPPORTED,
+                  FormatVersions.CURRENT));
     }
     return version;
   }
@@ -104,12 +108,18 @@ final class DataDirectory implements Closeable {
 
   private static ImmutableMap<String, String> describeIdentity(NodeConfig config) {
     return ImmutableMap.of(
-        FORMAT_KEY, Integer.toString(FormatVersions.CURRENT),
-        "deployment", config.deployment(),
-        "site", config.site(),
-        "node", config.node(),
-        "partitions", Integer.toString(config.partitions()),
-        "sites", String.join(",", config.getSiteNames()));
+        FORMAT_KEY,
+        Integer.toString(FormatVersions.CURRENT),
+        "deployment",
+        config.deployment(),
+        "site",
+        config.site(),
+        "node",
+        config.node(),
+        "partitions",
+        Integer.toString(config.partitions()),
+        "sites",
+        String.join(",", config.getSiteNames()));
   }
 
   private static void writeIdentity(NodeConfig config) throws IOException {

@@ -1,10 +1,10 @@
 package dev.anabranch.server.visibility;
 
-import dev.anabranch.protocol.UnknownKinds;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
 
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.UnknownKinds;
 import dev.anabranch.protocol.visibility.Filter;
 import dev.anabranch.protocol.visibility.FilterList;
 import dev.anabranch.protocol.visibility.TermRange;
@@ -67,9 +67,9 @@ final class Filters {
               .flatMap(value -> AttributeValues.splitWords(value.asText()).stream())
               .anyMatch(filter.getText().getWordsList()::contains);
       case KIND_NOT_SET -> {
-UnknownKinds.checkKindAbsent(filter);
-yield true;
-}
+        UnknownKinds.checkKindAbsent(filter);
+        yield true;
+      }
     };
   }
 
@@ -85,9 +85,9 @@ yield true;
           filter.getRange().getAttribute().equals(RunField.EXECUTION_STATUS.getAttributeName());
       case TEXT -> false;
       case KIND_NOT_SET -> {
-UnknownKinds.checkKindAbsent(filter);
-yield true;
-}
+        UnknownKinds.checkKindAbsent(filter);
+        yield true;
+      }
     };
   }
 
@@ -137,10 +137,10 @@ yield true;
               .findFirst();
       case ANY_OF -> findCoveringUnion(filter.getAnyOf().getFiltersList());
       case NEGATION, TEXT -> Optional.empty();
-case KIND_NOT_SET -> {
-UnknownKinds.checkKindAbsent(filter);
-yield Optional.empty();
-}
+      case KIND_NOT_SET -> {
+        UnknownKinds.checkKindAbsent(filter);
+        yield Optional.empty();
+      }
     };
   }
 

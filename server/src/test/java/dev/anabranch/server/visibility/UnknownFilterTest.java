@@ -1,12 +1,13 @@
 package dev.anabranch.server.visibility;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.protobuf.UnknownFieldSet;
+import dev.anabranch.protocol.visibility.Filter;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.anabranch.protocol.visibility.Filter;
 
 final class UnknownFilterTest {
   private static final WorkflowExecutionInfo RUN = WorkflowExecutionInfo.getDefaultInstance();
@@ -22,6 +23,7 @@ final class UnknownFilterTest {
     Filter filter = Filters.matchAllOf(List.of(Filter.newBuilder().setUnknownFields(kind).build()));
 
     assertThatThrownBy(() -> Filters.matchesRun(filter, RUN)).hasMessageContaining("unknown kind");
-    assertThatThrownBy(() -> Filters.dependsOnlyOnStatus(filter)).hasMessageContaining("unknown kind");
+    assertThatThrownBy(() -> Filters.dependsOnlyOnStatus(filter))
+        .hasMessageContaining("unknown kind");
   }
 }

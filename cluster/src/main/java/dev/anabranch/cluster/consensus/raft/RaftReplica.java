@@ -1,19 +1,19 @@
 package dev.anabranch.cluster.consensus.raft;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import dev.anabranch.protocol.UnknownKinds;
 import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.UnknownKinds;
 import dev.anabranch.protocol.consensus.AppendRequest;
 import dev.anabranch.protocol.consensus.AppendResponse;
 import dev.anabranch.protocol.consensus.LogEntry;
 import dev.anabranch.protocol.consensus.RaftMessage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Raft with pre-elections, learners and leadership transfer. This class tracks terms and passes
@@ -87,7 +87,8 @@ public final class RaftReplica implements ReplicatedLog {
       }
       case VOTE_RESPONSE -> elector.handleVoteResponse(source, message.getVoteResponse());
       case VOTE_REQUEST -> {}
-case BODY_NOT_SET -> LOGGER.error("Refused a message from {}", source, UnknownKinds.createError(message));
+      case BODY_NOT_SET ->
+          LOGGER.error("Refused a message from {}", source, UnknownKinds.createError(message));
     }
   }
 

@@ -1,10 +1,9 @@
 package dev.anabranch.cluster.transport.tcp;
 
-import java.util.function.IntSupplier;
-import dev.anabranch.protocol.transport.FormatRange;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.transport.FormatRange;
 import dev.anabranch.protocol.transport.PeerHello;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -15,6 +14,7 @@ import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** Encodes and checks the preamble and the hello of a connection. */
@@ -135,7 +135,8 @@ final class Handshake {
               : "the deployment no longer uses the older version, so upgrade the older node";
       throw new RefusedPeerException(
           "%s uses format %s, but %s uses format %s; %s"
-              .formatted(peer, formatRange(remote), options.localNode(), formatRange(local), remedy));
+              .formatted(
+                  peer, formatRange(remote), options.localNode(), formatRange(local), remedy));
     }
   }
 

@@ -1,16 +1,17 @@
 package dev.anabranch.cluster.transport.tcp;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.transport.PeerHello;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.netty.channel.embedded.EmbeddedChannel;
 
 /** The negotiation of format versions. */
 final class HandshakeTest {
@@ -25,7 +26,8 @@ final class HandshakeTest {
 
     handshake.setDeploymentFormat(() -> FormatVersions.VERSION_2);
 
-    assertThatThrownBy(() -> checkHello(hello)).hasMessageContainingAll("version 1", "version 2", "upgrade the older node");
+    assertThatThrownBy(() -> checkHello(hello))
+        .hasMessageContainingAll("version 1", "version 2", "upgrade the older node");
   }
 
   @Test
@@ -55,6 +57,7 @@ final class HandshakeTest {
 
   private static Handshake createHandshake(NodeId node) {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    return new Handshake(new TcpOptions(node, "marlow", List.of("east", "west"), 8, address, Map.of(), 4, null));
+    return new Handshake(
+        new TcpOptions(node, "marlow", List.of("east", "west"), 8, address, Map.of(), 4, null));
   }
 }

@@ -8,6 +8,7 @@ import dev.anabranch.cluster.runtime.ThreadedRuntime;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerNetwork;
 import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.FormatVersions;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -66,6 +67,21 @@ final class TcpPeerNetworkTest {
     for (ByteString frame : frames) {
       assertThat(takeEvent(second.receivedFrames)).isEqualTo(frame);
     }
+  }
+
+  @Test
+  void closesAConnectionOnceTheDeploymentFormatExceedsThatOfThePeer() throws Exception {
+    Endpoint first = startEndpoint(FIRST, "marlow", 8, 0);
+    Endpoint second = startEndpoint(SECOND, "marlow", 8, 0);
+    first.learnAddressOf(SECOND, second);
+    first.network.send(SECOND, TrafficClass.CONTROL, 0, FRAME);
+    takeEvent(second.receivedFrames);
+
+    second.network.requireFormatVersion(() -> FormatVersions.CURRENT + 1);
+    first.network.send(SECOND, TrafficClass.CONTROL, 0, FRAME);
+
+    assertThat(takeEvent(first.disconnectedPeers)).isEqualTo(SECOND);
+    assertThat(second.receivedFrames).isEmpty();
   }
 
   @Test

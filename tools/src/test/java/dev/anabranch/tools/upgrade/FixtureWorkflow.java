@@ -1,0 +1,150 @@
+package dev.anabranch.tools.upgrade;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Duration;
+import com.google.protobuf.util.Durations;
+import dev.anabranch.tools.check.record.SdkPayloads;
+import dev.anabranch.tools.client.SiteClient;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.command.v1.CompleteWorkflowExecutionCommandAttributes;
+import io.temporal.api.command.v1.ContinueAsNewWorkflowExecutionCommandAttributes;
+import io.temporal.api.command.v1.ScheduleActivityTaskCommandAttributes;
+import io.temporal.api.command.v1.StartTimerCommandAttributes;
+import io.temporal.api.common.v1.ActivityType;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.common.v1.WorkflowType;
+import io.temporal.api.enums.v1.CommandType;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.taskqueue.v1.TaskQueue;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import java.util.List;
+
+/** A workflow on its own task queue, whose tasks the caller handles one call at a time. */
+record FixtureWorkflow(SiteClient client, String workflowId) {
+  /** Keeps a timer, a timeout or a retention period from ending while the fixture is in use. */
+  static final Duration LONG_DURATION = Durations.fromDays(30 * 365);
+
+  void startWorkflow() {
+    var request =
+        StartWorkflowExecutionRequest.newBuilder()
+            .setNamespace(client.getNamespace())
+            .setWorkflowId(workflowId)
+            .setRequestId(workflowId)
+            .setWorkflowType(WorkflowType.newBuilder().setName("Fixture"))
+            .setTaskQueue(getTaskQueue())
+            .setInput(SdkPayloads.encodeValue("input of " + workflowId))
+            .setWorkflowTaskTimeout(Durations.fromSeconds(60));
+    client.getWorkflowService().startWorkflowExecution(request.build());
+  }
+
+  /** {@code name} is also the request ID. */
+  void sendSignal(String name) {
+    var request =
+        SignalWorkflowExecutionRequest.newBuilder()
+            .setNamespace(client.getNamespace())
+            .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId))
+            .setRequestId(name)
+            .setSignalName(name)
+            .setInput(SdkPayloads.encodeValue(name));
+    client.getWorkflowService().signalWorkflowExecution(request.build());
+  }
+
+  @CanIgnoreReturnValue
+  ByteString startWorkflowTask() {
+    var request =
+        PollWorkflowTaskQueueRequest.newBuilder()
+            .setNamespace(client.getNamespace())
+            .setTaskQueue(getTaskQueue());
+    return client.getWorkflowService().pollWorkflowTaskQueue(request.build()).getTaskToken();
+  }
+
+  void startTimer(Duration timeout) {
+    var attributes =
+        StartTimerCommandAttributes.newBuilder().setTimerId("timer").setStartToFireTimeout(timeout);
+    runWorkflowTask(
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_START_TIMER)
+            .setStartTimerCommandAttributes(attributes));
+  }
+
+  void scheduleActivity() {
+    var attributes =
+        ScheduleActivityTaskCommandAttributes.newBuilder()
+            .setActivityId("step")
+            .setActivityType(ActivityType.newBuilder().setName("Step"))
+            .setTaskQueue(getTaskQueue())
+            .setInput(SdkPayloads.encodeValue("step input"))
+            .setStartToCloseTimeout(LONG_DURATION);
+    runWorkflowTask(
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_SCHEDULE_ACTIVITY_TASK)
+            .setScheduleActivityTaskCommandAttributes(attributes));
+  }
+
+  PollActivityTaskQueueResponse startActivity() {
+    var request =
+        PollActivityTaskQueueRequest.newBuilder()
+            .setNamespace(client.getNamespace())
+            .setTaskQueue(getTaskQueue());
+    return client.getWorkflowService().pollActivityTaskQueue(request.build());
+  }
+
+  void completeActivity(ByteString taskToken) {
+    var request =
+        RespondActivityTaskCompletedRequest.newBuilder()
+            .setNamespace(client.getNamespace())
+            .setTaskToken(taskToken)
+            .setResult(SdkPayloads.encodeValue("step result"));
+    client.getWorkflowService().respondActivityTaskCompleted(request.build());
+  }
+
+  void continueAsNew() {
+    runWorkflowTask(
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_CONTINUE_AS_NEW_WORKFLOW_EXECUTION)
+            .setContinueAsNewWorkflowExecutionCommandAttributes(
+                ContinueAsNewWorkflowExecutionCommandAttributes.getDefaultInstance()));
+  }
+
+  void completeWorkflow() {
+    var attributes =
+        CompleteWorkflowExecutionCommandAttributes.newBuilder()
+            .setResult(SdkPayloads.encodeValue("result of " + workflowId));
+    runWorkflowTask(
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION)
+            .setCompleteWorkflowExecutionCommandAttributes(attributes));
+  }
+
+  List<EventType> listEventTypes() {
+    return client.readHistory(workflowId, "").stream().map(HistoryEvent::getEventType).toList();
+  }
+
+  List<String> listSignalNames() {
+    return client.readHistory(workflowId, "").stream()
+        .filter(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
+        .map(event -> event.getWorkflowExecutionSignaledEventAttributes().getSignalName())
+        .toList();
+  }
+
+  private void runWorkflowTask(Command.Builder command) {
+    var request =
+        RespondWorkflowTaskCompletedRequest.newBuilder()
+            .setNamespace(client.getNamespace())
+            .setTaskToken(startWorkflowTask())
+            .addCommands(command);
+    client.getWorkflowService().respondWorkflowTaskCompleted(request.build());
+  }
+
+  private TaskQueue getTaskQueue() {
+    return TaskQueue.newBuilder().setName(workflowId).build();
+  }
+}

@@ -1,0 +1,226 @@
+package dev.anabranch.tools.upgrade;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.util.Durations;
+import dev.anabranch.protocol.admin.CreateNamespaceRequest;
+import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.tools.client.DeploymentReports;
+import dev.anabranch.tools.client.SiteClient;
+import dev.anabranch.tools.cluster.ClusterOptions;
+import dev.anabranch.tools.cluster.LocalCluster;
+import io.temporal.api.common.v1.WorkflowType;
+import io.temporal.api.taskqueue.v1.TaskQueue;
+import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
+import java.io.IOException;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Writes the fixture of {@link PreviousReleaseIT} with the servers of a given release: the data
+ * directory and a backup of three one-node sites, and what each site's API showed.
+ *
+ * <p>Arguments: the release's directory, an empty working directory, and the ZIP file to create.
+ */
+final class FixtureWriter {
+  static final String NAMESPACE = "fixture";
+  static final int PARTITION_COUNT = 2;
+  static final String ACTIVITY_TOKEN_FILE = "activity-token";
+
+  private final LocalCluster cluster;
+  private final Path outputDirectory;
+  private final Map<String, SiteClient> clients = new HashMap<>();
+  private final DeploymentReports reports =
+      new DeploymentReports(ClusterOptions.SITE_NAMES, this::getClient, Duration.ofMinutes(2));
+
+  private FixtureWriter(LocalCluster cluster, Path outputDirectory) {
+    this.cluster = cluster;
+    this.outputDirectory = outputDirectory;
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    Path release = Path.of(arguments[0]);
+    Path workDirectory = Path.of(arguments[1]);
+    ClusterOptions options =
+        ClusterOptions.newBuilder()
+            .setInitialRelease(release)
+            .setSize(3, 1)
+            .setPartitionCount(PARTITION_COUNT)
+            .addDefaultSetting("resources.log-segment-size", "1MiB")
+            .addJvmOptions(ClusterOptions.SHORT_RUN_JVM_OPTIONS)
+            .build();
+    try (var archive = FileSystems.newFileSystem(Path.of(arguments[2]), Map.of("create", true));
+        var cluster =
+            LocalCluster.create(workDirectory, options, LocalCluster.Lifetime.THIS_PROCESS)) {
+      new FixtureWriter(cluster, archive.getPath("/")).writeFixture(release, workDirectory);
+    }
+  }
+
+  /**
+   * Omits RocksDB's diagnostic logs and native library. The two directories can be on different
+   * file systems.
+   */
+  static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        String name = file.getFileName().toString();
+        if (!name.startsWith("LOG") && !name.startsWith("librocksdbjni")) {
+          Path copy = target.resolve(source.relativize(file).toString());
+          MoreFiles.createParentDirectories(copy);
+          Files.copy(file, copy);
+        }
+      }
+    }
+  }
+
+  private void writeFixture(Path release, Path workDirectory) throws IOException {
+    connectClients();
+    createNamespace();
+    writeFork();
+    writeWorkflows();
+    createSchedule();
+    restartSites();
+    startWorkflow("due-timer").startTimer(Durations.fromSeconds(60));
+    startWorkflow("running-workflow-task").startWorkflowTask();
+    reports.waitUntilReplicated();
+    for (String site : reports.sites()) {
+      createBackup(release, site, workDirectory.resolve("backup-" + site));
+      Files.writeString(
+          outputDirectory.resolve(site, "expected.json"),
+          ApiSnapshot.readSnapshot(getClient(site)).toPrettyString());
+    }
+
+    // After SIGKILL, this workflow is only in the write-ahead log of east.
+    cluster.holdReplication("east");
+    startWorkflow("log-tail").sendSignal("unflushed");
+    for (String site : reports.sites()) {
+      cluster.kill(site);
+      copyDirectory(cluster.getDataDirectory(site), outputDirectory.resolve(site, "data"));
+    }
+    clients.values().forEach(SiteClient::close);
+  }
+
+  private void createNamespace() throws IOException {
+    var settings =
+        SettingsUpdate.newBuilder()
+            .setRetention(FixtureWorkflow.LONG_DURATION)
+            .setAutomaticFailover(false);
+    var request =
+        CreateNamespaceRequest.newBuilder()
+            .setNamespace(NAMESPACE)
+            .setActiveSite("west")
+            .setSettings(settings);
+    getClient("west").getAdminService().createNamespace(request.build());
+    reports.waitForActiveSite(List.of("west"));
+  }
+
+  private void writeFork() throws IOException {
+    FixtureWorkflow losing = new FixtureWorkflow(getClient("west"), "forked");
+    losing.startWorkflow();
+    reports.waitUntilReplicated();
+    cluster.holdReplication("west");
+    losing.scheduleActivity();
+    losing.completeActivity(losing.startActivity().getTaskToken());
+    losing.sendSignal("losing");
+    var request =
+        FailoverNamespaceRequest.newBuilder()
+            .setNamespace(NAMESPACE)
+            .setTargetSite("east")
+            .setForce(true);
+    getClient("east").getAdminService().failoverNamespace(request.build());
+    reports.waitForActiveSite(List.of("east"));
+    new FixtureWorkflow(getClient("east"), "forked").sendSignal("winning");
+    cluster.heal();
+    reports.waitUntilReconciled();
+  }
+
+  private void writeWorkflows() throws IOException {
+    FixtureWorkflow completed = startWorkflow("completed");
+    completed.scheduleActivity();
+    completed.completeActivity(completed.startActivity().getTaskToken());
+    completed.completeWorkflow();
+    startWorkflow("continued").continueAsNew();
+    startWorkflow("pending-timer").startTimer(FixtureWorkflow.LONG_DURATION);
+    startWorkflow("scheduled-activity").scheduleActivity();
+
+    FixtureWorkflow signaled = startWorkflow("signaled");
+    for (int index = 0; index < 300; index++) {
+      signaled.sendSignal("signal-" + index);
+    }
+
+    FixtureWorkflow running = startWorkflow("running-activity");
+    running.scheduleActivity();
+    Files.write(
+        outputDirectory.resolve(ACTIVITY_TOKEN_FILE),
+        running.startActivity().getTaskToken().toByteArray());
+  }
+
+  private void createSchedule() {
+    var request =
+        CreateScheduleRequest.newBuilder()
+            .setNamespace(NAMESPACE)
+            .setScheduleId("hourly")
+            .setRequestId("hourly");
+    var schedule = request.getScheduleBuilder();
+    schedule.getSpecBuilder().addIntervalBuilder().setInterval(Durations.fromHours(1));
+    schedule.getStateBuilder().setPaused(true);
+    schedule
+        .getActionBuilder()
+        .getStartWorkflowBuilder()
+        .setWorkflowId("scheduled")
+        .setWorkflowType(WorkflowType.newBuilder().setName("Scheduled"))
+        .setTaskQueue(TaskQueue.newBuilder().setName("scheduled"));
+    getClient("east").getWorkflowService().createSchedule(request.build());
+  }
+
+  /** A graceful stop flushes the rows to the store's files. */
+  private void restartSites() throws IOException {
+    for (String site : reports.sites()) {
+      cluster.stop(site);
+      cluster.start(site);
+      cluster.waitUntilReady(site);
+    }
+    connectClients();
+    reports.waitForActiveSite(List.of("east"));
+  }
+
+  private void createBackup(Path release, String site, Path directory) throws IOException {
+    Process process =
+        new ProcessBuilder(
+                release.resolve("bin/anabranch").toString(),
+                "backup",
+                "create",
+                "--address=" + cluster.getAddress(site),
+                "--dir=" + directory)
+            .inheritIO()
+            .start();
+    if (process.onExit().join().exitValue() != 0) {
+      throw new IOException("the backup of " + site + " exited with code " + process.exitValue());
+    }
+    copyDirectory(directory, outputDirectory.resolve(site, "backup"));
+  }
+
+  private FixtureWorkflow startWorkflow(String workflowId) {
+    FixtureWorkflow workflow = new FixtureWorkflow(getClient("east"), workflowId);
+    workflow.startWorkflow();
+    return workflow;
+  }
+
+  private void connectClients() throws IOException {
+    clients.values().forEach(SiteClient::close);
+    for (String site : reports.sites()) {
+      clients.put(site, new SiteClient(cluster.getAddress(site), NAMESPACE));
+    }
+  }
+
+  private SiteClient getClient(String site) {
+    return Objects.requireNonNull(clients.get(site));
+  }
+}

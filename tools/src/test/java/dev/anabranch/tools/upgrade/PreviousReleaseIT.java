@@ -1,0 +1,253 @@
+package dev.anabranch.tools.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableList;
+import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.server.config.Address;
+import dev.anabranch.server.config.NodeConfig;
+import dev.anabranch.server.config.NodeConfigBuilder;
+import dev.anabranch.server.node.ServerOptions;
+import dev.anabranch.server.node.ServerProcess;
+import dev.anabranch.tools.check.record.SdkPayloads;
+import dev.anabranch.tools.client.DeploymentReports;
+import dev.anabranch.tools.client.SiteClient;
+import dev.anabranch.tools.cluster.ClusterOptions;
+import dev.anabranch.tools.cluster.Polling;
+import dev.anabranch.tools.cluster.Ports;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.schedule.v1.TriggerImmediatelyRequest;
+import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import java.io.IOException;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Opens the data directories and the backups that {@link FixtureWriter} wrote with release 0.1.0.
+ */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PreviousReleaseIT {
+  private static final Path FIXTURE = Path.of("src/test/fixtures/release-0.1.0.zip");
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final ImmutableList<String> OPEN_WORKFLOW_IDS =
+      ImmutableList.of(
+          "forked",
+          "continued",
+          "pending-timer",
+          "scheduled-activity",
+          "signaled",
+          "running-activity",
+          "due-timer",
+          "running-workflow-task");
+
+  private final List<ServerProcess> servers = new ArrayList<>();
+  private final List<NodeConfig.Site> sites = new ArrayList<>();
+  private final Map<String, SiteClient> clients = new HashMap<>();
+  private final DeploymentReports reports =
+      new DeploymentReports(ClusterOptions.SITE_NAMES, this::getClient, TIMEOUT);
+
+  @TempDir private Path directory;
+
+  @BeforeEach
+  void unpackFixture() throws IOException {
+    try (var archive = FileSystems.newFileSystem(FIXTURE)) {
+      FixtureWriter.copyDirectory(archive.getPath("/"), directory);
+    }
+    int firstPort = Ports.findFreeRange(reports.sites().size());
+    for (String site : reports.sites()) {
+      Address address = new Address("127.0.0.1", firstPort + sites.size());
+      sites.add(
+          new NodeConfig.Site(site, List.of(new NodeConfig.SiteNode(site + "-1", address, null))));
+    }
+  }
+
+  @AfterEach
+  void stopSites() throws IOException {
+    clients.values().forEach(SiteClient::close);
+    for (ServerProcess server : servers) {
+      server.close();
+    }
+    servers.clear();
+  }
+
+  @Test
+  void opensDataDirectoriesAndContinuesWorkflows() throws IOException {
+    startSites("data", _ -> new ServerOptions(false, false));
+
+    for (String site : reports.sites()) {
+      assertThat(directory.resolve(site, "data", "identity.properties"))
+          .content()
+          .contains("format=" + FormatVersions.CURRENT);
+      assertThat(new FixtureWorkflow(getClient(site), "log-tail").listSignalNames())
+          .containsExactly("unflushed");
+    }
+    assertRecordedResponses();
+
+    // The second start reads what the first has migrated.
+    stopSites();
+    startSites("data", _ -> new ServerOptions(false, false));
+    assertRecordedResponses();
+    continueWorkflows();
+  }
+
+  @Test
+  void restoresBackupsAndContinuesWorkflows() throws IOException {
+    startSites(
+        "restored",
+        site -> new ServerOptions(false, false, directory.resolve(site, "backup"), true));
+
+    assertRecordedResponses();
+    continueWorkflows();
+  }
+
+  private void startSites(String dataDirectoryName, Function<String, ServerOptions> optionsOfSite)
+      throws IOException {
+    for (String site : reports.sites()) {
+      NodeConfig config =
+          new NodeConfigBuilder(
+                  "local",
+                  new NodeId(site, site + "-1"),
+                  directory.resolve(site, dataDirectoryName),
+                  sites)
+              .setValue("partitions", FixtureWriter.PARTITION_COUNT)
+              .setValue("replicas", 1)
+              .setValue("listen.client", "127.0.0.1:0")
+              .setValue("listen.http", "127.0.0.1:0")
+              .setValue(
+                  "listen.peer",
+                  sites.get(servers.size()).nodes().getFirst().peerAddress().toString())
+              .setValue("membership.shutdown-timeout", "200ms")
+              .setValue("resources.store-memory", "96MiB")
+              .setValue("resources.log-segment-size", "1MiB")
+              .build();
+      servers.add(ServerProcess.start(config, optionsOfSite.apply(site)));
+      clients.put(
+          site,
+          new SiteClient(
+              "127.0.0.1:" + servers.getLast().getClientPort(), FixtureWriter.NAMESPACE));
+    }
+    for (String site : reports.sites()) {
+      Polling.waitUntil(
+          site + " to report the current format version",
+          TIMEOUT,
+          () ->
+              reports.describeNamespace(site).getDeploymentFormatVersion()
+                  == FormatVersions.CURRENT);
+    }
+    reports.waitForActiveSite(reports.sites());
+    reports.waitUntilReconciled();
+  }
+
+  private void assertRecordedResponses() throws IOException {
+    SoftAssertions assertions = new SoftAssertions();
+    for (String site : reports.sites()) {
+      JsonNode expected =
+          ApiSnapshot.JSON.readTree(directory.resolve(site, "expected.json").toFile());
+      assertContainsFields(assertions, site, ApiSnapshot.readSnapshot(getClient(site)), expected);
+    }
+    assertions.assertAll();
+  }
+
+  /** A newer release can add fields to a response, but must not change or drop any. */
+  private static void assertContainsFields(
+      SoftAssertions assertions, String path, JsonNode actual, JsonNode expected) {
+    if (expected.isObject()) {
+      for (Map.Entry<String, JsonNode> field : expected.properties()) {
+        assertContainsFields(
+            assertions, path + "/" + field.getKey(), actual.path(field.getKey()), field.getValue());
+      }
+    } else if (expected.isArray()) {
+      assertions.assertThat(actual.size()).as("size of %s", path).isEqualTo(expected.size());
+      for (int index = 0; index < expected.size(); index++) {
+        assertContainsFields(
+            assertions, path + "/" + index, actual.path(index), expected.get(index));
+      }
+    } else {
+      assertions.assertThat(actual.toString()).as(path).isEqualTo(expected.toString());
+    }
+  }
+
+  private void continueWorkflows() throws IOException {
+    SiteClient client = getClient(reports.waitForActiveSite(reports.sites()));
+    assertSignalIsDuplicate(new FixtureWorkflow(client, "signaled"), "signal-0");
+    assertSignalIsDuplicate(new FixtureWorkflow(client, "signaled"), "signal-299");
+    assertSignalIsDuplicate(new FixtureWorkflow(client, "forked"), "losing");
+    waitForEvent(new FixtureWorkflow(client, "due-timer"), EventType.EVENT_TYPE_TIMER_FIRED);
+    completeActivities(client);
+    triggerSchedule(client);
+
+    for (String workflowId : OPEN_WORKFLOW_IDS) {
+      List<HistoryEvent> earlierEvents = client.readHistory(workflowId, "");
+      FixtureWorkflow workflow = new FixtureWorkflow(client, workflowId);
+      workflow.sendSignal("finish");
+      workflow.completeWorkflow();
+      for (SiteClient reader : clients.values()) {
+        waitForEvent(
+            new FixtureWorkflow(reader, workflowId),
+            EventType.EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED);
+        assertThat(reader.readHistory(workflowId, ""))
+            .containsSequence(earlierEvents)
+            .isEqualTo(client.readHistory(workflowId, ""));
+      }
+    }
+  }
+
+  private void completeActivities(SiteClient client) throws IOException {
+    FixtureWorkflow running = new FixtureWorkflow(client, "running-activity");
+    byte[] taskToken = Files.readAllBytes(directory.resolve(FixtureWriter.ACTIVITY_TOKEN_FILE));
+    running.completeActivity(ByteString.copyFrom(taskToken));
+    assertThat(running.listEventTypes()).contains(EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED);
+
+    FixtureWorkflow scheduled = new FixtureWorkflow(client, "scheduled-activity");
+    PollActivityTaskQueueResponse task = scheduled.startActivity();
+    assertThat(task.getInput()).isEqualTo(SdkPayloads.encodeValue("step input"));
+    scheduled.completeActivity(task.getTaskToken());
+  }
+
+  private static void triggerSchedule(SiteClient client) {
+    var request =
+        PatchScheduleRequest.newBuilder()
+            .setNamespace(client.getNamespace())
+            .setScheduleId("hourly")
+            .setRequestId("trigger");
+    request.getPatchBuilder().setTriggerImmediately(TriggerImmediatelyRequest.getDefaultInstance());
+    client.getWorkflowService().patchSchedule(request.build());
+    assertThat(new FixtureWorkflow(client, "scheduled").startWorkflowTask().size()).isPositive();
+  }
+
+  private static void assertSignalIsDuplicate(FixtureWorkflow workflow, String name) {
+    List<String> expectedNames = workflow.listSignalNames();
+    workflow.sendSignal(name);
+    assertThat(workflow.listSignalNames()).containsOnlyOnce(name).isEqualTo(expectedNames);
+  }
+
+  private static void waitForEvent(FixtureWorkflow workflow, EventType type) throws IOException {
+    Polling.waitUntil(
+        type + " in " + workflow.workflowId(),
+        TIMEOUT,
+        () -> workflow.listEventTypes().contains(type));
+  }
+
+  private SiteClient getClient(String site) {
+    return Objects.requireNonNull(clients.get(site));
+  }
+}
