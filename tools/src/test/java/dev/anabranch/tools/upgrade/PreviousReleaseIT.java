@@ -113,7 +113,7 @@ class PreviousReleaseIT {
   void restoresBackupsAndContinuesWorkflows() throws IOException {
     startSites(
         "restored",
-        site -> new ServerOptions(false, false, directory.resolve(site, "backup"), true));
+        site -> new ServerOptions(false, false, directory.resolve(site, "backup"), true, null));
 
     assertRecordedResponses();
     continueWorkflows();

@@ -1,0 +1,33 @@
+# Upgrading a released format
+
+## Problem
+
+Release 0.1.0 had one format and no way to change it. Its handshake refused every other version. It
+also hid what it did not understand: an unknown directory command reported success, an unknown filter
+matched every run, and an unknown log record or peer message was skipped. Protobuf causes the first
+three, because it parses an unknown member of a oneof as "not set".
+
+## Options
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Unit of the upgrade | Node by node, or site by site | Site by site. Raft entries are row writes, so a mixed site would have to keep writing version 1 rows. The cost: a deployment of one site stops once. |
+| Where peers state their versions | The preamble, or the hello | The hello. 0.1.0 closes a connection with another preamble version, but ignores a new hello field. |
+| Who raises the deployment's version | An operator, or the global leader | The leader, which asks every member every 2 s. A forgotten command would leave the fixes that need version 2 off. The cost: no way back after the last site. |
+| An old node after the raise | Accept it, or refuse it | Refuse it, on open connections too. It would skip what it cannot read. |
+
+Only the chosen options were built.
+
+The version is a field of the directory's delta. A 0.1.0 node drops that field when it relays a
+delta. That is harmless, because the field exceeds 1 only once no such node is a member.
+
+## Evidence
+
+`anabranch check --scenario upgrade --load 15`, with nine nodes and the load on three shared cores,
+passed every rule: 2,454 saved steps, 1,776 signals, 43 rollbacks before the upgrade. The longest
+write was 1.9 s, 0.8 s and 0.7 s during the three site upgrades, and 1.1 s in the graceful failover.
+
+`PreviousReleaseIT` opens `tools/src/test/fixtures/release-0.1.0.zip`, which `FixtureWriter` wrote
+with 0.1.0 servers. The expected values are the responses of 0.1.0 itself. A fork needs several
+sites, so the fixture has three. The first archive had 19 MB, because RocksDB unpacks its native
+library into the store's directory. Without it, the archive has 0.3 MB.
