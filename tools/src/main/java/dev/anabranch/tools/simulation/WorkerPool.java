@@ -75,9 +75,11 @@ final class WorkerPool {
             random.nextBoolean());
     SimulatedWorker worker = site.startWorker(scenario.getContext(namespace), options);
     worker.setTaskFailureProbability(random.nextInt(4) == 0 ? random.nextDouble(0.3) : 0);
-    // Only the Java SDK runs the tasks of one run in another order than it received them.
-    if (options.sdk() == WorkerOptions.Sdk.JAVA && random.nextBoolean()) {
+    if (random.nextBoolean()) {
       worker.setQueryDelayProbability(random.nextDouble(0.5));
+    }
+    if (random.nextInt(3) == 0) {
+      worker.setHistorySites(() -> WeightedChoice.drawUniformly(random, scenario.getSites()).getBalancer());
     }
     members.add(new Member(worker, namespace));
   }

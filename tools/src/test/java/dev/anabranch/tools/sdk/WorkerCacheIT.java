@@ -2,6 +2,10 @@ package dev.anabranch.tools.sdk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import com.google.common.collect.Lists;
 import dev.anabranch.tools.cluster.LocalCluster;
 import dev.anabranch.tools.sdk.SdkProcesses.Program;
@@ -20,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,23 +34,23 @@ import org.junit.jupiter.api.io.TempDir;
  * cached run even when they are sent its full history, so the server must make them evict it.
  *
  * <p>Each SDK has one task queue and two workers with the same identity. The mobile worker follows
- * the forced failover, and the stationary one waits for the failback. Their proxies drop the first
- * eviction tasks of each run.
+ * the forced failover, and the stationary one waits for the failback.
  */
 @Tag("external")
 @Timeout(value = 8, unit = TimeUnit.MINUTES)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class WorkerCacheIT {
   private static final Path WORKERS = Path.of("src/test/workers");
+  private static final int DROPPED_EVICTIONS_PER_RUN = 4;
 
-  @TempDir private Path directory;
   private final Map<String, WorkerProxy> mobileProxies = new LinkedHashMap<>();
   private final Map<String, WorkerProxy> stationaryProxies = new LinkedHashMap<>();
   private final List<String> workflowIds = new ArrayList<>();
   private SdkProcesses processes;
   private ThreeSites sites;
 
-  @BeforeEach
-  void startWorkers() throws IOException {
+  @BeforeAll
+  void startWorkers(@TempDir Path directory) throws IOException {
     processes = new SdkProcesses(directory);
     sites = new ThreeSites(directory.resolve("cluster"));
     Path pythonWorker = WORKERS.resolve("python/worker.py");
@@ -55,7 +60,21 @@ class WorkerCacheIT {
     startWorkers("old-python", processes.installPython(pythonWorker, "requirements-old.txt"));
   }
 
-  @AfterEach
+  @BeforeEach
+  void returnToEast() throws IOException {
+    sites.getCluster().heal();
+    String activeSite = sites.getSiteClient("central").describeNamespace().getNamespace().getActiveSite();
+    if (!activeSite.equals("east")) {
+      sites.waitUntilReplicated(activeSite);
+      sites.failOver("east", /* force= */ false);
+    }
+    dropFirstEvictions(0);
+    moveWorkers(mobileProxies, "east");
+    moveWorkers(stationaryProxies, "west");
+    workflowIds.clear();
+  }
+
+  @AfterAll
   void stopProcesses() {
     processes.close();
     mobileProxies.values().forEach(WorkerProxy::close);
@@ -64,9 +83,57 @@ class WorkerCacheIT {
   }
 
   @Test
+  void queryThatIsDelayedAcrossAFailoverLeavesNoLosingStateInTheCache() throws IOException {
+    startWorkflows("delayed", "query");
+    sites.waitUntilReplicated("east");
+    sites.getCluster().holdReplication("east");
+    appendText("east", workflowIds, "A");
+    sendSignals("east", "X");
+    assertTexts("east", "AX");
+    mobileProxies.values().forEach(WorkerProxy::delayNextQuery);
+    var answers = workflowIds.stream().map(id -> CompletableFuture.supplyAsync(() -> queryText("east", id), Thread::startVirtualThread)).toList();
+    waitForMobileProxies("the delayed tasks", WorkerProxy::hasDelayedTask);
+    sites.failOver("central", /* force= */ true);
+    moveWorkers(mobileProxies, "central");
+    appendText("central", workflowIds, "B");
+
+    mobileProxies.values().forEach(WorkerProxy::deliverDelayedTask);
+    waitForMobileProxies("replies to the delayed tasks", WorkerProxy::hasRepliedToDelayedTask);
+
+    assertTexts("central", "B");
+    sendSignals("central", ".");
+    assertResults("central", "B.");
+    assertThat(answers).map(CompletableFuture::join).isSubsetOf("", "B");
+  }
+
+  @Test
+  void historyThatIsFetchedAtAStandbyLeavesNoLosingStateInTheResult() throws IOException {
+    startWorkflows("redirected", "history");
+    sites.waitUntilReplicated("east");
+    LocalCluster cluster = sites.getCluster();
+    cluster.holdReplication("east");
+    appendText("east", workflowIds, "A");
+    sites.failOver("central", /* force= */ true);
+    moveWorkers(mobileProxies, "central");
+    assertTexts("central", "");
+    cluster.holdReplication("central");
+    mobileProxies.values().forEach(WorkerProxy::failNextCompletion);
+    sendSignals("central", "B");
+    waitForMobileProxies("the failed completions", proxy -> !proxy.hasPendingFault());
+
+    String standbyAddress = cluster.getAddress("east");
+    mobileProxies.values().forEach(proxy -> proxy.redirectNextHistoryRequest(standbyAddress));
+    sendSignals("central", ".");
+
+    assertResults("central", "B.");
+    assertThat(mobileProxies.values()).noneMatch(WorkerProxy::hasPendingFault);
+  }
+
+  @Test
   void workersNeverUseTheirCachesOfALosingBranch() throws IOException {
-    List<String> mobileIds = startWorkflows("mobile");
-    List<String> stationaryIds = startWorkflows("stationary");
+    dropFirstEvictions(DROPPED_EVICTIONS_PER_RUN);
+    List<String> mobileIds = startWorkflows("mobile", "queried", "signalled");
+    List<String> stationaryIds = startWorkflows("stationary", "queried", "signalled");
     sites.waitUntilReplicated("east");
 
     LocalCluster cluster = sites.getCluster();
@@ -92,7 +159,7 @@ class WorkerCacheIT {
     workflowIds.forEach(workflowId -> checkExecutionCount(workflowId, executions));
   }
 
-  /** A local activity is saved with its workflow task, so only a task that is lost repeats it. */
+  /** A local activity runs again only after a workflow task that started and did not complete. */
   private void checkExecutionCount(String workflowId, List<String> executions) {
     List<EventType> finalEventTypes =
         sites.getSiteClient("east").readHistory(workflowId, "").reversed().stream()
@@ -101,11 +168,32 @@ class WorkerCacheIT {
             .toList()
             .reversed();
     int lostTaskCount =
-        Collections.frequency(finalEventTypes, EventType.EVENT_TYPE_WORKFLOW_TASK_FAILED)
-            + Collections.frequency(finalEventTypes, EventType.EVENT_TYPE_WORKFLOW_TASK_TIMED_OUT);
+        Collections.frequency(finalEventTypes, EventType.EVENT_TYPE_WORKFLOW_TASK_STARTED)
+            - Collections.frequency(finalEventTypes, EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED);
     assertThat(Collections.frequency(executions, formatExecution(workflowId)))
         .as("executions in %s, whose last signal is followed by %s", workflowId, finalEventTypes)
-        .isLessThanOrEqualTo(1 + lostTaskCount);
+        .isBetween(1, 1 + lostTaskCount);
+  }
+
+  private void dropFirstEvictions(int countPerRun) {
+    mobileProxies.values().forEach(proxy -> proxy.dropFirstEvictions(countPerRun));
+    stationaryProxies.values().forEach(proxy -> proxy.dropFirstEvictions(countPerRun));
+  }
+
+  private void waitForMobileProxies(String description, Predicate<WorkerProxy> condition) throws IOException {
+    sites.waitUntil(description, () -> mobileProxies.values().stream().allMatch(condition));
+  }
+
+  private void sendSignals(String site, String text) {
+    workflowIds.forEach(id -> sites.getClient(site).newUntypedWorkflowStub(id).signal("append", text));
+  }
+
+  private void assertTexts(String site, String expectedText) {
+    assertThat(workflowIds).allSatisfy(id -> assertThat(queryText(site, id)).isEqualTo(expectedText));
+  }
+
+  private void assertResults(String site, String expectedText) {
+    assertThat(workflowIds).map(id -> sites.getClient(site).newUntypedWorkflowStub(id).getResult(String.class)).containsOnly(expectedText);
   }
 
   private String formatExecution(String workflowId) {
@@ -128,10 +216,10 @@ class WorkerCacheIT {
   }
 
   /** Returns the IDs of the new workflows, after their first tasks. */
-  private List<String> startWorkflows(String prefix) {
+  private List<String> startWorkflows(String prefix, String... suffixes) {
     List<String> newIds = new ArrayList<>();
     for (String taskQueue : mobileProxies.keySet()) {
-      for (String suffix : List.of("queried", "signalled")) {
+      for (String suffix : suffixes) {
         String workflowId = String.join("-", prefix, taskQueue, suffix);
         var options =
             WorkflowOptions.newBuilder().setWorkflowId(workflowId).setTaskQueue(taskQueue);
@@ -178,6 +266,6 @@ class WorkerCacheIT {
       lines.addAll(processes.readLog("mobile-" + taskQueue));
       lines.addAll(processes.readLog("stationary-" + taskQueue));
     }
-    return lines.stream().filter(line -> line.startsWith("local activity")).toList();
+    return lines.stream().filter(line -> line.matches("local activity (mobile|stationary)-.*")).toList();
   }
 }

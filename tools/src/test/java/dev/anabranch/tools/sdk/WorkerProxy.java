@@ -1,5 +1,14 @@
 package dev.anabranch.tools.sdk;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import io.temporal.api.workflowservice.v1.RespondQueryTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedResponse;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.anabranch.server.matching.CacheEvictions;
@@ -21,12 +30,17 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 
-/** Connects one worker to one site at a time, and drops the first eviction tasks of each run. */
+/** Connects one worker to one site at a time, and drops, delays or redirects chosen messages. */
 final class WorkerProxy implements AutoCloseable {
-  private static final int DROPPED_EVICTIONS_PER_RUN = 4;
-
   private final Multiset<String> evictionsByRunId = ConcurrentHashMultiset.create();
   private final Server server;
+  private final AtomicBoolean delaysNextQuery = new AtomicBoolean();
+  private final AtomicBoolean failsNextCompletion = new AtomicBoolean();
+  private final Queue<String> historyAddresses = new ConcurrentLinkedQueue<>();
+  private final CompletableFuture<ByteString> delayedTaskToken = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> delayEnd = new CompletableFuture<>();
+  private volatile boolean hasRepliedToDelayedTask;
+  private volatile int droppedEvictionsPerRun;
   private volatile ManagedChannel channel;
 
   WorkerProxy(String siteAddress) throws IOException {
@@ -56,6 +70,43 @@ final class WorkerProxy implements AutoCloseable {
     return evictionsByRunId.size();
   }
 
+  void dropFirstEvictions(int countPerRun) {
+    droppedEvictionsPerRun = countPerRun;
+  }
+
+  /** Withholds the next task that has a query, until {@link #deliverDelayedTask}. */
+  void delayNextQuery() {
+    delaysNextQuery.set(true);
+  }
+
+  boolean hasDelayedTask() {
+    return delayedTaskToken.isDone();
+  }
+
+  void deliverDelayedTask() {
+    delayEnd.complete(true);
+  }
+
+  boolean hasRepliedToDelayedTask() {
+    return hasRepliedToDelayedTask;
+  }
+
+  /**
+   * Reports the next accepted completion as {@code NOT_FOUND}, as its retry would be after a lost
+   * response. The worker evicts the run, and has to fetch the history for its next sticky task.
+   */
+  void failNextCompletion() {
+    failsNextCompletion.set(true);
+  }
+
+  void redirectNextHistoryRequest(String siteAddress) {
+    historyAddresses.add(siteAddress);
+  }
+
+  boolean hasPendingFault() {
+    return failsNextCompletion.get() || !historyAddresses.isEmpty();
+  }
+
   @Override
   public void close() {
     server.shutdownNow();
@@ -72,18 +123,28 @@ final class WorkerProxy implements AutoCloseable {
   }
 
   private <Q, R> ServerCall.Listener<Q> forwardCall(ServerCall<Q, R> call, Metadata headers) {
-    ClientCall<Q, R> upstream = channel.newCall(call.getMethodDescriptor(), CallOptions.DEFAULT);
+    MethodDescriptor<Q, R> method = call.getMethodDescriptor();
+    String redirectAddress = method.equals(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod()) ? historyAddresses.poll() : null;
+    ManagedChannel target = redirectAddress == null ? channel : openChannel(redirectAddress);
+    ClientCall<Q, R> upstream = target.newCall(method, CallOptions.DEFAULT);
     upstream.start(
         new ClientCall.Listener<>() {
+          private boolean hasResponse;
+
           @Override
           public void onMessage(R response) {
-            call.sendHeaders(new Metadata());
-            call.sendMessage(filterResponse(response));
+            hasResponse = true;
+            forwardResponse(call, response);
           }
 
           @Override
           public void onClose(Status status, Metadata trailers) {
-            call.close(status, trailers);
+            if (!hasResponse) {
+              call.close(status, trailers);
+            }
+            if (redirectAddress != null) {
+              target.shutdown();
+            }
           }
         },
         headers);
@@ -92,10 +153,39 @@ final class WorkerProxy implements AutoCloseable {
     return new ServerCall.Listener<>() {
       @Override
       public void onMessage(Q request) {
+        recordReply(request);
         upstream.sendMessage(request);
         upstream.halfClose();
       }
     };
+  }
+
+  private <R> void forwardResponse(ServerCall<?, R> call, R response) {
+    Runnable delivery = () -> {
+      call.sendHeaders(new Metadata());
+      call.sendMessage(filterResponse(response));
+      call.close(Status.OK, new Metadata());
+    };
+    if (response instanceof PollWorkflowTaskQueueResponse task && (task.hasQuery() || task.getQueriesCount() > 0) && delaysNextQuery.getAndSet(false)) {
+      delayedTaskToken.complete(task.getTaskToken());
+      delayEnd.thenRun(delivery);
+    } else if (response instanceof RespondWorkflowTaskCompletedResponse && failsNextCompletion.getAndSet(false)) {
+      call.close(Status.NOT_FOUND, new Metadata());
+    } else {
+      delivery.run();
+    }
+  }
+
+  private void recordReply(Object request) {
+    ByteString token = switch (request) {
+      case RespondQueryTaskCompletedRequest reply -> reply.getTaskToken();
+      case RespondWorkflowTaskCompletedRequest reply -> reply.getTaskToken();
+      case RespondWorkflowTaskFailedRequest reply -> reply.getTaskToken();
+      default -> ByteString.EMPTY;
+    };
+    if (hasDelayedTask() && token.equals(delayedTaskToken.join())) {
+      hasRepliedToDelayedTask = true;
+    }
   }
 
   @SuppressWarnings("unchecked") // The replacement has the type of the response.
@@ -104,7 +194,7 @@ final class WorkerProxy implements AutoCloseable {
         response instanceof PollWorkflowTaskQueueResponse task
             && CacheEvictions.isEvictionToken(task.getTaskToken().toStringUtf8())
             && evictionsByRunId.add(task.getWorkflowExecution().getRunId(), 1)
-                < DROPPED_EVICTIONS_PER_RUN;
+                < droppedEvictionsPerRun;
     return isDropped ? (R) PollWorkflowTaskQueueResponse.getDefaultInstance() : response;
   }
 }

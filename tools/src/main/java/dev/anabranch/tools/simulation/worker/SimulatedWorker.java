@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.worker;
 
+import java.util.function.Supplier;
 import com.google.protobuf.Message;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.RequestFactory;
@@ -55,6 +56,14 @@ public final class SimulatedWorker {
   /** Delays this fraction of the query tasks, as a stalled thread or connection does. */
   public void setQueryDelayProbability(double probability) {
     workflowExecutor.setQueryDelayProbability(probability);
+  }
+
+  /**
+   * Sends the first attempt of each history request to a site from {@code siteSelector}, as a load
+   * balancer does that moves the worker to another site and back during a task.
+   */
+  public void setHistorySites(Supplier<SiteBalancer> siteSelector) {
+    workflowExecutor.setHistoryChannels(() -> siteSelector.get().openChannel(options.sdk().getHeaders()));
   }
 
   /** Ends the process. Its polls are cancelled and its running tasks never report. */

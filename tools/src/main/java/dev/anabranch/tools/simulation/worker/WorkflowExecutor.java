@@ -1,5 +1,7 @@
 package dev.anabranch.tools.simulation.worker;
 
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import java.util.function.Supplier;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.HistoryPages;
@@ -33,7 +35,9 @@ import java.util.stream.Stream;
  */
 final class WorkflowExecutor {
   private static final long MAX_TASK_NANOS = 10_000_000;
-  private static final long MAX_QUERY_DELAY_NANOS = 8_000_000_000L;
+
+  /** Outlasts a forced failover and the eviction that follows it. */
+  private static final long MAX_QUERY_DELAY_NANOS = 16_000_000_000L;
 
   private final WorkerContext context;
   private final WorkerOptions options;
@@ -48,6 +52,7 @@ final class WorkflowExecutor {
 
   private double taskFailureProbability;
   private double queryDelayProbability;
+  private Supplier<ApiChannel> historyChannels;
 
   WorkflowExecutor(
       WorkerContext context,
@@ -59,6 +64,7 @@ final class WorkflowExecutor {
     this.options = options;
     this.identity = identity;
     this.channel = channel;
+    this.historyChannels = () -> channel;
     this.activityExecutor = activityExecutor;
     this.random = context.scheduler().splitRandom();
   }
@@ -78,6 +84,10 @@ final class WorkflowExecutor {
   /** Makes this fraction of the query tasks wait, so that later tasks of the run overtake them. */
   void setQueryDelayProbability(double probability) {
     queryDelayProbability = probability;
+  }
+
+  void setHistoryChannels(Supplier<ApiChannel> channels) {
+    historyChannels = channels;
   }
 
   void executeTask(PollWorkflowTaskQueueResponse task) {
@@ -134,16 +144,21 @@ final class WorkflowExecutor {
   private CompletableFuture<List<HistoryEvent>> readEvents(
       PollWorkflowTaskQueueResponse task, boolean isCacheMiss) {
     var request = context.requests().createHistoryRequest(task.getWorkflowExecution());
-    if (isCacheMiss) {
-      return HistoryPages.readEvents(channel, request);
-    }
     List<HistoryEvent> firstPage = task.getHistory().getEventsList();
+    if (isCacheMiss) {
+      // Core appends the events of the task to those that it has fetched.
+      List<HistoryEvent> suffix = options.sdk() == WorkerOptions.Sdk.JAVA ? List.of() : firstPage;
+      return fetchEvents(request).thenApply(events -> Stream.concat(events.stream(), suffix.stream()).toList());
+    }
     if (task.getNextPageToken().isEmpty()) {
       return CompletableFuture.completedFuture(firstPage);
     }
-    return HistoryPages.readEvents(
-            channel, request.toBuilder().setNextPageToken(task.getNextPageToken()).build())
+    return fetchEvents(request.toBuilder().setNextPageToken(task.getNextPageToken()).build())
         .thenApply(events -> Stream.concat(firstPage.stream(), events.stream()).toList());
+  }
+
+  private CompletableFuture<List<HistoryEvent>> fetchEvents(GetWorkflowExecutionHistoryRequest request) {
+    return HistoryPages.readEvents(historyChannels.get(), channel, request);
   }
 
   /** Returns false if the events have a gap or end before the task's Started event. */

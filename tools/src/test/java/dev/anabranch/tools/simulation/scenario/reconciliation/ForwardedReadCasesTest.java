@@ -1,0 +1,54 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED;
+import static io.temporal.api.enums.v1.HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.tools.simulation.client.ApiChannel;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.List;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
+import org.junit.jupiter.api.Test;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+
+/** A client of a site that forwards writes finds its own start, also while that site takes over. */
+class ForwardedReadCasesTest extends ThreeSiteFixture {
+  ForwardedReadCasesTest() {
+    super(OPTIONS.withSettings(SettingsUpdate.newBuilder().setForwardWrites(true)));
+  }
+
+  @Test
+  void resultOfAnAcknowledgedStartIsFoundThroughoutAForcedFailover() {
+    scenario.runFor(Duration.ofSeconds(1));
+    east.startWorker();
+    NetworkFault hold = scenario.getNetwork().holdFrames(Route.matchReplication().and(Route.matchSite("west")));
+    String runId = west.getClient().startWorkflow(WORKFLOW_ID);
+    east.getClient().awaitResult(WORKFLOW_ID);
+    scenario.awaitReplication(List.of("east", "central"));
+    RequestFactory requests = scenario.getRequests();
+    var request = requests.createHistoryRequest(RequestFactory.createExecution(WORKFLOW_ID, runId)).toBuilder()
+            .setHistoryEventFilterType(HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT).setWaitNewEvent(true).build();
+    ApiChannel channel = west.getClient().getChannel();
+
+    var failover = channel.callWithRetries(AdminServiceGrpc.getFailoverNamespaceMethod(), requests.createFailover("west", /* isForced= */ true));
+    List<CompletableFuture<GetWorkflowExecutionHistoryResponse>> results = new ArrayList<>();
+    for (int readIndex = 0; readIndex < 100; readIndex++) {
+      results.add(channel.callWithRetries(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), request));
+      scenario.runFor(Duration.ofMillis(100));
+    }
+    hold.heal();
+    scenario.getScheduler().awaitResult(failover);
+
+    for (var result : results) {
+      assertThat(scenario.getScheduler().awaitResult(result).getHistory().getEventsList())
+          .extracting(HistoryEvent::getEventType).containsExactly(EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED);
+    }
+  }
+}

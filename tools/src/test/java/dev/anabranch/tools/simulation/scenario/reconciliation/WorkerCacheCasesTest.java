@@ -1,0 +1,65 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.anabranch.protocol.ApiException;
+import com.google.rpc.Code;
+import java.time.Duration;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.List;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.environment.Route;
+import org.junit.jupiter.api.Test;
+import dev.anabranch.tools.simulation.worker.WorkerOptions;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+
+/** A worker obtains a history that can lose only with a task whose reply is checked (R9). */
+class WorkerCacheCasesTest extends ThreeSiteFixture {
+  @Test
+  void openRunIsQueriedThroughAWorkflowTaskWhileReplicationIsHeld() {
+    east.startWorker(WorkerOptions.CORE);
+    east.holdReplication();
+    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    awaitEvents(east, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 1);
+    String signal = sendSignal(east, "tracking");
+    List<HistoryEvent> history = awaitEvents(east, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 2);
+    int transitionCount = scenario.getLedger().getTransitionCount();
+
+    assertThat(east.getClient().queryWorkflow(WORKFLOW_ID)).isEqualTo(signal);
+
+    assertThat(scenario.getLedger().getTransitionCount()).isGreaterThan(transitionCount);
+    assertThat(east.getClient().getHistory(WORKFLOW_ID, "")).isEqualTo(history);
+  }
+
+  @Test
+  void queryOfAClosedRunWaitsUntilItsHistoryIsConfirmed() {
+    east.startWorker(WorkerOptions.CORE);
+    NetworkFault hold = east.holdReplication();
+    east.getClient().startWorkflow(WORKFLOW_ID);
+    east.getClient().awaitResult(WORKFLOW_ID);
+
+    var answer = east.getClient().getChannel().call(WorkflowServiceGrpc.getQueryWorkflowMethod(), scenario.getRequests().createQuery(WORKFLOW_ID), Duration.ofMinutes(1));
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(answer).isNotDone();
+
+    hold.heal();
+    assertThat(scenario.getScheduler().awaitResult(answer).hasQueryResult()).isTrue();
+  }
+
+  @Test
+  void standbyWithholdsALosingHistoryFromAWorker() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    NetworkFault hold = scenario.getNetwork().holdFrames(Route.matchReplication().and(Route.matchSite("east")));
+    sendSignal(east, "tracking");
+    west.getClient().failOverByForce();
+    sendSignal(west, "tracking");
+    var request = scenario.getRequests().createHistoryRequest(RequestFactory.createExecution(WORKFLOW_ID, runId));
+
+    ApiException error = catchApiException(() -> east.getClient().callOnce(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), request));
+
+    assertThat(error.getCode()).isEqualTo(Code.UNAVAILABLE);
+    hold.heal();
+    finishScenario();
+  }
+}
