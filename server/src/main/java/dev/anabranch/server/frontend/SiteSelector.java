@@ -2,6 +2,7 @@ package dev.anabranch.server.frontend;
 
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.frontend.RetryAtClient;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.Authority;
 import dev.anabranch.server.namespace.NamespaceAuthority;
@@ -58,10 +59,15 @@ final class SiteSelector {
     return localSite;
   }
 
+  /** Returns whether the caller's writes are served by the active site, whichever that is. */
+  boolean forwardsWrites(String namespaceId, CallHeaders headers) {
+    return canRelay(getNamespace(namespaceId), CallKind.CLIENT_WRITE, headers);
+  }
+
   /** Returns whether a call that failed with {@code error} can soon succeed. */
   boolean canRetry(String namespaceId, CallKind kind, CallHeaders headers, ApiException error) {
     NamespaceRecord namespace = directory.findById(namespaceId);
-    if (namespace == null) {
+    if (namespace == null || error.hasDetail(RetryAtClient.class)) {
       return false;
     }
     Authority currentAuthority = authority.getAuthority(namespaceId);

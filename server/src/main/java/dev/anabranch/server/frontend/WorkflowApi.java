@@ -31,7 +31,14 @@ public final class WorkflowApi {
       PartitionHost partitionHost,
       ApiDispatcher dispatcher) {
     matcher = new Matcher(runtime, topology, transport, groupRouter, authority);
-    endpoint = new WorkflowEndpoint(partitionHost, matcher, directory, runtime);
+    endpoint =
+        new WorkflowEndpoint(
+            partitionHost,
+            matcher,
+            directory,
+            runtime,
+            groupRouter,
+            topology.getLocalNode().site());
     router = new WorkflowRouter(runtime, topology, groupRouter, directory, authority, matcher);
     WorkerRegistry workers = new WorkerRegistry(runtime, topology, transport, directory);
     workers.registerHandlers(dispatcher);

@@ -135,10 +135,9 @@ public final class WorkflowRouter {
         .thenApply(method::parseResponse);
   }
 
-  /** Returns whether this site is a standby that relays the caller's writes. */
+  /** Returns whether this site can have relayed the caller's writes, now or before a failover. */
   boolean forwardsWrites(WorkflowKey key, CallContext context) {
-    return !siteSelector.isLocal(
-        siteSelector.selectSite(key.namespaceId(), CallKind.CLIENT_WRITE, context.getHeaders()));
+    return siteSelector.forwardsWrites(key.namespaceId(), context.getHeaders());
   }
 
   /** Like {@link #callWorkflow}, and returns the serialized response. */
@@ -182,6 +181,8 @@ public final class WorkflowRouter {
           WorkflowCall.newBuilder()
               .setNamespaceId(key.namespaceId())
               .setWorkflowId(key.workflowId())
+              .setRequiresWritable(
+                  method.kind() == CallKind.FORWARDED_READ && forwardsWrites(key, context))
               .setCallId(matcher.createClaimId())
               .setMaxResponseBytes(method.kind().isRead() ? UNRESERVED_RESPONSE_BYTES : 0)
               .setRequest(request);

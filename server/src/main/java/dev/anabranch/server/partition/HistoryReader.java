@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Consumer;
 
 /**
  * Reads the events of runs.
@@ -88,7 +89,7 @@ public final class HistoryReader {
   /** Like the other overload, without transient events. */
   public CompletableFuture<GetWorkflowExecutionHistoryResponse> readHistory(
       String namespaceId, GetWorkflowExecutionHistoryRequest request, Duration longPollTimeout) {
-    return readHistory(namespaceId, request, longPollTimeout, false);
+    return readHistory(namespaceId, request, longPollTimeout, false, _ -> {});
   }
 
   /**
@@ -96,12 +97,14 @@ public final class HistoryReader {
    *
    * @param includesTransientEvents whether a history that ends in a sticky transient task shows
    *     that task's events, which a worker needs and which may never be stored
+   * @param runListener receives the run whose events the page has
    */
   public CompletableFuture<GetWorkflowExecutionHistoryResponse> readHistory(
       String namespaceId,
       GetWorkflowExecutionHistoryRequest request,
       Duration longPollTimeout,
-      boolean includesTransientEvents) {
+      boolean includesTransientEvents,
+      Consumer<RunState> runListener) {
     WorkflowKey key = new WorkflowKey(namespaceId, request.getExecution().getWorkflowId());
     ForwardRead read = new ForwardRead(request, includesTransientEvents);
     CompletableFuture<WorkflowSnapshot> snapshot =
@@ -109,7 +112,7 @@ public final class HistoryReader {
             ? store.awaitWorkflow(key, read::isReady, longPollTimeout)
             : store.readWorkflow(key);
     return snapshot
-        .thenCompose(read::readPage)
+        .thenCompose(current -> read.readPage(current, runListener))
         .thenApply(
             page ->
                 GetWorkflowExecutionHistoryResponse.newBuilder()
@@ -327,9 +330,15 @@ public final class HistoryReader {
           || !snapshot.getBranch().contains(token.getPinnedId());
     }
 
-    CompletableFuture<HistoryPage> readPage(WorkflowSnapshot snapshot) {
+    CompletableFuture<HistoryPage> readPage(
+        WorkflowSnapshot snapshot, Consumer<RunState> runListener) {
       bindRun(snapshot);
-      return resolveRun(snapshot, token).thenCompose(record -> readPage(snapshot, record));
+      return resolveRun(snapshot, token)
+          .thenCompose(
+              record -> {
+                runListener.accept(record.getRun());
+                return readPage(snapshot, record);
+              });
     }
 
     private CompletableFuture<HistoryPage> readPage(WorkflowSnapshot snapshot, RunRecord record) {

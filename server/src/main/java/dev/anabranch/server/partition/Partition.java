@@ -4,6 +4,7 @@ import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.replication.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,9 @@ public interface Partition {
    * branch reads as terminated. Fails with {@code NOT_FOUND} for an unknown or deleted run.
    */
   CompletableFuture<RunState> readRun(WorkflowKey key, String runId);
+
+  /** Runs {@code query} off the loop, on the committed rows of all branches of one workflow. */
+  <T> CompletableFuture<T> readRows(WorkflowKey key, Function<WorkflowRows, T> query);
 
   /**
    * Deletes any run, and terminates it if it is open. Use it instead of the engine's deletion

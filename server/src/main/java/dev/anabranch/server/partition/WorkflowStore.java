@@ -124,7 +124,7 @@ public final class WorkflowStore implements Partition {
     return pipeline;
   }
 
-  /** Runs {@code query} off the loop, on the committed rows of one workflow. */
+  @Override
   public <T> CompletableFuture<T> readRows(WorkflowKey key, Function<WorkflowRows, T> query) {
     return session.read(reader -> query.apply(new WorkflowRows(reader, key)));
   }

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -69,6 +70,12 @@ final class PartitionWriteGate implements WriteGate {
   }
 
   @Override
+  public OptionalLong findWritableVersion(String namespaceId) {
+    OriginLog log = findWritableLog(namespaceId);
+    return log == null ? OptionalLong.empty() : OptionalLong.of(log.getVersion());
+  }
+
+  @Override
   public CompletableFuture<Void> awaitWritable(String namespaceId) {
     if (isWritable(namespaceId)) {
       return CompletableFuture.completedFuture(null);
@@ -106,6 +113,12 @@ final class PartitionWriteGate implements WriteGate {
             .setTransition(UnsafeByteOperations.unsafeWrap(transition.bytes()))
             .build();
     log.appendTransition(entry, transition.message());
+  }
+
+  @Override
+  public boolean isStoredAtAllSites(String namespaceId, TransitionId id) {
+    OriginLog log = logs.findLog(namespaceId, id.getFailoverVersion());
+    return log != null && peers.getCommonPosition(log).getSequence() >= id.getOriginSequence();
   }
 
   @Override

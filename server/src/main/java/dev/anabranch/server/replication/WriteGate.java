@@ -6,6 +6,7 @@ import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -20,6 +21,9 @@ import java.util.function.Supplier;
 public interface WriteGate {
   /** Returns whether the site has the lease, the partition has activated and no fence stands. */
   boolean isWritable(String namespaceId);
+
+  /** Returns the failover version of new transitions, if {@link #isWritable}. */
+  OptionalLong findWritableVersion(String namespaceId);
 
   /**
    * Completes when {@link #isWritable}. It waits a few seconds through an activation, a fence or an
@@ -53,6 +57,9 @@ public interface WriteGate {
                 Code.UNAVAILABLE,
                 "This site started with empty or restored disks, and has not caught up yet."));
   }
+
+  /** Returns whether every site of the namespace is known to store the transition {@code id}. */
+  boolean isStoredAtAllSites(String namespaceId, TransitionId id);
 
   /** Returns the floors that each new root must carry. */
   GarbageCollectionWatermarks getGcWatermarks();

@@ -102,6 +102,9 @@ final class StandaloneActivityHandlers {
                     "%s is the ID of a workflow, not of an activity"
                         .formatted(call.getKey().workflowId()));
               }
+              if (!Runs.isOpen(run)) {
+                call.setSourceRun(run);
+              }
               return run;
             });
   }

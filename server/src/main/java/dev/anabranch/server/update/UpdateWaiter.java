@@ -148,6 +148,7 @@ final class UpdateWaiter {
   }
 
   private UpdateWorkflowExecutionResponse buildResponse(RunState run, Outcome outcome) {
+    call.setSourceRun(run);
     return createResponse(run)
         .setStage(UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_COMPLETED)
         .setOutcome(outcome)

@@ -16,6 +16,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
+import io.temporal.api.enums.v1.HistoryEventFilterType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionResponse;
@@ -195,7 +196,26 @@ final class ExecutionHandlers {
     boolean includesTransientEvents = partition.getWriteGate().isWritable(namespaceId);
     return partition
         .getHistoryReader()
-        .readHistory(namespaceId, request, call.getWaitTime(), includesTransientEvents);
+        .readHistory(
+            namespaceId,
+            request,
+            call.getWaitTime(),
+            includesTransientEvents,
+            run -> {
+              if (needsWinningBranch(request, run)) {
+                call.setSourceRun(run);
+              }
+            });
+  }
+
+  /** Returns whether the response has a result, or can be for a worker, which names its run. */
+  private static boolean needsWinningBranch(
+      GetWorkflowExecutionHistoryRequest request, RunState run) {
+    boolean awaitsResult =
+        request.getWaitNewEvent()
+            || request.getHistoryEventFilterType()
+                == HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
+    return awaitsResult ? run.hasCloseEvent() : !request.getExecution().getRunId().isEmpty();
   }
 
   private static CompletableFuture<GetWorkflowExecutionHistoryReverseResponse> getHistoryReverse(

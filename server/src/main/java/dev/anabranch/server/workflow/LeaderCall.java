@@ -8,14 +8,17 @@ import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
 import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One client call at the partition leader. Confined to the partition's loop. */
 public final class LeaderCall {
@@ -23,12 +26,15 @@ public final class LeaderCall {
   private final WorkflowCall call;
   private final WorkflowKey key;
   private final List<CompletableFuture<StartedTask>> startedTasks = new ArrayList<>();
+  private final OptionalLong initialVersion;
   private boolean canStartTasks = true;
+  private @Nullable RunState sourceRun;
 
   LeaderCall(WorkflowLeader leader, WorkflowCall call) {
     this.leader = leader;
     this.call = call;
     this.key = new WorkflowKey(call.getNamespaceId(), call.getWorkflowId());
+    this.initialVersion = findWritableVersion();
   }
 
   public WorkflowKey getKey() {
@@ -72,6 +78,29 @@ public final class LeaderCall {
   /** Like {@link #updateWorkflow}, for a handler that needs only the decision. */
   public <R> CompletableFuture<R> makeDecision(Function<Decision, R> handler) {
     return updateWorkflow(List.of(), update -> handler.apply(update.getDecision()));
+  }
+
+  /**
+   * Declares that the response has a result or a worker's history from {@code run}. {@link
+   * BranchVerifier} then withholds it if the run's last event can have lost.
+   */
+  public void setSourceRun(RunState run) {
+    sourceRun = run;
+  }
+
+  @Nullable RunState findSourceRun() {
+    return sourceRun;
+  }
+
+  /**
+   * Returns whether the partition is writable under the version that it had at the call's start.
+   */
+  boolean hasStayedWritable() {
+    return initialVersion.isPresent() && initialVersion.equals(findWritableVersion());
+  }
+
+  private OptionalLong findWritableVersion() {
+    return getPartition().getWriteGate().findWritableVersion(key.namespaceId());
   }
 
   /** Leaves the call's polls unused. For a call that commits a transition and then fails. */

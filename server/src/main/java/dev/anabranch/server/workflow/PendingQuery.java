@@ -5,8 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.ScheduledTask;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.QueryToken;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskHint;
@@ -17,6 +20,7 @@ import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.replication.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.enums.v1.QueryResultType;
 import io.temporal.api.errordetails.v1.QueryFailedFailure;
@@ -26,6 +30,7 @@ import io.temporal.api.query.v1.WorkflowQueryResult;
 import io.temporal.api.workflowservice.v1.QueryWorkflowRequest;
 import io.temporal.api.workflowservice.v1.QueryWorkflowResponse;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,13 +41,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The answer must reflect every write that was acknowledged before the query arrived. While the
  * run has a workflow task, the query therefore waits and travels with the next task that starts.
- * Once the run has none, the query is offered as a task of its own.
+ * Once the run has none, the query is offered as a task of its own. If its worker needs confirmed
+ * history and replication is slow, a speculative workflow task carries it instead.
  */
 final class PendingQuery {
   private static final Duration OFFER_INTERVAL = Duration.ofSeconds(1);
 
   /** After this many intervals without an answer, the query goes to any worker again. */
   private static final int INTERVALS_PER_WORKER = 5;
+
+  private static final Duration LEASE_CHECK_INTERVAL = Duration.ofMillis(100);
+
+  /** Longer than a replication batch and its round trip. */
+  private static final Duration MAX_CONFIRMATION_WAIT = Duration.ofMillis(400);
 
   private final String id;
   private final WorkflowKey key;
@@ -55,6 +66,7 @@ final class PendingQuery {
 
   private Phase phase = Phase.READING;
   private RunState run = RunState.getDefaultInstance();
+  private OptionalLong failoverVersion = OptionalLong.empty();
   private int intervalCount;
   private @Nullable ScheduledTask offerTimer;
 
@@ -76,8 +88,32 @@ final class PendingQuery {
   CompletableFuture<QueryWorkflowResponse> startQuery() {
     ScheduledTask expiry = partition.getSession().getLoop().schedule(timeout, this::expireQuery);
     result.whenComplete((response, failure) -> expiry.cancel());
-    continueAfter(partition.getWriteGate().awaitWritable(key.namespaceId()), writable -> readRun());
+    continueAfter(
+        partition.getWriteGate().awaitWritable(key.namespaceId()),
+        _ -> {
+          failoverVersion = partition.getWriteGate().findWritableVersion(key.namespaceId());
+          watchLease();
+          readRun();
+        });
     return result;
+  }
+
+  /** Ends the query when the site stops writing, so that its node repeats it at the next site. */
+  private void watchLease() {
+    if (!result.isDone() && checkLease()) {
+      partition.getSession().getLoop().schedule(LEASE_CHECK_INTERVAL, this::watchLease);
+    }
+  }
+
+  /** Returns whether the query's failover version is still writable, and fails the query if not. */
+  private boolean checkLease() {
+    OptionalLong currentVersion = partition.getWriteGate().findWritableVersion(key.namespaceId());
+    boolean isWritable = currentVersion.isPresent() && currentVersion.equals(failoverVersion);
+    if (!isWritable) {
+      failQuery(
+          new ApiException(Code.UNAVAILABLE, "The site stopped being active during the query."));
+    }
+    return isWritable;
   }
 
   /** Returns whether a workflow task of {@code runId} that starts now must carry this query. */
@@ -92,6 +128,9 @@ final class PendingQuery {
   }
 
   private void answerQuery(WorkflowQueryResult queryResult) {
+    if (!checkLease()) {
+      return;
+    }
     if (isAnswered(queryResult)) {
       result.complete(
           QueryWorkflowResponse.newBuilder().setQueryResult(queryResult.getAnswer()).build());
@@ -120,12 +159,10 @@ final class PendingQuery {
    * Takes a worker's reply to the task of {@code token}. Completes with false if the worker must
    * drop the run, as {@link QueryTasks} describes.
    */
-  CompletableFuture<Boolean> handleReply(
-      QueryToken token, WorkflowQueryResult reply, boolean isRelayed) {
+  CompletableFuture<Boolean> handleReply(QueryToken token, WorkflowQueryResult reply) {
     if (!token.getHasHistory()) {
-      // A worker that has moved to a standby site can have fetched an older history there.
-      answerOrRestart(reply, !isRelayed);
-      return completedFuture(!isRelayed);
+      answerQuery(reply);
+      return completedFuture(checkLease());
     }
     return partition
         .readWorkflow(key)
@@ -161,6 +198,13 @@ final class PendingQuery {
       continueAfter(update.getCommit(), committed -> readRun());
       return completedFuture(StartedTasks.NONE);
     }
+    WriteGate gate = partition.getWriteGate();
+    TransitionId lastId = run.getLastEventTransitionId();
+    if (QueryTasks.ignoresRefusals(poller) && !gate.isConfirmed(key.namespaceId(), lastId)) {
+      phase = Phase.AWAITING_CONFIRMATION;
+      continueAfter(update.getCommit(), _ -> awaitConfirmation());
+      return completedFuture(StartedTasks.NONE);
+    }
     boolean isSticky = QueryTasks.isStickyWorker(update.getDecision(), run, poller);
     CompletableFuture<StartedTask> evictionTask =
         isSticky ? null : cachePolicy.findEvictionTask(poller, update, run);
@@ -170,7 +214,11 @@ final class PendingQuery {
     phase = Phase.DISPATCHED;
     intervalCount = 0;
     RunState taskRun = run;
-    boolean hasHistory = !isSticky || !poller.getCacheKey().isEmpty();
+    // A sticky worker that lacks the run fetches its history, possibly at a site that lags.
+    boolean hasHistory =
+        !isSticky
+            || QueryTasks.ignoresRefusals(poller)
+            || !gate.isStoredAtAllSites(key.namespaceId(), lastId);
     QueryToken token = QueryTokens.createToken(key, id, taskRun, hasHistory);
     return update
         .getCommit()
@@ -179,6 +227,46 @@ final class PendingQuery {
                 QueryTasks.buildTask(
                     partition.getHistoryReader(), snapshot, taskRun, token, request.getQuery()))
         .thenApply(task -> StartedTasks.forWorkflow(poller.getClaimId(), task));
+  }
+
+  private void awaitConfirmation() {
+    CompletableFuture<Boolean> isConfirmed =
+        partition
+            .getWriteGate()
+            .awaitConfirmed(
+                key.namespaceId(), run.getLastEventTransitionId(), MAX_CONFIRMATION_WAIT)
+            .handle((_, failure) -> failure == null);
+    continueAfter(isConfirmed, this::endConfirmationWait);
+  }
+
+  private void endConfirmationWait(boolean isConfirmed) {
+    if (isConfirmed || !Runs.isOpen(run)) {
+      readRun();
+    } else {
+      continueAfter(
+          partition.updateWorkflow(key, this::scheduleWorkflowTask),
+          isScheduled -> {
+            if (isScheduled) {
+              awaitWorkflowTask();
+            } else {
+              readRun();
+            }
+          });
+    }
+  }
+
+  /** A worker evicts the run if the completion of a workflow task is refused, in every SDK. */
+  private boolean scheduleWorkflowTask(WorkflowTransaction update) {
+    if (!QueryTasks.isRunUnchanged(update, run)) {
+      return false;
+    }
+    WorkflowTaskScheduler.scheduleSpeculativeTask(update.getDecision());
+    phase = Phase.AWAITING_WORKFLOW_TASK;
+    return true;
+  }
+
+  private void awaitWorkflowTask() {
+    continueAfter(partition.awaitWorkflow(key, this::isWaitOver, timeout), this::endWait);
   }
 
   /** Resolves the run again, because after a switch the earlier one can have closed long ago. */
@@ -197,7 +285,7 @@ final class PendingQuery {
     QueryChecks.requireReady(run, clock.getWallClockMillis() + timeout.toMillis());
     if (QueryChecks.needsWorkflowTask(run)) {
       phase = Phase.AWAITING_WORKFLOW_TASK;
-      continueAfter(partition.awaitWorkflow(key, this::isWaitOver, timeout), this::endWait);
+      awaitWorkflowTask();
     } else {
       phase = Phase.OFFERED;
       intervalCount = 0;
@@ -257,12 +345,15 @@ final class PendingQuery {
   }
 
   private void expireQuery() {
+    String cause =
+        phase == Phase.AWAITING_CONFIRMATION
+            ? "No second site confirmed the history of the queried run"
+            : "No worker on task queue '%s' answered the query"
+                .formatted(run.getStart().getTaskQueue().getName());
     phase = Phase.ANSWERED;
     failQuery(
         new ApiException(
-            Code.DEADLINE_EXCEEDED,
-            "No worker on task queue '%s' answered the query within %d ms"
-                .formatted(run.getStart().getTaskQueue().getName(), timeout.toMillis())));
+            Code.DEADLINE_EXCEEDED, "%s within %d ms".formatted(cause, timeout.toMillis())));
   }
 
   /** Runs {@code step} if the query is still open. A failure of either ends the query. */
@@ -284,6 +375,7 @@ final class PendingQuery {
   private enum Phase {
     READING,
     AWAITING_WORKFLOW_TASK,
+    AWAITING_CONFIRMATION,
     OFFERED,
     DISPATCHED,
     ANSWERED

@@ -108,7 +108,7 @@ final class QueryRegistry {
       result.setFailure(request.getFailure());
     }
     return query
-        .handleReply(token, result.build(), call.isRelayed())
+        .handleReply(token, result.build())
         .thenApply(
             isCurrent -> {
               if (!isCurrent) {

@@ -36,6 +36,9 @@ import java.util.concurrent.CompletableFuture;
  *       then evicts the run before it starts the run's next task. Go does not cache such a replay.
  *   <li>Other SDKs ignore the refusal, so their tasks always have the history.
  * </ul>
+ *
+ * <p>A task can also arrive after a failover. Those other SDKs therefore get only confirmed history
+ * (R9).
  */
 final class QueryTasks {
   private static final HistoryPage NO_HISTORY =
@@ -60,6 +63,11 @@ final class QueryTasks {
     String stickyQueue =
         DispatchableTasks.getStickyQueue(decision.getState(), decision.getFailoverVersion());
     return Runs.isOpen(run) && stickyQueue.equals(poller.getQueue().getName());
+  }
+
+  /** Returns whether the poller's SDK keeps a run that it has replayed although its reply fails. */
+  static boolean ignoresRefusals(Poller poller) {
+    return !poller.getCacheKey().isEmpty();
   }
 
   /** Returns whether a branch switch has removed the events that the token's task had. */

@@ -27,10 +27,10 @@ import org.jspecify.annotations.Nullable;
  * branches. A site cannot know what a worker saw at another site, so every run that predates a
  * failover with possible loss is suspect.
  *
- * <p>A confirmed eviction holds while the site's failover version and the version of the workflow's
- * tip stay the same: no other site hands out tasks, and the branch is only extended. The tip's
- * version matters because a query writes nothing, so a late tail can still replace its branch. A
- * sticky task needs no eviction, because its worker completed the previous task under this version.
+ * <p>A confirmed eviction holds while the site's failover version stays the same. No other site
+ * hands out tasks, a workflow task makes its branch the highest (R4), and a query task has only
+ * confirmed history (R9). A sticky task needs no eviction, because its worker completed the
+ * previous task under this version.
  */
 final class WorkerCachePolicy {
   private final NamespaceDirectory directory;
@@ -46,8 +46,7 @@ final class WorkerCachePolicy {
       return null;
     }
     Decision decision = update.getDecision();
-    long tipVersion = decision.getState().getTipId().getFailoverVersion();
-    String stamp = run.getRunId() + "@" + decision.getFailoverVersion() + "/" + tipVersion;
+    String stamp = run.getRunId() + "@" + decision.getFailoverVersion();
     List<FailoverRecord> failovers = listFailovers(decision);
     if (stamp.equals(poller.getEvictionEpoch())
         || isLossless(
@@ -69,16 +68,14 @@ final class WorkerCachePolicy {
 
   /**
    * Returns whether the worker of {@code token} can have decided from another branch. A worker that
-   * lacks the run fetches its history, and after a failover with loss it can get that from a site
-   * which has yet to receive the task's branch. So can a worker that has moved from the active
-   * site, whose completion is then relayed.
+   * lacks the run fetches its history. Only an active site returns unconfirmed history (R9), and
+   * after a failover with loss that site can have yet to receive the task's branch.
    */
-  boolean canHaveFetchedOtherBranch(TaskToken token, Decision decision, boolean isRelayed) {
+  boolean canHaveFetchedOtherBranch(TaskToken token, Decision decision) {
     long taskVersion = token.getStartTransitionId().getFailoverVersion();
     return token.getHasPartialHistory()
-        && (taskVersion == decision.getFailoverVersion()
-            ? isRelayed
-            : !isLossless(listFailovers(decision), taskVersion, decision.getFailoverVersion()));
+        && taskVersion != decision.getFailoverVersion()
+        && !isLossless(listFailovers(decision), taskVersion, decision.getFailoverVersion());
   }
 
   private List<FailoverRecord> listFailovers(Decision decision) {

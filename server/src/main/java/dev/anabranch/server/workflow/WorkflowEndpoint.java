@@ -1,6 +1,7 @@
 package dev.anabranch.server.workflow;
 
 import com.google.protobuf.Message;
+import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.engine.state.Errors;
@@ -9,6 +10,7 @@ import dev.anabranch.server.leader.PartitionHost;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.MatchingMethods;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.replication.WriteGate;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
@@ -25,12 +27,18 @@ public final class WorkflowEndpoint {
   private final AtomicLong largeLongPollBytes = new AtomicLong();
   private final LeaderEndpoint<WorkflowLeader> endpoint;
   private final LagWindowErrors lagWindowErrors;
+  private final BranchVerifier branchVerifier;
+  private final StoredRequests storedRequests;
 
   public WorkflowEndpoint(
       PartitionHost partitionHost,
       Matcher matcher,
       NamespaceDirectory directory,
-      NodeRuntime runtime) {
+      NodeRuntime runtime,
+      GroupRouter groupRouter,
+      String localSite) {
+    branchVerifier = new BranchVerifier(groupRouter, directory);
+    storedRequests = new StoredRequests(localSite, directory, runtime.getClock());
     lagWindowErrors = new LagWindowErrors(directory);
     WorkerCachePolicy cachePolicy = new WorkerCachePolicy(directory);
     endpoint =
@@ -39,6 +47,7 @@ public final class WorkflowEndpoint {
     endpoint.register(MatchingMethods.START_TASK, MatchingHandlers::startTask);
     endpoint.register(MatchingMethods.FIND_TASK, MatchingHandlers::findTask);
     endpoint.register(MatchingMethods.RELEASE_TASK, MatchingHandlers::releaseTask);
+    endpoint.register(BranchVerifier.VERIFY_BRANCH, BranchVerifier::verifyBranch);
     ExecutionHandlers.registerHandlers(this);
     WorkflowTaskHandlers.registerHandlers(this);
     ActivityHandlers.registerHandlers(this);
@@ -57,7 +66,7 @@ public final class WorkflowEndpoint {
           LeaderCall call = new LeaderCall(leader, envelope);
           CompletableFuture<R> response =
               admitCall(
-                  call, method, envelope, () -> handler.apply(call, method.parseRequest(envelope)));
+                  call, method, envelope, () -> serveCall(call, method, envelope, handler));
           if (!method.isTaskResult()) {
             response =
                 response.exceptionallyCompose(
@@ -94,5 +103,25 @@ public final class WorkflowEndpoint {
       response.whenComplete((_, _) -> totalBytes.addAndGet(-requestBytes));
     }
     return response;
+  }
+
+  private <Q extends Message, R extends Message> CompletableFuture<R> serveCall(
+      LeaderCall call,
+      WorkflowMethod<Q, R> method,
+      WorkflowCall envelope,
+      BiFunction<LeaderCall, Q, CompletableFuture<R>> handler) {
+    Q request = method.parseRequest(envelope);
+    WriteGate gate = call.getPartition().getWriteGate();
+    CompletableFuture<R> response =
+        envelope.getRequiresWritable()
+            ? gate.awaitWritable(envelope.getNamespaceId())
+                .thenCompose(_ -> handler.apply(call, request))
+            : handler.apply(call, request);
+    if (method.kind() == CallKind.CLIENT_WRITE) {
+      response =
+          response.exceptionallyCompose(
+              failure -> storedRequests.checkRefusal(call, request, failure));
+    }
+    return response.thenCompose(result -> branchVerifier.verifyResponse(call, result));
   }
 }

@@ -57,7 +57,7 @@ final class WorkflowTaskHandlers {
       RespondWorkflowTaskCompletedRequest request) {
     if (call.getTaskStarter()
         .getCachePolicy()
-        .canHaveFetchedOtherBranch(token, update.getDecision(), call.isRelayed())) {
+        .canHaveFetchedOtherBranch(token, update.getDecision())) {
       return repeatTask(call, update, token);
     }
     call.getTaskStarter().getMissPredictor().recordTaskCompletion(call.getKey());
@@ -97,8 +97,7 @@ final class WorkflowTaskHandlers {
   /** Fails the task, so that it runs again with the full history. */
   private static CompletableFuture<RespondWorkflowTaskCompletedResponse> repeatTask(
       LeaderCall call, WorkflowTransaction update, TaskToken token) {
-    String message =
-        "The sticky task started before a forced failover, or its worker moved to a standby site.";
+    String message = "The sticky task started before a forced failover.";
     var failure =
         RespondWorkflowTaskFailedRequest.newBuilder()
             .setCause(WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_RESET_STICKY_TASK_QUEUE)

@@ -79,7 +79,8 @@ final class WorkerPool {
       worker.setQueryDelayProbability(random.nextDouble(0.5));
     }
     if (random.nextInt(3) == 0) {
-      worker.setHistorySites(() -> WeightedChoice.drawUniformly(random, scenario.getSites()).getBalancer());
+      worker.setHistorySites(
+          () -> WeightedChoice.drawUniformly(random, scenario.getSites()).getBalancer());
     }
     members.add(new Member(worker, namespace));
   }

@@ -147,6 +147,7 @@ class QueryTaskTest {
   @CsvSource({"temporal-java, 0", "temporal-go, 0", "temporal-typescript, 4"})
   void stickyQueryTaskHasTheHistoryIfTheSdkIgnoresRefusals(String sdkName, int eventCount) {
     startStickyWorkflow();
+    scenario.runFor(Duration.ofSeconds(1));
     var headers = new CallHeaders(sdkName, true, "", true);
     var poll =
         PollWorkflowTaskQueueRequest.newBuilder()
@@ -165,16 +166,16 @@ class QueryTaskTest {
   }
 
   @Test
-  void replyToATaskWithoutHistoryIsRefusedIfTheWorkerHasMovedToAStandbySite() {
+  void stickyQueryTaskHasTheHistoryWhileAnySiteWouldReturnAnOlderOne() {
+    scenario.getNetwork().holdFrames(Route.matchReplication().and(Route.matchSite("west")));
     startStickyWorkflow();
-    scenario.awaitReplication();
-    CompletableFuture<QueryWorkflowResponse> answer = startQuery(client);
-    PollWorkflowTaskQueueResponse queryTask = worker.pollWorkflowTask(STICKY_QUEUE);
+    scenario.runFor(Duration.ofSeconds(1));
+    var task = worker.startWorkflowPoll(STICKY_QUEUE);
 
-    assertReplyIsRefused(scenario.getSite("west").getClient(), queryTask, "stale");
-    sendReply(client, worker.pollWorkflowTask(STICKY_QUEUE), "");
+    startQuery(client);
 
-    assertThat(awaitText(answer)).isEmpty();
+    assertThat(scenario.getScheduler().awaitResult(task).getHistory().getEventsCount())
+        .isEqualTo(4);
   }
 
   @Test

@@ -2,10 +2,6 @@ package dev.anabranch.tools.sdk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import com.google.common.collect.Lists;
 import dev.anabranch.tools.cluster.LocalCluster;
 import dev.anabranch.tools.sdk.SdkProcesses.Program;
@@ -20,12 +16,15 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.AfterEach;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -63,7 +62,8 @@ class WorkerCacheIT {
   @BeforeEach
   void returnToEast() throws IOException {
     sites.getCluster().heal();
-    String activeSite = sites.getSiteClient("central").describeNamespace().getNamespace().getActiveSite();
+    String activeSite =
+        sites.getSiteClient("central").describeNamespace().getNamespace().getActiveSite();
     if (!activeSite.equals("east")) {
       sites.waitUntilReplicated(activeSite);
       sites.failOver("east", /* force= */ false);
@@ -91,7 +91,13 @@ class WorkerCacheIT {
     sendSignals("east", "X");
     assertTexts("east", "AX");
     mobileProxies.values().forEach(WorkerProxy::delayNextQuery);
-    var answers = workflowIds.stream().map(id -> CompletableFuture.supplyAsync(() -> queryText("east", id), Thread::startVirtualThread)).toList();
+    var answers =
+        workflowIds.stream()
+            .map(
+                id ->
+                    CompletableFuture.supplyAsync(
+                        () -> queryText("east", id), Thread::startVirtualThread))
+            .toList();
     waitForMobileProxies("the delayed tasks", WorkerProxy::hasDelayedTask);
     sites.failOver("central", /* force= */ true);
     moveWorkers(mobileProxies, "central");
@@ -180,20 +186,25 @@ class WorkerCacheIT {
     stationaryProxies.values().forEach(proxy -> proxy.dropFirstEvictions(countPerRun));
   }
 
-  private void waitForMobileProxies(String description, Predicate<WorkerProxy> condition) throws IOException {
+  private void waitForMobileProxies(String description, Predicate<WorkerProxy> condition)
+      throws IOException {
     sites.waitUntil(description, () -> mobileProxies.values().stream().allMatch(condition));
   }
 
   private void sendSignals(String site, String text) {
-    workflowIds.forEach(id -> sites.getClient(site).newUntypedWorkflowStub(id).signal("append", text));
+    workflowIds.forEach(
+        id -> sites.getClient(site).newUntypedWorkflowStub(id).signal("append", text));
   }
 
   private void assertTexts(String site, String expectedText) {
-    assertThat(workflowIds).allSatisfy(id -> assertThat(queryText(site, id)).isEqualTo(expectedText));
+    assertThat(workflowIds)
+        .allSatisfy(id -> assertThat(queryText(site, id)).isEqualTo(expectedText));
   }
 
   private void assertResults(String site, String expectedText) {
-    assertThat(workflowIds).map(id -> sites.getClient(site).newUntypedWorkflowStub(id).getResult(String.class)).containsOnly(expectedText);
+    assertThat(workflowIds)
+        .map(id -> sites.getClient(site).newUntypedWorkflowStub(id).getResult(String.class))
+        .containsOnly(expectedText);
   }
 
   private String formatExecution(String workflowId) {
@@ -266,6 +277,8 @@ class WorkerCacheIT {
       lines.addAll(processes.readLog("mobile-" + taskQueue));
       lines.addAll(processes.readLog("stationary-" + taskQueue));
     }
-    return lines.stream().filter(line -> line.matches("local activity (mobile|stationary)-.*")).toList();
+    return lines.stream()
+        .filter(line -> line.matches("local activity (mobile|stationary)-.*"))
+        .toList();
   }
 }

@@ -1,16 +1,8 @@
 package dev.anabranch.tools.sdk;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import com.google.protobuf.ByteString;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import io.temporal.api.workflowservice.v1.RespondQueryTaskCompletedRequest;
-import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
-import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedResponse;
-import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
 import dev.anabranch.server.matching.CacheEvictions;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -25,10 +17,18 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.netty.NettyServerBuilder;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.RespondQueryTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedResponse;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Connects one worker to one site at a time, and drops, delays or redirects chosen messages. */
 final class WorkerProxy implements AutoCloseable {
@@ -124,7 +124,10 @@ final class WorkerProxy implements AutoCloseable {
 
   private <Q, R> ServerCall.Listener<Q> forwardCall(ServerCall<Q, R> call, Metadata headers) {
     MethodDescriptor<Q, R> method = call.getMethodDescriptor();
-    String redirectAddress = method.equals(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod()) ? historyAddresses.poll() : null;
+    String redirectAddress =
+        method.equals(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod())
+            ? historyAddresses.poll()
+            : null;
     ManagedChannel target = redirectAddress == null ? channel : openChannel(redirectAddress);
     ClientCall<Q, R> upstream = target.newCall(method, CallOptions.DEFAULT);
     upstream.start(
@@ -161,15 +164,19 @@ final class WorkerProxy implements AutoCloseable {
   }
 
   private <R> void forwardResponse(ServerCall<?, R> call, R response) {
-    Runnable delivery = () -> {
-      call.sendHeaders(new Metadata());
-      call.sendMessage(filterResponse(response));
-      call.close(Status.OK, new Metadata());
-    };
-    if (response instanceof PollWorkflowTaskQueueResponse task && (task.hasQuery() || task.getQueriesCount() > 0) && delaysNextQuery.getAndSet(false)) {
+    Runnable delivery =
+        () -> {
+          call.sendHeaders(new Metadata());
+          call.sendMessage(filterResponse(response));
+          call.close(Status.OK, new Metadata());
+        };
+    if (response instanceof PollWorkflowTaskQueueResponse task
+        && (task.hasQuery() || task.getQueriesCount() > 0)
+        && delaysNextQuery.getAndSet(false)) {
       delayedTaskToken.complete(task.getTaskToken());
       delayEnd.thenRun(delivery);
-    } else if (response instanceof RespondWorkflowTaskCompletedResponse && failsNextCompletion.getAndSet(false)) {
+    } else if (response instanceof RespondWorkflowTaskCompletedResponse
+        && failsNextCompletion.getAndSet(false)) {
       call.close(Status.NOT_FOUND, new Metadata());
     } else {
       delivery.run();
@@ -177,12 +184,13 @@ final class WorkerProxy implements AutoCloseable {
   }
 
   private void recordReply(Object request) {
-    ByteString token = switch (request) {
-      case RespondQueryTaskCompletedRequest reply -> reply.getTaskToken();
-      case RespondWorkflowTaskCompletedRequest reply -> reply.getTaskToken();
-      case RespondWorkflowTaskFailedRequest reply -> reply.getTaskToken();
-      default -> ByteString.EMPTY;
-    };
+    ByteString token =
+        switch (request) {
+          case RespondQueryTaskCompletedRequest reply -> reply.getTaskToken();
+          case RespondWorkflowTaskCompletedRequest reply -> reply.getTaskToken();
+          case RespondWorkflowTaskFailedRequest reply -> reply.getTaskToken();
+          default -> ByteString.EMPTY;
+        };
     if (hasDelayedTask() && token.equals(delayedTaskToken.join())) {
       hasRepliedToDelayedTask = true;
     }

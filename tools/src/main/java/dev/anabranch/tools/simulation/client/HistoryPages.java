@@ -1,8 +1,8 @@
 package dev.anabranch.tools.simulation.client;
 
-import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,26 +19,41 @@ public final class HistoryPages {
   }
 
   /** Like the other overload, but makes the first attempt on {@code firstChannel}. */
-  public static CompletableFuture<List<HistoryEvent>> readEvents(ApiChannel firstChannel, ApiChannel channel, GetWorkflowExecutionHistoryRequest request) {
-    var firstPage = firstChannel.call(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), request, ApiChannel.CALL_TIMEOUT)
-        .exceptionallyCompose(failure -> ApiChannel.isRetryable(failure) ? readPage(channel, request) : CompletableFuture.failedFuture(failure));
+  public static CompletableFuture<List<HistoryEvent>> readEvents(
+      ApiChannel firstChannel, ApiChannel channel, GetWorkflowExecutionHistoryRequest request) {
+    var firstPage =
+        firstChannel
+            .call(
+                WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(),
+                request,
+                ApiChannel.CALL_TIMEOUT)
+            .exceptionallyCompose(
+                failure ->
+                    ApiChannel.isRetryable(failure)
+                        ? readPage(channel, request)
+                        : CompletableFuture.failedFuture(failure));
     return appendPages(channel, request, firstPage, new ArrayList<>());
   }
 
-  private static CompletableFuture<GetWorkflowExecutionHistoryResponse> readPage(ApiChannel channel, GetWorkflowExecutionHistoryRequest request) {
-    return channel.callWithRetries(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), request);
+  private static CompletableFuture<GetWorkflowExecutionHistoryResponse> readPage(
+      ApiChannel channel, GetWorkflowExecutionHistoryRequest request) {
+    return channel.callWithRetries(
+        WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), request);
   }
 
   private static CompletableFuture<List<HistoryEvent>> appendPages(
-      ApiChannel channel, GetWorkflowExecutionHistoryRequest request, CompletableFuture<GetWorkflowExecutionHistoryResponse> firstPage, List<HistoryEvent> events) {
+      ApiChannel channel,
+      GetWorkflowExecutionHistoryRequest request,
+      CompletableFuture<GetWorkflowExecutionHistoryResponse> firstPage,
+      List<HistoryEvent> events) {
     return firstPage.thenCompose(
-            page -> {
-              events.addAll(page.getHistory().getEventsList());
-              if (page.getNextPageToken().isEmpty()) {
-                return CompletableFuture.completedFuture(events);
-              }
-              var nextRequest = request.toBuilder().setNextPageToken(page.getNextPageToken()).build();
-              return appendPages(channel, nextRequest, readPage(channel, nextRequest), events);
-            });
+        page -> {
+          events.addAll(page.getHistory().getEventsList());
+          if (page.getNextPageToken().isEmpty()) {
+            return CompletableFuture.completedFuture(events);
+          }
+          var nextRequest = request.toBuilder().setNextPageToken(page.getNextPageToken()).build();
+          return appendPages(channel, nextRequest, readPage(channel, nextRequest), events);
+        });
   }
 }

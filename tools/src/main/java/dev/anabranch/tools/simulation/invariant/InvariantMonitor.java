@@ -55,6 +55,7 @@ public final class InvariantMonitor implements WorkerListener {
             new SignalDeliveryInvariant(),
             dispatchInvariant,
             new SingleActiveSiteInvariant(ledger, relays, new ActivationLog(scheduler), sites),
+            new DefiniteRefusalInvariant(),
             new SingleEffectInvariant(),
             new OrphanDispatchInvariant(),
             new VisibilityInvariant(),

@@ -93,6 +93,10 @@ public final class StoredTransition {
     return storeNanosBySite.containsKey(site);
   }
 
+  public boolean wasStoredBefore(String site, long timeNanos) {
+    return storeNanosBySite.getOrDefault(site, Long.MAX_VALUE) < timeNanos;
+  }
+
   /** Returns whether the purge boundary at {@code site} had passed this by {@code timeNanos}. */
   public boolean wasPurgedBy(String site, long timeNanos) {
     return purgeNanosBySite.getOrDefault(site, Long.MAX_VALUE) <= timeNanos;

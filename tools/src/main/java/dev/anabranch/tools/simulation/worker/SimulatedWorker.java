@@ -1,6 +1,5 @@
 package dev.anabranch.tools.simulation.worker;
 
-import java.util.function.Supplier;
 import com.google.protobuf.Message;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.RequestFactory;
@@ -13,6 +12,7 @@ import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One worker process. It polls the normal, sticky and activity queues of one site at a time. */
 public final class SimulatedWorker {
@@ -63,7 +63,8 @@ public final class SimulatedWorker {
    * balancer does that moves the worker to another site and back during a task.
    */
   public void setHistorySites(Supplier<SiteBalancer> siteSelector) {
-    workflowExecutor.setHistoryChannels(() -> siteSelector.get().openChannel(options.sdk().getHeaders()));
+    workflowExecutor.setHistoryChannels(
+        () -> siteSelector.get().openChannel(options.sdk().getHeaders()));
   }
 
   /** Ends the process. Its polls are cancelled and its running tasks never report. */

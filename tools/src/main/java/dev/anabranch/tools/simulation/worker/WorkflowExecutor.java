@@ -1,7 +1,5 @@
 package dev.anabranch.tools.simulation.worker;
 
-import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
-import java.util.function.Supplier;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.HistoryPages;
@@ -15,6 +13,7 @@ import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.query.v1.WorkflowQueryResult;
 import io.temporal.api.taskqueue.v1.StickyExecutionAttributes;
 import io.temporal.api.taskqueue.v1.TaskQueue;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondQueryTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -148,7 +148,8 @@ final class WorkflowExecutor {
     if (isCacheMiss) {
       // Core appends the events of the task to those that it has fetched.
       List<HistoryEvent> suffix = options.sdk() == WorkerOptions.Sdk.JAVA ? List.of() : firstPage;
-      return fetchEvents(request).thenApply(events -> Stream.concat(events.stream(), suffix.stream()).toList());
+      return fetchEvents(request)
+          .thenApply(events -> Stream.concat(events.stream(), suffix.stream()).toList());
     }
     if (task.getNextPageToken().isEmpty()) {
       return CompletableFuture.completedFuture(firstPage);
@@ -157,7 +158,8 @@ final class WorkflowExecutor {
         .thenApply(events -> Stream.concat(firstPage.stream(), events.stream()).toList());
   }
 
-  private CompletableFuture<List<HistoryEvent>> fetchEvents(GetWorkflowExecutionHistoryRequest request) {
+  private CompletableFuture<List<HistoryEvent>> fetchEvents(
+      GetWorkflowExecutionHistoryRequest request) {
     return HistoryPages.readEvents(historyChannels.get(), channel, request);
   }
 

@@ -3,20 +3,21 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED;
 import static io.temporal.api.enums.v1.HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
-import dev.anabranch.tools.simulation.client.ApiChannel;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
-import io.temporal.api.history.v1.HistoryEvent;
-import java.util.List;
-import dev.anabranch.tools.simulation.environment.NetworkFault;
-import dev.anabranch.tools.simulation.client.RequestFactory;
-import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
-import org.junit.jupiter.api.Test;
+import dev.anabranch.tools.simulation.client.ApiChannel;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 /** A client of a site that forwards writes finds its own start, also while that site takes over. */
 class ForwardedReadCasesTest extends ThreeSiteFixture {
@@ -28,19 +29,30 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
   void resultOfAnAcknowledgedStartIsFoundThroughoutAForcedFailover() {
     scenario.runFor(Duration.ofSeconds(1));
     east.startWorker();
-    NetworkFault hold = scenario.getNetwork().holdFrames(Route.matchReplication().and(Route.matchSite("west")));
+    NetworkFault hold =
+        scenario.getNetwork().holdFrames(Route.matchReplication().and(Route.matchSite("west")));
     String runId = west.getClient().startWorkflow(WORKFLOW_ID);
     east.getClient().awaitResult(WORKFLOW_ID);
     scenario.awaitReplication(List.of("east", "central"));
     RequestFactory requests = scenario.getRequests();
-    var request = requests.createHistoryRequest(RequestFactory.createExecution(WORKFLOW_ID, runId)).toBuilder()
-            .setHistoryEventFilterType(HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT).setWaitNewEvent(true).build();
+    var request =
+        requests
+            .createHistoryRequest(RequestFactory.createExecution(WORKFLOW_ID, runId))
+            .toBuilder()
+            .setHistoryEventFilterType(HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT)
+            .setWaitNewEvent(true)
+            .build();
     ApiChannel channel = west.getClient().getChannel();
 
-    var failover = channel.callWithRetries(AdminServiceGrpc.getFailoverNamespaceMethod(), requests.createFailover("west", /* isForced= */ true));
+    var failover =
+        channel.callWithRetries(
+            AdminServiceGrpc.getFailoverNamespaceMethod(),
+            requests.createFailover("west", /* isForced= */ true));
     List<CompletableFuture<GetWorkflowExecutionHistoryResponse>> results = new ArrayList<>();
     for (int readIndex = 0; readIndex < 100; readIndex++) {
-      results.add(channel.callWithRetries(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), request));
+      results.add(
+          channel.callWithRetries(
+              WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), request));
       scenario.runFor(Duration.ofMillis(100));
     }
     hold.heal();
@@ -48,7 +60,8 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
 
     for (var result : results) {
       assertThat(scenario.getScheduler().awaitResult(result).getHistory().getEventsList())
-          .extracting(HistoryEvent::getEventType).containsExactly(EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED);
+          .extracting(HistoryEvent::getEventType)
+          .containsExactly(EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED);
     }
   }
 }

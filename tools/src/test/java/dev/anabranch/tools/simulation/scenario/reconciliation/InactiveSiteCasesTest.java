@@ -5,26 +5,26 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_T
 import static io.temporal.api.enums.v1.HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.anabranch.tools.simulation.client.ApiChannel;
-import dev.anabranch.protocol.ApiException;
-import com.google.rpc.Code;
-import java.time.Duration;
-import io.temporal.api.enums.v1.EventType;
-import java.util.Iterator;
-import java.util.List;
 import com.google.protobuf.Message;
-import io.grpc.MethodDescriptor;
-import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
-import dev.anabranch.tools.simulation.environment.NetworkFault;
-import io.temporal.api.common.v1.Payloads;
-import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.SimulatedWorker;
+import io.grpc.MethodDescriptor;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
+import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
-import dev.anabranch.tools.simulation.scenario.Scenario;
 
 /** What a site without the lease answers about the requests and results that it has stored. */
 class InactiveSiteCasesTest extends ThreeSiteFixture {
@@ -32,38 +32,53 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
 
   @Test
   void retryOfAStrandedSignalIsNotRefused() {
-    checkRetry(WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(), () -> requests.createSignal(WORKFLOW_ID, "tracking"));
+    checkRetry(
+        WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(),
+        () -> requests.createSignal(WORKFLOW_ID, "tracking"));
   }
 
   @Test
   void retryOfAStrandedSignalWithStartIsNotRefused() {
-    checkRetry(WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(), () -> requests.createSignalWithStart(WORKFLOW_ID, createInput(), "tracking"));
+    checkRetry(
+        WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(),
+        () -> requests.createSignalWithStart(WORKFLOW_ID, createInput(), "tracking"));
   }
 
   @Test
   void retryOfAStrandedCancellationIsNotRefused() {
-    checkRetry(WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(), () -> requests.createCancel(WORKFLOW_ID));
+    checkRetry(
+        WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
+        () -> requests.createCancel(WORKFLOW_ID));
   }
 
   @Test
   void retryOfAStrandedUpdateIsNotRefused() {
-    checkRetry(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), () -> requests.createUpdate(WORKFLOW_ID, "amend"));
+    checkRetry(
+        WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
+        () -> requests.createUpdate(WORKFLOW_ID, "amend"));
   }
 
   @Test
   void retryOfAStrandedStartIsNotRefused() {
-    checkRetry(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), () -> requests.createStart("rival", createInput()));
+    checkRetry(
+        WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
+        () -> requests.createStart("rival", createInput()));
   }
 
   @Test
   void retryOfAStrandedTerminationIsNotRefused() {
     Iterator<String> workflowIds = List.of(WORKFLOW_ID, "rival").iterator();
-    checkRetry(WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(), () -> requests.createTerminate(workflowIds.next()));
+    checkRetry(
+        WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(),
+        () -> requests.createTerminate(workflowIds.next()));
   }
 
   @Test
   void retryOfAStrandedScheduleCreationIsNotRefused() {
-    checkRetry(WorkflowServiceGrpc.getCreateScheduleMethod(), () -> requests.createSchedule("nightly", createInput(), Duration.ofDays(1), 1));
+    Iterator<String> scheduleIds = List.of("nightly", "weekly").iterator();
+    checkRetry(
+        WorkflowServiceGrpc.getCreateScheduleMethod(),
+        () -> requests.createSchedule(scheduleIds.next(), createInput(), Duration.ofDays(1), 1));
   }
 
   @Test
@@ -79,6 +94,7 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
     assertUnavailable(() -> readCloseEventType(east, ""));
 
     isolation.heal();
+    scenario.awaitReplication();
     assertThat(readCloseEventType(east, runId)).isEqualTo(EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED);
     finishScenario();
   }
@@ -87,12 +103,23 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
   void isolatedSiteWithholdsTheOutcomeOfAStrandedUpdate() {
     startReplicatedWithWorker(AWAIT_RELEASE);
     east.isolate();
-    var update = east.getClient().call(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), requests.createUpdate(WORKFLOW_ID, "amend"));
+    var update =
+        east.getClient()
+            .call(
+                WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
+                requests.createUpdate(WORKFLOW_ID, "amend"));
     west.getClient().failOverByForce();
     west.getClient().terminateWorkflow(WORKFLOW_ID);
-    var poll = PollWorkflowExecutionUpdateRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setUpdateRef(update.getUpdateRef()).build();
+    var poll =
+        PollWorkflowExecutionUpdateRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setUpdateRef(update.getUpdateRef())
+            .build();
 
-    assertUnavailable(() -> east.getClient().callOnce(WorkflowServiceGrpc.getPollWorkflowExecutionUpdateMethod(), poll));
+    assertUnavailable(
+        () ->
+            east.getClient()
+                .callOnce(WorkflowServiceGrpc.getPollWorkflowExecutionUpdateMethod(), poll));
   }
 
   @Test
@@ -104,7 +131,8 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
     scenario.runFor(Duration.ofSeconds(20));
 
     for (SimulatedSite site : scenario.getSites()) {
-      assertThat(readCloseEventType(site, runId)).isEqualTo(EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED);
+      assertThat(readCloseEventType(site, runId))
+          .isEqualTo(EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED);
     }
   }
 
@@ -114,7 +142,13 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
     east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     east.getClient().queryWorkflow(WORKFLOW_ID);
     worker.moveToSite(west.getBalancer());
-    var answer = east.getClient().getChannel().call(WorkflowServiceGrpc.getQueryWorkflowMethod(), requests.createQuery(WORKFLOW_ID), ApiChannel.CALL_TIMEOUT);
+    var answer =
+        east.getClient()
+            .getChannel()
+            .call(
+                WorkflowServiceGrpc.getQueryWorkflowMethod(),
+                requests.createQuery(WORKFLOW_ID),
+                ApiChannel.CALL_TIMEOUT);
     scenario.runFor(Duration.ofMillis(100));
 
     west.getClient().failOverGracefully();
@@ -124,7 +158,8 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
   }
 
   /** Repeats a stranded request before and after its branch loses, and then sends a new one. */
-  private <Q extends Message> void checkRetry(MethodDescriptor<Q, ? extends Message> method, Supplier<Q> requestFactory) {
+  private <Q extends Message> void checkRetry(
+      MethodDescriptor<Q, ? extends Message> method, Supplier<Q> requestFactory) {
     startReplicatedWithWorker(AWAIT_RELEASE);
     east.holdReplication();
     Q request = requestFactory.get();
@@ -138,7 +173,8 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
     scenario.runFor(Duration.ofSeconds(3));
     assertUnavailable(() -> east.getClient().callOnce(method, request));
 
-    ApiException refusal = catchApiException(() -> east.getClient().callOnce(method, requestFactory.get()));
+    ApiException refusal =
+        catchApiException(() -> east.getClient().callOnce(method, requestFactory.get()));
     assertThat(refusal.hasDetail(NamespaceNotActiveFailure.class)).isTrue();
   }
 
@@ -147,9 +183,17 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
   }
 
   private EventType readCloseEventType(SimulatedSite site, String runId) {
-    var request = requests.createHistoryRequest(RequestFactory.createExecution(WORKFLOW_ID, runId)).toBuilder()
-            .setHistoryEventFilterType(HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT).setWaitNewEvent(true);
-    return site.getClient().callOnce(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), request.build()).getHistory().getEvents(0).getEventType();
+    var request =
+        requests
+            .createHistoryRequest(RequestFactory.createExecution(WORKFLOW_ID, runId))
+            .toBuilder()
+            .setHistoryEventFilterType(HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT)
+            .setWaitNewEvent(true);
+    return site.getClient()
+        .callOnce(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), request.build())
+        .getHistory()
+        .getEvents(0)
+        .getEventType();
   }
 
   private static void assertUnavailable(Runnable call) {

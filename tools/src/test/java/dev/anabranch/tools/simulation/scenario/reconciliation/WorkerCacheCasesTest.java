@@ -2,17 +2,18 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.anabranch.protocol.ApiException;
+
 import com.google.rpc.Code;
-import java.time.Duration;
-import io.temporal.api.history.v1.HistoryEvent;
-import java.util.List;
-import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
-import org.junit.jupiter.api.Test;
 import dev.anabranch.tools.simulation.worker.WorkerOptions;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** A worker obtains a history that can lose only with a task whose reply is checked (R9). */
 class WorkerCacheCasesTest extends ThreeSiteFixture {
@@ -39,7 +40,13 @@ class WorkerCacheCasesTest extends ThreeSiteFixture {
     east.getClient().startWorkflow(WORKFLOW_ID);
     east.getClient().awaitResult(WORKFLOW_ID);
 
-    var answer = east.getClient().getChannel().call(WorkflowServiceGrpc.getQueryWorkflowMethod(), scenario.getRequests().createQuery(WORKFLOW_ID), Duration.ofMinutes(1));
+    var answer =
+        east.getClient()
+            .getChannel()
+            .call(
+                WorkflowServiceGrpc.getQueryWorkflowMethod(),
+                scenario.getRequests().createQuery(WORKFLOW_ID),
+                Duration.ofMinutes(1));
     scenario.runFor(Duration.ofSeconds(10));
     assertThat(answer).isNotDone();
 
@@ -50,13 +57,21 @@ class WorkerCacheCasesTest extends ThreeSiteFixture {
   @Test
   void standbyWithholdsALosingHistoryFromAWorker() {
     String runId = startReplicated(AWAIT_RELEASE);
-    NetworkFault hold = scenario.getNetwork().holdFrames(Route.matchReplication().and(Route.matchSite("east")));
+    NetworkFault hold =
+        scenario.getNetwork().holdFrames(Route.matchReplication().and(Route.matchSite("east")));
     sendSignal(east, "tracking");
     west.getClient().failOverByForce();
     sendSignal(west, "tracking");
-    var request = scenario.getRequests().createHistoryRequest(RequestFactory.createExecution(WORKFLOW_ID, runId));
+    var request =
+        scenario
+            .getRequests()
+            .createHistoryRequest(RequestFactory.createExecution(WORKFLOW_ID, runId));
 
-    ApiException error = catchApiException(() -> east.getClient().callOnce(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), request));
+    ApiException error =
+        catchApiException(
+            () ->
+                east.getClient()
+                    .callOnce(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), request));
 
     assertThat(error.getCode()).isEqualTo(Code.UNAVAILABLE);
     hold.heal();
