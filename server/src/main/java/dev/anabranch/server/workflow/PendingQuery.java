@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.ScheduledTask;
+import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.protocol.ApiException;
@@ -67,6 +68,7 @@ final class PendingQuery {
   private Phase phase = Phase.READING;
   private RunState run = RunState.getDefaultInstance();
   private OptionalLong failoverVersion = OptionalLong.empty();
+  private @Nullable TransitionId confirmedId;
   private int intervalCount;
   private @Nullable ScheduledTask offerTimer;
 
@@ -200,9 +202,10 @@ final class PendingQuery {
     }
     WriteGate gate = partition.getWriteGate();
     TransitionId lastId = run.getLastEventTransitionId();
-    if (QueryTasks.ignoresRefusals(poller) && !gate.isConfirmed(key.namespaceId(), lastId)) {
+    boolean isConfirmed = lastId.equals(confirmedId) || gate.isConfirmed(key.namespaceId(), lastId);
+    if (QueryTasks.ignoresRefusals(poller) && !isConfirmed) {
       phase = Phase.AWAITING_CONFIRMATION;
-      continueAfter(update.getCommit(), _ -> awaitConfirmation());
+      continueAfter(update.getCommit(), this::awaitConfirmation);
       return completedFuture(StartedTasks.NONE);
     }
     boolean isSticky = QueryTasks.isStickyWorker(update.getDecision(), run, poller);
@@ -229,40 +232,40 @@ final class PendingQuery {
         .thenApply(task -> StartedTasks.forWorkflow(poller.getClaimId(), task));
   }
 
-  private void awaitConfirmation() {
-    CompletableFuture<Boolean> isConfirmed =
+  /** Waits for the snapshot's tip, whose confirmation covers the run's last event. */
+  private void awaitConfirmation(WorkflowSnapshot snapshot) {
+    CompletableFuture<Boolean> confirmation =
         partition
             .getWriteGate()
-            .awaitConfirmed(
-                key.namespaceId(), run.getLastEventTransitionId(), MAX_CONFIRMATION_WAIT)
+            .awaitConfirmed(key.namespaceId(), snapshot.state().getTipId(), MAX_CONFIRMATION_WAIT)
             .handle((_, failure) -> failure == null);
-    continueAfter(isConfirmed, this::endConfirmationWait);
+    continueAfter(confirmation, this::endConfirmationWait);
   }
 
   private void endConfirmationWait(boolean isConfirmed) {
-    if (isConfirmed || !Runs.isOpen(run)) {
+    if (isConfirmed) {
+      confirmedId = run.getLastEventTransitionId();
       readRun();
     } else {
-      continueAfter(
-          partition.updateWorkflow(key, this::scheduleWorkflowTask),
-          isScheduled -> {
-            if (isScheduled) {
-              awaitWorkflowTask();
-            } else {
-              readRun();
-            }
-          });
+      continueAfter(partition.updateWorkflow(key, this::extendUnconfirmedRun), Runnable::run);
     }
   }
 
-  /** A worker evicts the run if the completion of a workflow task is refused, in every SDK. */
-  private boolean scheduleWorkflowTask(WorkflowTransaction update) {
+  /** Returns the step that follows the commit. */
+  private Runnable extendUnconfirmedRun(WorkflowTransaction update) {
     if (!QueryTasks.isRunUnchanged(update, run)) {
-      return false;
+      return this::readRun;
     }
-    WorkflowTaskScheduler.scheduleSpeculativeTask(update.getDecision());
-    phase = Phase.AWAITING_WORKFLOW_TASK;
-    return true;
+    Decision decision = update.getDecision();
+    if (Runs.isOpen(run)) {
+      // Every SDK evicts the run if the completion of a workflow task is refused.
+      WorkflowTaskScheduler.scheduleSpeculativeTask(decision);
+      phase = Phase.AWAITING_WORKFLOW_TASK;
+      return this::awaitWorkflowTask;
+    }
+    // A tip that arrived after its version was fenced is confirmed only through a descendant.
+    decision.claimVersion();
+    return this::readRun;
   }
 
   private void awaitWorkflowTask() {

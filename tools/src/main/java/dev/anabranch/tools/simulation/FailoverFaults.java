@@ -56,8 +56,11 @@ final class FailoverFaults {
 
   void strandTransitions(String namespace, Duration duration) {
     SimulatedSite source = findActiveSite(namespace);
+    Predicate<Route> isOutgoing = route -> route.source().site().equals(source.getName());
+    // A source that receives nothing either continues to serve its losing branch.
     Predicate<Route> routes =
-        Route.matchReplication().and(route -> route.source().site().equals(source.getName()));
+        Route.matchReplication()
+            .and(random.nextInt(3) == 0 ? Route.matchSite(source.getName()) : isOutgoing);
     Duration lag = Duration.ofMillis(random.nextInt(200, 4000));
     NetworkFault fault =
         random.nextBoolean()

@@ -79,6 +79,7 @@ final class WorkerPool {
       worker.setQueryDelayProbability(random.nextDouble(0.5));
     }
     if (random.nextInt(3) == 0) {
+      worker.setEvictionProbability(random.nextDouble(0.7));
       worker.setHistorySites(
           () -> WeightedChoice.drawUniformly(random, scenario.getSites()).getBalancer());
     }

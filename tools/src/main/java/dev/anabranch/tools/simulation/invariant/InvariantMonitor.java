@@ -122,6 +122,11 @@ public final class InvariantMonitor implements WorkerListener {
   }
 
   @Override
+  public void observeCachedQuery(PollWorkflowTaskQueueResponse task) {
+    dispatchInvariant.observeCachedQuery(task);
+  }
+
+  @Override
   public void observeDecision(PollWorkflowTaskQueueResponse task, List<HistoryEvent> events) {
     runCheck(dispatchInvariant, () -> dispatchInvariant.observeDecision(task, events));
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.frontend.QueryToken;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.tools.simulation.client.CallRecord;
 import dev.anabranch.tools.simulation.ledger.PartitionRows;
@@ -17,6 +18,7 @@ import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,11 +26,12 @@ import java.util.Set;
 /**
  * Tasks from a losing branch are never dispatched. A site extends only its winning tip, a task is
  * what the branch of its transition scheduled, and no decision comes from a worker that has cached
- * another branch.
+ * another branch. History that a worker caches without a later check never loses (R9).
  */
 final class WinningBranchDispatchInvariant implements Invariant {
   private final TransitionLedger ledger;
   private final Set<TaskToken> deliveredTokens = new HashSet<>();
+  private final List<QueryToken> cachedQueries = new ArrayList<>();
 
   WinningBranchDispatchInvariant(TransitionLedger ledger) {
     this.ledger = ledger;
@@ -69,6 +72,22 @@ final class WinningBranchDispatchInvariant implements Invariant {
         checkActivityTask(dispatch, task);
       }
     }
+  }
+
+  @Override
+  public void checkFinalState(FinalState state) {
+    for (QueryToken token : cachedQueries) {
+      WorkflowTree tree = ledger.getTree(token.getWorkflowId());
+      StoredTransition last = requireNonNull(tree.findTransition(token.getLastEventTransitionId()));
+      verify(
+          tree.getWinningTip().descendsFrom(last),
+          "a worker cached %s for a query, and that transition has lost",
+          last);
+    }
+  }
+
+  void observeCachedQuery(PollWorkflowTaskQueueResponse task) {
+    cachedQueries.add(PartitionRows.parseRow(QueryToken.parser(), task.getTaskToken()));
   }
 
   void observeDecision(PollWorkflowTaskQueueResponse task, List<HistoryEvent> events) {

@@ -67,6 +67,11 @@ public final class SimulatedWorker {
         () -> siteSelector.get().openChannel(options.sdk().getHeaders()));
   }
 
+  /** Evicts a run after this fraction of its tasks, as the runs of other workflows would. */
+  public void setEvictionProbability(double probability) {
+    workflowExecutor.setEvictionProbability(probability);
+  }
+
   /** Ends the process. Its polls are cancelled and its running tasks never report. */
   public void kill() {
     channel.close();

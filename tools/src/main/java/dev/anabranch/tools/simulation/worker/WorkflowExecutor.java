@@ -52,6 +52,7 @@ final class WorkflowExecutor {
 
   private double taskFailureProbability;
   private double queryDelayProbability;
+  private double evictionProbability;
   private Supplier<ApiChannel> historyChannels;
 
   WorkflowExecutor(
@@ -88,6 +89,10 @@ final class WorkflowExecutor {
 
   void setHistoryChannels(Supplier<ApiChannel> channels) {
     historyChannels = channels;
+  }
+
+  void setEvictionProbability(double probability) {
+    evictionProbability = probability;
   }
 
   void executeTask(PollWorkflowTaskQueueResponse task) {
@@ -252,6 +257,7 @@ final class WorkflowExecutor {
     if (options.sdk() == WorkerOptions.Sdk.JAVA) {
       context.scheduler().handleOutcome(reply, _ -> keepRun.run(), _ -> releaseRun.run());
     } else {
+      context.listener().observeCachedQuery(task);
       keepRun.run();
     }
   }
@@ -289,6 +295,9 @@ final class WorkflowExecutor {
   }
 
   private void cacheRun(PollWorkflowTaskQueueResponse task, ScriptedRun run) {
+    if (evictionProbability > 0 && random.nextDouble() < evictionProbability) {
+      return;
+    }
     cachedRuns.putLast(getRunId(task), run);
     if (cachedRuns.size() > options.cacheSize()) {
       cachedRuns.pollFirstEntry();

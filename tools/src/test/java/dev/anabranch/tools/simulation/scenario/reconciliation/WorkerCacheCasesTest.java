@@ -55,6 +55,22 @@ class WorkerCacheCasesTest extends ThreeSiteFixture {
   }
 
   @Test
+  void closedRunThatArrivedAfterAFailoverIsQueried() {
+    NetworkFault hold =
+        scenario.getNetwork().holdFrames(Route.matchReplication().and(Route.matchSite("east")));
+    east.startWorker();
+    east.getClient().startWorkflow(WORKFLOW_ID);
+    east.getClient().awaitResult(WORKFLOW_ID);
+    west.getClient().failOverByForce();
+    hold.heal();
+    scenario.awaitReplication();
+    west.startWorker(WorkerOptions.CORE);
+
+    assertThat(west.getClient().queryWorkflow(WORKFLOW_ID)).isEmpty();
+    finishScenario();
+  }
+
+  @Test
   void standbyWithholdsALosingHistoryFromAWorker() {
     String runId = startReplicated(AWAIT_RELEASE);
     NetworkFault hold =
