@@ -120,7 +120,7 @@ final class UpdateWaiter {
     }
     String nextRunId = CloseEvents.getNextRunId(run.getCloseEvent());
     return nextRunId.isEmpty()
-        ? failedFuture(Errors.createRunClosed())
+        ? failedFuture(Errors.createNotFound("workflow update was aborted by closing workflow"))
         : awaitUpdate(nextRunId, missingError);
   }
 
