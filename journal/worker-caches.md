@@ -71,11 +71,7 @@ The same reading found three more ways to a stale cache, all closed:
 - A confirmation that reached another node was dropped, which only worked because silence counted. The token now names the node.
 - Without an instance key, two workers with one identity shared their confirmations. The connection now tells them apart.
 - A query writes no transition, so the tail of an earlier version can replace the branch that it replayed, under the same failover
-  version. The stamp now includes the version of the tip.
-
-One case remains, as an assumption in docs/guarantees.md. Core caches the run that it replays for a query and ignores a refused reply. A
-query task that the network holds across a whole failover and eviction would therefore put the losing branch back. A delayed workflow task is
-harmless, since its completion is refused. Answering every query through a speculative workflow task would close this for open runs only.
+  version. The stamp included the version of the tip until query tasks were limited to confirmed history.
 
 `WorkerCacheIT` drops the first four eviction tasks of each run and site. It passes with TypeScript 1.28.0, Python 1.38.0 and Python
 1.18.0, which needs the gap task. With silence counted as a confirmation after three attempts, it fails. The simulator has both kinds of Core worker.
@@ -89,4 +85,44 @@ Delaying the answer to a gap task's history request by 400 ms did, in 2 of 4 wor
 follows that answer by only 20 ms. If it overtakes it, the worker drops the task, which times out and runs again. That costs a task
 timeout and breaks no promise, because a local activity is saved with its task.
 
-The test now allows one more execution for each failed or timed-out task after the last signal. Every execution must still have the winning state.
+The test allows one more execution for each task after the last signal that started and did not complete. It first counted every failed
+or timed-out task, which includes a sticky task that no worker received. Every execution must still have the winning state.
+
+## Confirmed history
+
+Release 0.1.0 listed two cases as assumptions. `WorkerCacheIT` reproduced both before the fix, with TypeScript and both Python versions.
+
+| Case | Got | Expected |
+| --- | --- | --- |
+| A query task arrives after a whole failover. Core caches its history and ignores the refused reply | `BX`, where `X` is only on the losing branch | `B` |
+| A worker fetches the history of a sticky task at a standby, and completes the task at the active site | The result `A.` | `B.` |
+
+A delayed workflow task is harmless, because every SDK evicts the run when its completion is refused. So only history that no later
+check covers has to be confirmed (R9).
+
+| Option for a Core worker's query | Result |
+| --- | --- |
+| Always a speculative workflow task | Two commits per query, and no closed run can be queried |
+| Always wait for confirmation | No query is answered while replication is held |
+| Wait 400 ms, then a speculative task for an open run | Chosen. The query of an idle run waits for nothing |
+
+A closed run whose tail arrived after its version was fenced is never confirmed by itself. Its query appends a version claim and waits
+for that.
+
+| Option for an unconfirmed history at a standby | Result |
+| --- | --- |
+| Return the confirmed prefix | A read would end before an earlier one, against promise 2 |
+| Return the active site's history | The same, at the next read |
+| Refuse only workers | A worker's request equals a client's. It always names the run and never waits, so other reads stay unrestricted |
+| Ask the active site whether the last event is on its winning branch, and otherwise fail with `UNAVAILABLE` | Chosen, also for results |
+
+We expected R9 to close the second case completely. It does not for queries: a confirmed history can be old. A Java worker that has
+evicted the run fetches it at a lagging standby and answers without an acknowledged signal. A query task
+now omits the history only if every site stores the run's last event. While a site is down, queries of runs that have changed cost a replay.
+
+R9 removed the tip's version from the eviction stamp, and the refusals of relayed sticky completions and query replies. Eviction tasks
+stay, because an accepted workflow task caches unconfirmed history, and waiting for its confirmation would add a round trip between
+sites to every step. A sticky task that spans a forced failover still runs again, because an active site returns unconfirmed history.
+
+Delaying Core's query tasks by up to 16 s in random simulation found nothing in 200 s of seeds on the unfixed code. The invariant now
+checks the cause, that a history cached for a query never loses, and fails there in about one seed of eight.
