@@ -125,4 +125,5 @@ stay, because an accepted workflow task caches unconfirmed history, and waiting 
 sites to every step. A sticky task that spans a forced failover still runs again, because an active site returns unconfirmed history.
 
 Delaying Core's query tasks by up to 16 s in random simulation found nothing in 200 s of seeds on the unfixed code. The invariant now
-checks the cause, that a history cached for a query never loses, and fails there in about one seed of eight.
+checks the cause, that a history cached for a query never loses. Of seeds 1 to 200 on that code, 29 fail this check, 5 answer a query
+from an old history, and 2 decide from another branch.

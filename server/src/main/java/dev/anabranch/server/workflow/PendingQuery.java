@@ -68,7 +68,7 @@ final class PendingQuery {
   private Phase phase = Phase.READING;
   private RunState run = RunState.getDefaultInstance();
   private OptionalLong failoverVersion = OptionalLong.empty();
-  private @Nullable TransitionId confirmedId;
+  private TransitionId confirmedId = TransitionId.getDefaultInstance();
   private int intervalCount;
   private @Nullable ScheduledTask offerTimer;
 

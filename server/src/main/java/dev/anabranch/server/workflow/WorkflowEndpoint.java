@@ -65,8 +65,7 @@ public final class WorkflowEndpoint {
         (leader, envelope) -> {
           LeaderCall call = new LeaderCall(leader, envelope);
           CompletableFuture<R> response =
-              admitCall(
-                  call, method, envelope, () -> serveCall(call, method, envelope, handler));
+              admitCall(call, method, envelope, () -> serveCall(call, method, envelope, handler));
           if (!method.isTaskResult()) {
             response =
                 response.exceptionallyCompose(

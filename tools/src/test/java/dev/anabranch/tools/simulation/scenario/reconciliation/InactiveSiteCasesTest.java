@@ -137,6 +137,20 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
   }
 
   @Test
+  void standbyReturnsAnUnconfirmedResultThatTheActiveSiteHas() {
+    String runId = startReplicatedWithWorker(AWAIT_RELEASE);
+    NetworkFault isolation = east.isolate();
+    sendSignal(east, "release");
+    east.getClient().awaitResult(WORKFLOW_ID);
+    west.getClient().failOverByForce();
+    isolation.heal();
+    scenario.awaitReplication();
+
+    assertThat(readCloseEventType(central, runId))
+        .isEqualTo(EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED);
+  }
+
+  @Test
   void waitingQueryFollowsAGracefulFailover() {
     SimulatedWorker worker = east.startWorker();
     east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
