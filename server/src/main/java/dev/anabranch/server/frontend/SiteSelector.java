@@ -41,17 +41,7 @@ final class SiteSelector {
   /** Returns the site to call. The local site refuses a write unless it is active. */
   String selectSite(String namespaceId, CallKind kind, CallHeaders headers) {
     NamespaceRecord namespace = getNamespace(namespaceId);
-    if (!namespace.getSitesList().contains(localSite)) {
-      throw new ApiException(
-          Code.FAILED_PRECONDITION,
-          "Namespace %s is not stored at site %s; it is active at site %s"
-              .formatted(namespace.getName(), localSite, namespace.getActiveSite()),
-          NamespaceNotActiveFailure.newBuilder()
-              .setNamespace(namespace.getName())
-              .setCurrentCluster(localSite)
-              .setActiveCluster(namespace.getActiveSite())
-              .build());
-    }
+    NamespaceDirectory.checkStoredAt(namespace, localSite);
     if (canRelay(namespace, kind, headers)
         && authority.getAuthority(namespaceId) instanceof Authority.Standby standby) {
       return standby.activeSite();

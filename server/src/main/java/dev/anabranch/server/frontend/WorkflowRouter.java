@@ -7,6 +7,7 @@ import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.ClockReading;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeRuntime;
@@ -204,7 +205,7 @@ public final class WorkflowRouter {
       claims.forEach(claim -> envelope.addPollers(claim.getPoller()));
       Duration timeout = Comparators.min(waitTime.plus(ATTEMPT_TIMEOUT), context.getReplyTime());
       envelope.setTimeoutMillis(Math.max(1, timeout.toMillis()));
-      long attemptNanos = runtime.getClock().getMonotonicNanos();
+      ClockReading attemptTime = ClockReading.readClock(runtime.getClock());
       CompletableFuture<WorkflowReply> attempt =
           groupRouter.callLeader(site, group, method.peerMethod(), envelope.build(), timeout);
       if (!isLocal) {
@@ -218,7 +219,7 @@ public final class WorkflowRouter {
             } else if (reply.getWithheldResponseBytes() > 0) {
               repeatWithMemory(reply.getWithheldResponseBytes());
             } else if (isLocal) {
-              handleLocalReply(claims, reply, attemptNanos);
+              handleLocalReply(claims, reply, attemptTime);
             } else {
               result.complete(reply);
             }
@@ -258,9 +259,11 @@ public final class WorkflowRouter {
       return loops.get(group.index() % loops.size());
     }
 
-    private void handleLocalReply(List<PollClaim> claims, WorkflowReply reply, long attemptNanos) {
-      long latencyNanos = runtime.getClock().getMonotonicNanos() - attemptNanos;
-      if (latencyNanos > MAX_LEASE_CHECK_AGE.toNanos()
+    private void handleLocalReply(
+        List<PollClaim> claims, WorkflowReply reply, ClockReading attemptTime) {
+      ClockReading replyTime = ClockReading.readClock(runtime.getClock());
+      long latencyNanos = replyTime.bootTimeNanos() - attemptTime.bootTimeNanos();
+      if (replyTime.getNanosSince(attemptTime) > MAX_LEASE_CHECK_AGE.toNanos()
           && !method.kind().isRead()
           && !siteSelector.holdsLease(key.namespaceId())) {
         handleFailure(

@@ -102,6 +102,7 @@ class QueryTaskTest {
     client.signalWorkflow(WORKFLOW_ID, "tracking");
     scenario.awaitReplication();
     NetworkFault hold = holdReplicationOfCentral();
+    NetworkFault eastHold = scenario.getSite("east").holdReplication();
     client.signalWorkflow(WORKFLOW_ID, "tracking");
     ScenarioClient central = scenario.getSite("central").getClient();
     central.failOverByForce();
@@ -109,6 +110,10 @@ class QueryTaskTest {
     String laterRunId = central.startWorkflow(WORKFLOW_ID);
     ManualWorker westWorker = new ManualWorker(scenario, "west", "west-worker");
     westWorker.getClient().failOverByForce();
+    eastHold.heal();
+    westWorker
+        .getClient()
+        .awaitEvents(WORKFLOW_ID, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED, 2);
     startQuery(westWorker.getClient());
     scenario.runFor(Duration.ofMillis(100));
     hold.heal();
@@ -183,6 +188,7 @@ class QueryTaskTest {
     worker.scheduleActivities(WORKFLOW_ID, List.of());
     scenario.awaitReplication();
     NetworkFault hold = holdReplicationOfCentral();
+    NetworkFault eastHold = scenario.getSite("east").holdReplication();
     String losingSignal = client.signalWorkflow(WORKFLOW_ID, "tracking").getRequestId();
     completeNextTask(worker);
     ScenarioClient central = scenario.getSite("central").getClient();
@@ -191,6 +197,8 @@ class QueryTaskTest {
     ManualWorker westWorker = new ManualWorker(scenario, "west", "west-worker");
     ScenarioClient west = westWorker.getClient();
     west.failOverByForce();
+    eastHold.heal();
+    west.awaitEvents(WORKFLOW_ID, EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 2);
     CompletableFuture<QueryWorkflowResponse> answer = startQuery(west);
     var queryTask = westWorker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
     hold.heal();
