@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -114,7 +115,7 @@ final class FailoverCoordinator {
       return;
     }
     probedNamespaceIds.remove(namespace.getId());
-    if (!namespace.equals(writer.getStaged().findById(namespace.getId()))
+    if (!Objects.equals(namespace, writer.getStaged().findById(namespace.getId()))
         || !isAutomaticFailoverDue(namespace, new HashMap<>())) {
       return;
     }
