@@ -52,3 +52,53 @@ transition does not make it win. Re-injection of the start then sends the parent
 Terminating it at the branch switch would break adoption, because the winner may be about to start the same child. The
 initiation is re-injected as an orphan record, and the parent-close policy applies when the last run that could adopt
 the child closes.
+
+That left the orphan running. With real workers its activities were dispatched up to 75 s after the site had recorded the
+loss, and a child with the policy `ABANDON` ran to its end beside the winner's.
+
+| Option | Result |
+| --- | --- |
+| Start a child only after its initiation is confirmed | No orphan can exist, but every child waits for the wide area, and none starts while replication is down |
+| Terminate the orphan, and let the winner start a new run | Repeats every step of a child that the winner starts a moment later |
+| The child asks its parent before each dispatch | A call between partitions on every step |
+| **The parent suspends the orphan, and resumes it on adoption** | Chosen. It costs nothing before a rollback |
+
+An orphan that is not adopted is terminated whatever its policy. A cancellation would need workflow tasks, and an abandoned
+child would stay suspended for ever.
+
+### When the suspension itself rolls back
+
+The command and its effect are in different partitions, so either can survive alone. The worst case is a suspended child
+whose parent's original branch wins again: nothing would resume it.
+
+The first design made each command an input at both ends, ordered by transition ID. It fails if the site that wrote the
+command never returns. Instead the child reports each change of mode, and the parent corrects a mode that its branch does
+not require. The report is an ordinary message, so it is resent after a failover until two sites store the parent's branch.
+
+### Cases found while building it
+
+- The winner can start a child with the orphan's workflow ID and another input. That start failed, and the orphan was later
+  terminated, so neither ran. The orphan is now terminated first, and its message ID is not used again.
+- A child that has closed can have left abandoned children. It records them, and passes commands on. A new run of the
+  workflow ID keeps the last 256, because a cron child would otherwise grow without bound.
+- The child's own start is often in a tail that arrives after the parent's. A retry every 2 s let it run for that long, so
+  the command is a long poll on the child's workflow ID.
+- A schedule has both halves of the problem. Its starts are now initiations like a parent's. And it took a running workflow
+  that was stranded for a closed one. Repeating the start whenever the workflow is not found would revive deleted runs, so
+  it repeats it only while the command that follows each start is still in its outbox. That costs one commit per action.
+
+## Resets
+
+Each message between a parent and a child was reviewed after a reset of either.
+
+| Case | Was | Is |
+| --- | --- | --- |
+| The parent is reset, and the child is deleted or its ID reused | Terminated | The result that the base run received |
+| Both are reset, and the parent closes again | The policy was a duplicate, and the child ran on | The message ID includes the reset run |
+| The parent is reset twice before the first adoption is confirmed | A reclaimed child started again | It only adopts |
+| A reset starts a child, and rolls back | No orphan | An orphan |
+| A signal or cancel names the first run of a child that was reset | Not found | Delivered |
+
+Copying every recorded result into the new run would be simpler. It would break the repair in which an operator resets a
+failed child and then its parent, so the child is asked first. The recorded result travels in the outbox, up to 4 MiB per
+reset, and further ones are copied at once. A deleted child whose result the base run never received still reads as terminated.

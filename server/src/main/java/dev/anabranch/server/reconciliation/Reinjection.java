@@ -118,6 +118,8 @@ final class Reinjection {
     if (!absentInputs.isEmpty() && !hasRemainingRows) {
       decision =
           store.getPipeline().decide(entry, lookup, update -> reinjectInputs(update, absentInputs));
+      // A switch that loses only these copies also writes their rows again.
+      knownTipId = entry.getTree().getWinningTipId();
       if (!deletePresentRows(entry, lookup, absentInputs).isEmpty()) {
         return decision.thenCompose(this::prepareRepetition);
       }

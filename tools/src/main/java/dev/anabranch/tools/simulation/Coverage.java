@@ -22,17 +22,7 @@ import java.util.stream.Collectors;
 /** Counts of what simulations have exercised. A zero shows that a check had nothing to check. */
 public final class Coverage {
   private static final ImmutableMap<String, String> METERS_BY_NAME =
-      ImmutableMap.of(
-          "history.parents-missing", "anabranch.reconciliation.parents.missing",
-          "history.runs-out-of-order", "anabranch.reconciliation.runs.early",
-          "history.rebuilds", "anabranch.reconciliation.rebuilds",
-          "history.purges", "anabranch.retention.purges",
-          "server.cache-misses", "anabranch.partition.loads",
-          "server.tasks-from-backlog", "anabranch.matching.indexed",
-          "server.worker-evictions", "anabranch.matching.evictions",
-          "server.tasks-released", "anabranch.matching.released",
-          "server.namespace-copies", "anabranch.replication.copies",
-          "state-transfers", "anabranch.consensus.transfers");
+      ImmutableMap.<String, String>builder().put("history.parents-missing", "anabranch.reconciliation.parents.missing").put("history.runs-out-of-order", "anabranch.reconciliation.runs.early").put("history.rebuilds", "anabranch.reconciliation.rebuilds").put("history.purges", "anabranch.retention.purges").put("history.trees-reclaimed", "anabranch.retention.trees.reclaimed").put("server.cache-misses", "anabranch.partition.loads").put("server.tasks-from-backlog", "anabranch.matching.indexed").put("server.worker-evictions", "anabranch.matching.evictions").put("server.tasks-released", "anabranch.matching.released").put("server.namespace-copies", "anabranch.replication.copies").put("state-transfers", "anabranch.consensus.transfers").buildOrThrow();
 
   private final SortedMap<String, Long> counts = new TreeMap<>();
 

@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackgroundTaskHold {
   private final String submitterName;
-  private int remainingSkipCount;
+  
   private @Nullable Runnable submission;
 
-  BackgroundTaskHold(String submitterName, int taskIndex) {
+  BackgroundTaskHold(String submitterName) {
     this.submitterName = submitterName;
-    this.remainingSkipCount = taskIndex;
+    
   }
 
   public boolean hasTask() {
@@ -27,7 +27,7 @@ public final class BackgroundTaskHold {
 
   /** Returns true if the hold keeps {@code candidate}, which submits a task, for later. */
   boolean tryHold(Runnable candidate) {
-    if (submission != null || !isCalledBySubmitter() || remainingSkipCount-- > 0) {
+    if (submission != null || !isCalledBySubmitter()) {
       return false;
     }
     submission = candidate;

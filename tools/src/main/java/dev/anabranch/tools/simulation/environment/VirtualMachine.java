@@ -88,9 +88,9 @@ public final class VirtualMachine {
     }
   }
 
-  /** Holds the background task number {@code taskIndex}, from 0, that the named class submits. */
-  public BackgroundTaskHold holdBackgroundTask(String submitterName, int taskIndex) {
-    backgroundHold = new BackgroundTaskHold(submitterName, taskIndex);
+  /** Holds the next background task that the named class submits. */
+  public BackgroundTaskHold holdBackgroundTask(String submitterName) {
+    backgroundHold = new BackgroundTaskHold(submitterName);
     return backgroundHold;
   }
 

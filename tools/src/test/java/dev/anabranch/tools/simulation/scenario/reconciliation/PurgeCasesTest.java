@@ -82,9 +82,9 @@ class PurgeCasesTest extends ThreeSiteFixture {
     trimLogAndAwaitPurge(central);
     west.killNodes();
     BackgroundTaskHold page =
-        east.getNodes().getFirst().getMachine().holdBackgroundTask("NamespaceSnapshotReader", 0);
+        east.getNodes().getFirst().getMachine().holdBackgroundTask("NamespaceSnapshotReader");
     BackgroundTaskHold centralPage =
-        central.getNodes().getFirst().getMachine().holdBackgroundTask("NamespaceSnapshotReader", 0);
+        central.getNodes().getFirst().getMachine().holdBackgroundTask("NamespaceSnapshotReader");
 
     eastCut.heal();
     scenario.waitUntil("both transfers", () -> page.hasTask() && centralPage.hasTask());
