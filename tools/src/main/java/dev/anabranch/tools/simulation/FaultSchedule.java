@@ -44,7 +44,7 @@ final class FaultSchedule {
   private final int meanIntervalMillis;
   private Duration maxClockShift = Duration.ZERO;
   private long lastActionNanos;
-  private boolean isStopped;
+  private boolean isStopped; private boolean hasLargeClockShifts = true;
 
   FaultSchedule(Scenario scenario, List<String> namespaces, WorkerPool workers, Coverage coverage) {
     this.scenario = scenario;
@@ -69,7 +69,10 @@ final class FaultSchedule {
     this.meanIntervalMillis = random.nextInt(1500, 5000);
   }
 
-  void start() {
+  /** A shift of minutes would end a short tombstone retention at once. */
+void disableLargeClockShifts() { hasLargeClockShifts = false; }
+
+void start() {
     if (random.nextInt(3) == 0) {
       for (SimulatedNode node : scenario.getNodes()) {
         node.getMachine()
@@ -188,7 +191,7 @@ final class FaultSchedule {
   }
 
   private void shiftClocks(List<SimulatedNode> nodes) {
-    long maxShiftMillis = random.nextBoolean() ? 2000 : MAX_CLOCK_SHIFT.toMillis();
+    long maxShiftMillis = random.nextBoolean() || !hasLargeClockShifts ? 2000 : MAX_CLOCK_SHIFT.toMillis();
     Duration shift = Duration.ofMillis(random.nextLong(-maxShiftMillis, maxShiftMillis));
     maxClockShift = Comparators.max(maxClockShift, shift);
     scheduler.getLog().logAction(nodes.size() + " wall clocks are off by " + shift);

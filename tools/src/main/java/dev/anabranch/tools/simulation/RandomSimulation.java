@@ -28,7 +28,12 @@ public final class RandomSimulation {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration SIGNAL_INTERVAL = Duration.ofMillis(500);
 
-  /** A seed with bursts costs several times as much as one without. */
+  private static final Duration RETRY_PERIOD = Duration.ofMinutes(2);
+
+/** A retry is recognized only within the tombstone retention, less the clock differences. */
+private static final Duration SHORT_RETRY_PERIOD = Duration.ofSeconds(6);
+
+/** A seed with bursts costs several times as much as one without. */
   private static final int SEEDS_PER_BURST_SEED = 8;
 
   private final VirtualEnvironment environment;
@@ -66,16 +71,19 @@ public final class RandomSimulation {
     ScenarioOptions options =
         DeploymentGenerator.generateOptions(random).withSeed(scheduler.getSeed());
     Scenario scenario = startScenario(options);
-    WorkerPool workers = new WorkerPool(scenario, namespaces);
+    boolean reclaimsTombstones = DeploymentGenerator.hasShortTombstoneRetention(options);
+Duration retryPeriod = reclaimsTombstones ? SHORT_RETRY_PERIOD : RETRY_PERIOD;
+WorkerPool workers = new WorkerPool(scenario, namespaces);
     List<Workload> workloads =
-        namespaces.stream().map(namespace -> new Workload(scenario, namespace)).toList();
+        namespaces.stream().map(namespace -> new Workload(scenario, namespace, retryPeriod)).toList();
     FaultSchedule faults = new FaultSchedule(scenario, namespaces, workers, coverage);
     workloads.forEach(Workload::start);
     if (random.nextInt(SEEDS_PER_BURST_SEED) == 0) {
       new LoadBursts(scenario, namespaces.getFirst(), workloads.getFirst(), coverage).start();
     }
-    faults.start();
-    scenario.runFor(Duration.ofSeconds(random.nextInt(15, 45)));
+    if (reclaimsTombstones) { faults.disableLargeClockShifts(); }
+faults.start();
+    scenario.runFor(Duration.ofSeconds(random.nextInt(15, 45) + (reclaimsTombstones ? 30 : 0)));
 
     faults.stop();
     workloads.forEach(Workload::stop);

@@ -1,5 +1,8 @@
 package dev.anabranch.tools.simulation;
 
+import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
+import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
+
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getCreateScheduleMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getListWorkflowExecutionsMethod;
@@ -66,7 +69,7 @@ final class Workload {
   private final List<String> workflowIds;
   private final List<ApiChannel> channels;
   private final WeightedChoice<Operation> operations;
-  private final long meanIntervalNanos;
+  private final long meanIntervalNanos; private final Duration retryPeriod;
   private ApiChannel activeChannel;
   private boolean isStopped;
 
@@ -98,7 +101,8 @@ final class Workload {
     }
   }
 
-  Workload(Scenario scenario, String namespace) {
+  /** No retry begins later than {@code retryPeriod} after the first attempt. */
+Workload(Scenario scenario, String namespace, Duration retryPeriod) { this.retryPeriod = retryPeriod;
     this.scenario = scenario;
     this.scheduler = scenario.getScheduler();
     this.requests = scenario.getContext(namespace).requests();
@@ -177,14 +181,7 @@ final class Workload {
       case TERMINATE ->
           sendWrite(getTerminateWorkflowExecutionMethod(), requests.createTerminate(workflowId));
       case RESET -> resetWorkflow(workflowId);
-      case CREATE_SCHEDULE ->
-          sendWrite(
-              getCreateScheduleMethod(),
-              requests.createSchedule(
-                  workflowId + "-schedule",
-                  drawInput(),
-                  Duration.ofSeconds(random.nextInt(1, 5)),
-                  SCHEDULE_ACTION_COUNT));
+case CREATE_SCHEDULE -> sendWrite(getCreateScheduleMethod(), drawSchedule(workflowId));
       case DELETE ->
           sendWrite(
               getDeleteWorkflowExecutionMethod(), requests.createDelete(drawExecution(workflowId)));
@@ -241,7 +238,7 @@ final class Workload {
   }
 
   <Q extends Message> void sendWrite(MethodDescriptor<Q, ? extends Message> method, Q request) {
-    sendAttempt(method, request, drawChannel(), MAX_ATTEMPT_COUNT);
+    long retryDeadlineNanos = scheduler.getNowNanos() + retryPeriod.toNanos(); sendAttempt(method, request, drawChannel(), MAX_ATTEMPT_COUNT, retryDeadlineNanos);
   }
 
   /** Retries at any site with the same request ID, as a client does across a failover. */
@@ -249,7 +246,7 @@ final class Workload {
       MethodDescriptor<Q, ? extends Message> method,
       Q request,
       ApiChannel channel,
-      int attemptCount) {
+      int attemptCount, long retryDeadlineNanos) {
     scheduler.handleOutcome(
         channel.call(
             method, request, random.nextBoolean() ? ATTEMPT_TIMEOUT : LONG_ATTEMPT_TIMEOUT),
@@ -263,15 +260,21 @@ final class Workload {
             scheduler.schedule(
                 Duration.ofMillis(random.nextInt(1500)),
                 () -> {
-                  if (!isStopped) {
-                    sendAttempt(method, request, nextChannel, attemptCount - 1);
+                  if (!isStopped && scheduler.getNowNanos() <= retryDeadlineNanos) { sendAttempt(method, request, nextChannel, attemptCount - 1, retryDeadlineNanos);
                   }
                 });
           }
         });
   }
 
-  private StartWorkflowExecutionRequest drawStart(String workflowId) {
+  private CreateScheduleRequest drawSchedule(String workflowId) {
+Duration interval = Duration.ofSeconds(random.nextInt(1, 5));
+var request = requests.createSchedule(workflowId + "-schedule", drawInput(), interval, SCHEDULE_ACTION_COUNT).toBuilder();
+request.getScheduleBuilder().getPoliciesBuilder().setOverlapPolicyValue(random.nextInt(ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_ALLOW_ALL_VALUE + 1));
+return request.build();
+}
+
+private StartWorkflowExecutionRequest drawStart(String workflowId) {
     var request = requests.createStart(workflowId, drawInput()).toBuilder();
     switch (random.nextInt(12)) {
       case 0 -> request.setWorkflowStartDelay(Durations.fromMillis(random.nextInt(1, 3000)));

@@ -34,7 +34,7 @@ final class RandomSimulationTest {
           "history.scheduled-workflows",
           "history.signals-late",
           "history.steps-salvaged",
-          "history.updates",
+          "history.trees-reclaimed", "history.updates",
           "server.cache-misses",
           "server.checkpoints",
           "server.tasks-from-backlog");

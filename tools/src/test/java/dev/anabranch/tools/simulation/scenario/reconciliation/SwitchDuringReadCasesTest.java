@@ -31,7 +31,7 @@ void rebuildIgnoresBufferedTransitionsOfABranchThatHasLost() {
  holdReplication(central, west);
  String second = sendSignal(central, "second branch");
  west.getClient().failOverByForce(); NetworkFault westHold = west.holdReplication();
- String third = sendSignal(west, "third branch");
+ String third = sendSignal(west, "third branch"); String afterSwitch = sendSignal(west, "third branch");
 
  centralToEast.heal();
  scenario.runFor(REPLICATION_DELAY);
@@ -40,7 +40,7 @@ void rebuildIgnoresBufferedTransitionsOfABranchThatHasLost() {
  slice.releaseTask();
 
  finishScenario();
- assertThat(getSignals(east)).containsExactlyInAnyOrder(first, shared, second, third);
+ assertThat(getSignals(east)).containsExactlyInAnyOrder(first, shared, second, third, afterSwitch);
 }
 
 @Test
