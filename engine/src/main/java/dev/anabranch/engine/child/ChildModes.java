@@ -114,7 +114,9 @@ public final class ChildModes {
     }
   }
 
-  /** Records a child that outlives the current run, if that run can receive a command. */
+  /**
+   * Records a child that is no longer pending, so that commands to the current run still reach it.
+   */
   static void detachChild(Decision decision, PendingChild child) {
     RunState run = decision.getRun();
     boolean hasParent =

@@ -141,6 +141,10 @@ public final class ChildResults {
     HistoryEvent.Builder event = decision.stampEvent(result.toBuilder().clearEventId());
     EventReferences.setReferences(event, child.getInitiatedEventId(), startedEventId);
     EventBuffer.addEvent(decision, event, record);
+    if (Suspensions.isSuspended(decision.getState())) {
+      // The child is suspended, and is still open if its close has rolled back.
+      ChildModes.detachChild(decision, child);
+    }
   }
 
   private static @Nullable PendingChild findChild(Decision decision, String messageId) {

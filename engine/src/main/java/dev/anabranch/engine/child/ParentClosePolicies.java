@@ -29,7 +29,8 @@ public final class ParentClosePolicies {
     for (PendingChild child : children) {
       closeChild(
           decision, child.getMessageId(), child.getWorkflowId(), child.getParentClosePolicy());
-      if (child.getParentClosePolicy() != ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE) {
+      if (child.getParentClosePolicy() != ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE
+          || Suspensions.isSuspended(decision.getState())) {
         ChildModes.detachChild(decision, child);
       }
     }

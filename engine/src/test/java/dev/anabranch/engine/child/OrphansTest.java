@@ -3,6 +3,7 @@ package dev.anabranch.engine.child;
 import static dev.anabranch.engine.testing.Commands.completeRun;
 import static dev.anabranch.engine.testing.Commands.startChild;
 import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON;
+import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -85,6 +86,37 @@ class OrphansTest {
     assertThat(child.getRun().hasCloseEvent()).isTrue();
     assertThat(grandchild.getRun().getStatus()).isEqualTo(WORKFLOW_EXECUTION_STATUS_TERMINATED);
     assertThat(child.getState().getSuspendedStartIdsList()).isEmpty();
+  }
+
+  @Test
+  void grandchildWhoseCloseRolledBackIsResumedAlthoughItsResultArrived() {
+    child.completeTask(START_GRANDCHILD);
+    deliverMessages(child, grandchild);
+    TestBranch winningGrandchild = grandchild.fork();
+    grandchild.completeTask(completeRun("arrived"));
+    suspendChild();
+    deliverMessages(child, winningGrandchild);
+    deliverMessages(grandchild, child);
+
+    winner.completeTask(START_CHILD);
+    deliverMessages(winner, child);
+    deliverMessages(child, winningGrandchild);
+
+    assertThat(winningGrandchild.getTasks()).hasSize(1);
+  }
+
+  @Test
+  void suspensionOfAGrandchildEndsAlthoughAnOperatorTerminatedTheOrphan() {
+    child.completeTask(startChild("stop", PARENT_CLOSE_POLICY_TERMINATE));
+    suspendChild();
+    child.terminate();
+    deliverMessages(child, grandchild);
+
+    winner.completeTask(completeRun("done"));
+    deliverMessages(winner, child);
+    deliverMessages(child, grandchild);
+
+    assertThat(grandchild.getState().getSuspendedStartIdsList()).isEmpty();
   }
 
   @Test

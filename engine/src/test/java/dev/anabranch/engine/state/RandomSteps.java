@@ -178,7 +178,7 @@ final class RandomSteps {
 
   private void exchangeMessages() {
     branch.deliverMessagesTo(child);
-    if (child.getRun().hasWorkflowTask() && random.nextBoolean()) {
+    if (!child.getTasks().isEmpty() && random.nextBoolean()) {
       child.completeTask(completeRun("arrived"));
     }
     child.deliverMessagesTo(branch);

@@ -22,7 +22,19 @@ import java.util.stream.Collectors;
 /** Counts of what simulations have exercised. A zero shows that a check had nothing to check. */
 public final class Coverage {
   private static final ImmutableMap<String, String> METERS_BY_NAME =
-      ImmutableMap.<String, String>builder().put("history.parents-missing", "anabranch.reconciliation.parents.missing").put("history.runs-out-of-order", "anabranch.reconciliation.runs.early").put("history.rebuilds", "anabranch.reconciliation.rebuilds").put("history.purges", "anabranch.retention.purges").put("history.trees-reclaimed", "anabranch.retention.trees.reclaimed").put("server.cache-misses", "anabranch.partition.loads").put("server.tasks-from-backlog", "anabranch.matching.indexed").put("server.worker-evictions", "anabranch.matching.evictions").put("server.tasks-released", "anabranch.matching.released").put("server.namespace-copies", "anabranch.replication.copies").put("state-transfers", "anabranch.consensus.transfers").buildOrThrow();
+      ImmutableMap.<String, String>builder()
+          .put("history.parents-missing", "anabranch.reconciliation.parents.missing")
+          .put("history.runs-out-of-order", "anabranch.reconciliation.runs.early")
+          .put("history.rebuilds", "anabranch.reconciliation.rebuilds")
+          .put("history.purges", "anabranch.retention.purges")
+          .put("history.trees-reclaimed", "anabranch.retention.trees.reclaimed")
+          .put("server.cache-misses", "anabranch.partition.loads")
+          .put("server.tasks-from-backlog", "anabranch.matching.indexed")
+          .put("server.worker-evictions", "anabranch.matching.evictions")
+          .put("server.tasks-released", "anabranch.matching.released")
+          .put("server.namespace-copies", "anabranch.replication.copies")
+          .put("state-transfers", "anabranch.consensus.transfers")
+          .buildOrThrow();
 
   private final SortedMap<String, Long> counts = new TreeMap<>();
 

@@ -1,7 +1,5 @@
 package dev.anabranch.tools.simulation;
 
-import java.time.Duration;
-
 import static dev.anabranch.tools.simulation.WeightedChoice.drawUniformly;
 
 import com.google.protobuf.util.Durations;
@@ -9,6 +7,7 @@ import dev.anabranch.cluster.consensus.ConsensusOptions;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.server.partition.PartitionOptions;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -18,24 +17,33 @@ final class DeploymentGenerator {
   private static final List<Integer> NODE_COUNTS = List.of(1, 1, 1, 1, 1, 3, 3, 3, 3, 4);
 
   private static final String LOG_LIMIT_KEY = "replication.log-limit";
-  private static final String SMALL_LOG_LIMIT = "1KiB"; private static final String TOMBSTONE_RETENTION_KEY = "reconciliation.tombstone-retention"; private static final Duration SHORT_TOMBSTONE_RETENTION = Duration.ofSeconds(15);
+  private static final String SMALL_LOG_LIMIT = "1KiB";
+  private static final String TOMBSTONE_RETENTION_KEY = "reconciliation.tombstone-retention";
+  private static final Duration SHORT_TOMBSTONE_RETENTION = Duration.ofSeconds(15);
 
   private DeploymentGenerator() {}
 
   static ScenarioOptions generateOptions(RandomGenerator random) {
-    ScenarioOptions options = ScenarioOptions.DEFAULT
-        .withNodesPerSite(drawUniformly(random, NODE_COUNTS))
-        .withPartitionCount(random.nextInt(1, 4))
-        .withConsensus(generateConsensusOptions(random))
-        .withPartition(generatePartitionOptions(random))
-        .withConfigValue("membership.dead-node-timeout", random.nextBoolean() ? "8s" : "5m")
-        .withConfigValue("reconciliation.rebuild-from-checkpoints", random.nextInt(4) > 0)
-        .withConfigValue(LOG_LIMIT_KEY, random.nextInt(5) == 0 ? SMALL_LOG_LIMIT : "1GiB")
-        .withSettings(generateSettings(random));
-// Without a short retention of runs, few tombstones exist.
-return options.settings().hasRetention() && random.nextBoolean() ? options.withConfigValue(TOMBSTONE_RETENTION_KEY, SHORT_TOMBSTONE_RETENTION.toSeconds() + "s") : options; }
+    ScenarioOptions options =
+        ScenarioOptions.DEFAULT
+            .withNodesPerSite(drawUniformly(random, NODE_COUNTS))
+            .withPartitionCount(random.nextInt(1, 4))
+            .withConsensus(generateConsensusOptions(random))
+            .withPartition(generatePartitionOptions(random))
+            .withConfigValue("membership.dead-node-timeout", random.nextBoolean() ? "8s" : "5m")
+            .withConfigValue("reconciliation.rebuild-from-checkpoints", random.nextInt(4) > 0)
+            .withConfigValue(LOG_LIMIT_KEY, random.nextInt(5) == 0 ? SMALL_LOG_LIMIT : "1GiB")
+            .withSettings(generateSettings(random));
+    // Without a short retention of runs, few tombstones exist.
+    return options.settings().hasRetention() && random.nextBoolean()
+        ? options.withConfigValue(
+            TOMBSTONE_RETENTION_KEY, SHORT_TOMBSTONE_RETENTION.toSeconds() + "s")
+        : options;
+  }
 
-static boolean hasShortTombstoneRetention(ScenarioOptions options) { return options.configValues().containsKey(TOMBSTONE_RETENTION_KEY); }
+  static boolean hasShortTombstoneRetention(ScenarioOptions options) {
+    return options.configValues().containsKey(TOMBSTONE_RETENTION_KEY);
+  }
 
   static boolean hasSmallLogLimit(ScenarioOptions options) {
     return SMALL_LOG_LIMIT.equals(options.configValues().get(LOG_LIMIT_KEY));
@@ -62,7 +70,8 @@ static boolean hasShortTombstoneRetention(ScenarioOptions options) { return opti
         SettingsUpdate.newBuilder()
             .setAutomaticFailover(random.nextInt(4) > 0)
             .setForwardWrites(random.nextInt(4) == 0);
-    return random.nextInt(5) == 0 ? settings.setRetention(Durations.fromSeconds(random.nextInt(1, 10)))
+    return random.nextInt(5) == 0
+        ? settings.setRetention(Durations.fromSeconds(random.nextInt(1, 10)))
         : settings;
   }
 }

@@ -44,7 +44,8 @@ final class FaultSchedule {
   private final int meanIntervalMillis;
   private Duration maxClockShift = Duration.ZERO;
   private long lastActionNanos;
-  private boolean isStopped; private boolean hasLargeClockShifts = true;
+  private boolean isStopped;
+  private boolean hasLargeClockShifts = true;
 
   FaultSchedule(Scenario scenario, List<String> namespaces, WorkerPool workers, Coverage coverage) {
     this.scenario = scenario;
@@ -70,9 +71,11 @@ final class FaultSchedule {
   }
 
   /** A shift of minutes would end a short tombstone retention at once. */
-void disableLargeClockShifts() { hasLargeClockShifts = false; }
+  void disableLargeClockShifts() {
+    hasLargeClockShifts = false;
+  }
 
-void start() {
+  void start() {
     if (random.nextInt(3) == 0) {
       for (SimulatedNode node : scenario.getNodes()) {
         node.getMachine()
@@ -191,7 +194,8 @@ void start() {
   }
 
   private void shiftClocks(List<SimulatedNode> nodes) {
-    long maxShiftMillis = random.nextBoolean() || !hasLargeClockShifts ? 2000 : MAX_CLOCK_SHIFT.toMillis();
+    long maxShiftMillis =
+        random.nextBoolean() || !hasLargeClockShifts ? 2000 : MAX_CLOCK_SHIFT.toMillis();
     Duration shift = Duration.ofMillis(random.nextLong(-maxShiftMillis, maxShiftMillis));
     maxClockShift = Comparators.max(maxClockShift, shift);
     scheduler.getLog().logAction(nodes.size() + " wall clocks are off by " + shift);

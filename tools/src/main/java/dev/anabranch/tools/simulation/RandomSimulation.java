@@ -30,10 +30,10 @@ public final class RandomSimulation {
 
   private static final Duration RETRY_PERIOD = Duration.ofMinutes(2);
 
-/** A retry is recognized only within the tombstone retention, less the clock differences. */
-private static final Duration SHORT_RETRY_PERIOD = Duration.ofSeconds(6);
+  /** A retry is recognized only within the tombstone retention, less the clock differences. */
+  private static final Duration SHORT_RETRY_PERIOD = Duration.ofSeconds(6);
 
-/** A seed with bursts costs several times as much as one without. */
+  /** A seed with bursts costs several times as much as one without. */
   private static final int SEEDS_PER_BURST_SEED = 8;
 
   private final VirtualEnvironment environment;
@@ -72,17 +72,21 @@ private static final Duration SHORT_RETRY_PERIOD = Duration.ofSeconds(6);
         DeploymentGenerator.generateOptions(random).withSeed(scheduler.getSeed());
     Scenario scenario = startScenario(options);
     boolean reclaimsTombstones = DeploymentGenerator.hasShortTombstoneRetention(options);
-Duration retryPeriod = reclaimsTombstones ? SHORT_RETRY_PERIOD : RETRY_PERIOD;
-WorkerPool workers = new WorkerPool(scenario, namespaces);
+    Duration retryPeriod = reclaimsTombstones ? SHORT_RETRY_PERIOD : RETRY_PERIOD;
+    WorkerPool workers = new WorkerPool(scenario, namespaces);
     List<Workload> workloads =
-        namespaces.stream().map(namespace -> new Workload(scenario, namespace, retryPeriod)).toList();
+        namespaces.stream()
+            .map(namespace -> new Workload(scenario, namespace, retryPeriod))
+            .toList();
     FaultSchedule faults = new FaultSchedule(scenario, namespaces, workers, coverage);
     workloads.forEach(Workload::start);
     if (random.nextInt(SEEDS_PER_BURST_SEED) == 0) {
       new LoadBursts(scenario, namespaces.getFirst(), workloads.getFirst(), coverage).start();
     }
-    if (reclaimsTombstones) { faults.disableLargeClockShifts(); }
-faults.start();
+    if (reclaimsTombstones) {
+      faults.disableLargeClockShifts();
+    }
+    faults.start();
     scenario.runFor(Duration.ofSeconds(random.nextInt(15, 45) + (reclaimsTombstones ? 30 : 0)));
 
     faults.stop();

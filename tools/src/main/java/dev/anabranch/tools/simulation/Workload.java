@@ -1,8 +1,5 @@
 package dev.anabranch.tools.simulation;
 
-import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
-import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
-
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getCreateScheduleMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getListWorkflowExecutionsMethod;
@@ -32,9 +29,11 @@ import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.common.v1.RetryPolicy;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.HistoryEventFilterType;
+import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
 import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
 import io.temporal.api.workflowservice.v1.ResetStickyTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -69,7 +68,8 @@ final class Workload {
   private final List<String> workflowIds;
   private final List<ApiChannel> channels;
   private final WeightedChoice<Operation> operations;
-  private final long meanIntervalNanos; private final Duration retryPeriod;
+  private final long meanIntervalNanos;
+  private final Duration retryPeriod;
   private ApiChannel activeChannel;
   private boolean isStopped;
 
@@ -102,7 +102,8 @@ final class Workload {
   }
 
   /** No retry begins later than {@code retryPeriod} after the first attempt. */
-Workload(Scenario scenario, String namespace, Duration retryPeriod) { this.retryPeriod = retryPeriod;
+  Workload(Scenario scenario, String namespace, Duration retryPeriod) {
+    this.retryPeriod = retryPeriod;
     this.scenario = scenario;
     this.scheduler = scenario.getScheduler();
     this.requests = scenario.getContext(namespace).requests();
@@ -181,7 +182,7 @@ Workload(Scenario scenario, String namespace, Duration retryPeriod) { this.retry
       case TERMINATE ->
           sendWrite(getTerminateWorkflowExecutionMethod(), requests.createTerminate(workflowId));
       case RESET -> resetWorkflow(workflowId);
-case CREATE_SCHEDULE -> sendWrite(getCreateScheduleMethod(), drawSchedule(workflowId));
+      case CREATE_SCHEDULE -> sendWrite(getCreateScheduleMethod(), drawSchedule(workflowId));
       case DELETE ->
           sendWrite(
               getDeleteWorkflowExecutionMethod(), requests.createDelete(drawExecution(workflowId)));
@@ -238,7 +239,8 @@ case CREATE_SCHEDULE -> sendWrite(getCreateScheduleMethod(), drawSchedule(workfl
   }
 
   <Q extends Message> void sendWrite(MethodDescriptor<Q, ? extends Message> method, Q request) {
-    long retryDeadlineNanos = scheduler.getNowNanos() + retryPeriod.toNanos(); sendAttempt(method, request, drawChannel(), MAX_ATTEMPT_COUNT, retryDeadlineNanos);
+    long retryDeadlineNanos = scheduler.getNowNanos() + retryPeriod.toNanos();
+    sendAttempt(method, request, drawChannel(), MAX_ATTEMPT_COUNT, retryDeadlineNanos);
   }
 
   /** Retries at any site with the same request ID, as a client does across a failover. */
@@ -246,7 +248,8 @@ case CREATE_SCHEDULE -> sendWrite(getCreateScheduleMethod(), drawSchedule(workfl
       MethodDescriptor<Q, ? extends Message> method,
       Q request,
       ApiChannel channel,
-      int attemptCount, long retryDeadlineNanos) {
+      int attemptCount,
+      long retryDeadlineNanos) {
     scheduler.handleOutcome(
         channel.call(
             method, request, random.nextBoolean() ? ATTEMPT_TIMEOUT : LONG_ATTEMPT_TIMEOUT),
@@ -260,7 +263,8 @@ case CREATE_SCHEDULE -> sendWrite(getCreateScheduleMethod(), drawSchedule(workfl
             scheduler.schedule(
                 Duration.ofMillis(random.nextInt(1500)),
                 () -> {
-                  if (!isStopped && scheduler.getNowNanos() <= retryDeadlineNanos) { sendAttempt(method, request, nextChannel, attemptCount - 1, retryDeadlineNanos);
+                  if (!isStopped && scheduler.getNowNanos() <= retryDeadlineNanos) {
+                    sendAttempt(method, request, nextChannel, attemptCount - 1, retryDeadlineNanos);
                   }
                 });
           }
@@ -268,13 +272,20 @@ case CREATE_SCHEDULE -> sendWrite(getCreateScheduleMethod(), drawSchedule(workfl
   }
 
   private CreateScheduleRequest drawSchedule(String workflowId) {
-Duration interval = Duration.ofSeconds(random.nextInt(1, 5));
-var request = requests.createSchedule(workflowId + "-schedule", drawInput(), interval, SCHEDULE_ACTION_COUNT).toBuilder();
-request.getScheduleBuilder().getPoliciesBuilder().setOverlapPolicyValue(random.nextInt(ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_ALLOW_ALL_VALUE + 1));
-return request.build();
-}
+    Duration interval = Duration.ofSeconds(random.nextInt(1, 5));
+    var request =
+        requests
+            .createSchedule(workflowId + "-schedule", drawInput(), interval, SCHEDULE_ACTION_COUNT)
+            .toBuilder();
+    request
+        .getScheduleBuilder()
+        .getPoliciesBuilder()
+        .setOverlapPolicyValue(
+            random.nextInt(ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_ALLOW_ALL_VALUE + 1));
+    return request.build();
+  }
 
-private StartWorkflowExecutionRequest drawStart(String workflowId) {
+  private StartWorkflowExecutionRequest drawStart(String workflowId) {
     var request = requests.createStart(workflowId, drawInput()).toBuilder();
     switch (random.nextInt(12)) {
       case 0 -> request.setWorkflowStartDelay(Durations.fromMillis(random.nextInt(1, 3000)));

@@ -34,7 +34,8 @@ final class RandomSimulationTest {
           "history.scheduled-workflows",
           "history.signals-late",
           "history.steps-salvaged",
-          "history.trees-reclaimed", "history.updates",
+          "history.trees-reclaimed",
+          "history.updates",
           "server.cache-misses",
           "server.checkpoints",
           "server.tasks-from-backlog");

@@ -9,12 +9,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackgroundTaskHold {
   private final String submitterName;
-  
+
   private @Nullable Runnable submission;
 
   BackgroundTaskHold(String submitterName) {
     this.submitterName = submitterName;
-    
   }
 
   public boolean hasTask() {
