@@ -156,6 +156,9 @@ public final class ClusterCommand {
 
   private static void printStatusTable(ClusterStatus status, PrintWriter writer) {
     TextTable table = new TextTable("NAME", "ADDRESS", "STATE", "PID", "HTTP");
+    if (status.activeAddress() != null) {
+      table.addRow("active site", status.activeAddress(), "", "", "");
+    }
     for (ClusterStatus.Site site : status.sites()) {
       table.addRow(site.name(), site.address(), "", "", "");
       for (ClusterStatus.Node node : site.nodes()) {

@@ -51,7 +51,7 @@ public final class HttpListener implements Closeable {
   private final HttpServer server;
   private final Authenticator authenticator;
   private final boolean loopbackOnly;
-  private final Map<String, Supplier<HttpReply>> publicRoutes = new ConcurrentHashMap<>();
+  private final Map<String, Function<String, HttpReply>> publicRoutes = new ConcurrentHashMap<>();
   private final NavigableMap<String, Function<HttpCall, HttpReply>> routes =
       new ConcurrentSkipListMap<>();
 
@@ -96,7 +96,12 @@ public final class HttpListener implements Closeable {
 
   /** Serves {@code path} to anyone. */
   void addPublicRoute(String path, Supplier<HttpReply> handler) {
-    publicRoutes.put(path, handler);
+    publicRoutes.put(path, _ -> handler.get());
+  }
+
+  /** Serves the paths that start with {@code /segment/} to anyone. The handler gets the rest. */
+  void addPublicPrefix(String segment, Function<String, HttpReply> handler) {
+    publicRoutes.put("/" + segment + "/", handler);
   }
 
   @Override
@@ -139,9 +144,11 @@ public final class HttpListener implements Closeable {
 
   private HttpReply routeRequest(HttpExchange exchange) throws IOException {
     String path = Objects.requireNonNullElse(exchange.getRequestURI().getPath(), "");
-    Supplier<HttpReply> publicHandler = publicRoutes.get(path);
+    int prefixLength = path.indexOf('/', 1) + 1;
+    Function<String, HttpReply> publicHandler =
+        publicRoutes.get(prefixLength == 0 ? path : path.substring(0, prefixLength));
     if (publicHandler != null) {
-      return publicHandler.get();
+      return publicHandler.apply(path.substring(prefixLength));
     }
     Headers headers = exchange.getRequestHeaders();
     OriginPolicy.checkOrigin(exchange.getRequestMethod(), headers);

@@ -4,6 +4,7 @@ import dev.anabranch.server.security.Principal;
 import dev.anabranch.server.security.Role;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The routes for load balancers and monitoring. */
@@ -30,5 +31,15 @@ public final class StatusRoutes {
           return new HttpReply(
               200, PROMETHEUS_TYPE, metrics.get().getBytes(StandardCharsets.UTF_8));
         });
+  }
+
+  /** Serves {@code /active/NAMESPACE}. An unknown namespace reads like one that is not active. */
+  public static void addActiveRoute(HttpListener listener, Predicate<String> isActive) {
+    listener.addPublicPrefix(
+        "active",
+        namespace ->
+            isActive.test(namespace)
+                ? HttpReply.createText(200, "active")
+                : HttpReply.createText(503, "not active"));
   }
 }

@@ -143,6 +143,10 @@ public final class Node implements AutoCloseable {
     return api;
   }
 
+  ActiveNamespaces getActiveNamespaces() {
+    return new ActiveNamespaces(failover.getDirectory(), failover.getAuthority());
+  }
+
   ConsoleGateway getConsoleGateway() {
     return consoleGateway;
   }

@@ -105,6 +105,11 @@ public final class ServerProcess implements Closeable {
     resources.register(grpcListener::close);
     httpListener = resources.register(HttpListener.start(config.listen().http(), security));
     StatusRoutes.addRoutes(httpListener, node::isReady, registry::scrape);
+    ActiveNamespaces namespaces = node.getActiveNamespaces();
+    StatusRoutes.addActiveRoute(httpListener, name -> node.isReady() && namespaces.isActive(name));
+    runtime
+        .getControlLoop()
+        .execute(() -> namespaces.addListener(grpcListener::setNamespaceActive));
     ConsoleRoutes.addRoutes(httpListener, node.getConsoleGateway(), config);
     runtime.getControlLoop().execute(this::checkReadiness);
   }

@@ -2,6 +2,7 @@ package dev.anabranch.tools.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import dev.anabranch.tools.link.Endpoint;
 import dev.anabranch.tools.link.LinkFault;
 import dev.anabranch.tools.link.LinkProfile;
@@ -23,10 +24,13 @@ import java.util.function.IntSupplier;
  * mutable, for {@link ClusterDirectory#updateState}.
  *
  * <p>The ports start with each site's client address and the emulator's control port.
+ *
+ * @param activePort follows the active site, and the ports of the initial nodes; 0 if there is none
  */
 record ClusterState(
     ClusterOptions options,
     int basePort,
+    int activePort,
     List<LocalNode> nodes,
     List<LinkFault> faults,
     Set<String> pausedNodes) {
@@ -44,14 +48,16 @@ record ClusterState(
 
   private static ClusterState createAtPort(ClusterOptions options, int basePort) {
     ClusterState state =
-        new ClusterState(options, basePort, new ArrayList<>(), new ArrayList<>(), new TreeSet<>());
+        new ClusterState(
+            options, basePort, 0, new ArrayList<>(), new ArrayList<>(), new TreeSet<>());
     int[] lastPort = {state.getControlPort()};
     for (String site : state.getSites()) {
       for (int index = 0; index < options.nodesPerSite(); index++) {
         state.addNode(site, () -> ++lastPort[0]);
       }
     }
-    return state;
+    return new ClusterState(
+        options, basePort, lastPort[0] + 1, state.nodes, state.faults, state.pausedNodes);
   }
 
   /** Adds a node, and the emulator ports for its connections in both directions. */
@@ -118,7 +124,7 @@ record ClusterState(
   }
 
   int getLastPort() {
-    int lastPort = getControlPort();
+    int lastPort = Math.max(getControlPort(), activePort);
     for (LocalNode node : nodes) {
       lastPort = Math.max(lastPort, node.httpPort());
       lastPort = node.relayPorts().values().stream().reduce(lastPort, Math::max);
@@ -126,7 +132,7 @@ record ClusterState(
     return lastPort;
   }
 
-  NetworkConfig toNetworkConfig() {
+  NetworkConfig toNetworkConfig(List<Integer> activeClientPorts) {
     List<Route> routes = new ArrayList<>();
     for (LocalNode node : nodes) {
       Endpoint destination = new Endpoint(node.site(), node.name());
@@ -137,7 +143,10 @@ record ClusterState(
         routes.add(new Route(relay.getValue(), node.peerPort(), source, destination));
       }
     }
-    List<Balancer> balancers = getSites().stream().map(this::createBalancer).toList();
+    List<Balancer> balancers = new ArrayList<>(Lists.transform(getSites(), this::createBalancer));
+    if (activePort != 0) {
+      balancers.add(new Balancer(activePort, activeClientPorts));
+    }
     return new NetworkConfig(routes, balancers, createSiteLinks(), List.copyOf(faults));
   }
 

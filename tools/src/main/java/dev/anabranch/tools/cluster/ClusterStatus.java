@@ -5,8 +5,14 @@ import dev.anabranch.tools.link.LinkFault;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The addresses, processes and link faults of a local cluster. */
-public record ClusterStatus(List<Site> sites, List<LinkFault> faults) {
+/**
+ * The addresses, processes and link faults of a local cluster.
+ *
+ * @param activeAddress leads to the site at which the default namespace is active; null in a
+ *     directory that release 0.1.0 created
+ */
+public record ClusterStatus(
+    List<Site> sites, List<LinkFault> faults, @Nullable String activeAddress) {
   /** A site. Its {@code address} balances over its nodes. */
   public record Site(String name, String address, List<Node> nodes) {
     @JsonIgnore

@@ -271,7 +271,10 @@ public final class LocalCluster implements AutoCloseable {
                   .map(node -> getNodeStatus(state, node))
                   .toList()));
     }
-    return new ClusterStatus(sites, state.faults());
+    return new ClusterStatus(
+        sites,
+        state.faults(),
+        state.activePort() == 0 ? null : Ports.formatAddress(state.activePort()));
   }
 
   /** Returns the client address that balances over the nodes of {@code site}. */

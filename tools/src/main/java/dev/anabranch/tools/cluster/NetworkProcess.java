@@ -2,6 +2,7 @@ package dev.anabranch.tools.cluster;
 
 import dev.anabranch.tools.link.LinkEmulator;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -22,7 +23,16 @@ public final class NetworkProcess {
   private static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
 
-  private NetworkProcess() {}
+  /** The pause between two rounds of probes grows with the cluster, which bounds their cost. */
+  private static final Duration PROBE_INTERVAL_PER_NODE = Duration.ofMillis(50);
+
+  private final ClusterDirectory directory;
+  private final LinkEmulator emulator = new LinkEmulator(THREAD_COUNT);
+  private volatile List<Integer> activeClientPorts = List.of();
+
+  private NetworkProcess(ClusterDirectory directory) {
+    this.directory = directory;
+  }
 
   /** Takes the cluster directory and a PID whose exit stops the cluster, or 0 for none. */
   public static void main(String[] arguments) {
@@ -32,7 +42,9 @@ public final class NetworkProcess {
       if (ownerPid != 0) {
         stopClusterOnExit(ownerPid, LocalCluster.open(directory.getRoot()));
       }
-      serveControlPort(directory);
+      NetworkProcess process = new NetworkProcess(directory);
+      Thread.startVirtualThread(process::followActiveSite);
+      process.serveControlPort();
     } catch (IOException | RuntimeException exception) {
       System.err.println(exception);
       System.exit(1);
@@ -65,13 +77,34 @@ public final class NetworkProcess {
         });
   }
 
-  private static void serveControlPort(ClusterDirectory directory) throws IOException {
+  private void followActiveSite() {
+    ActiveNodeProbe probe = new ActiveNodeProbe();
+    try {
+      while (true) {
+        List<LocalNode> nodes = directory.readState().nodes();
+        List<Integer> ports = probe.listClientPorts(nodes);
+        if (!ports.equals(activeClientPorts)) {
+          activeClientPorts = ports;
+          applyState();
+        }
+        Polling.sleepFor(PROBE_INTERVAL_PER_NODE.multipliedBy(nodes.size()));
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private synchronized void applyState() throws IOException {
+    emulator.applyConfig(directory.readState().toNetworkConfig(activeClientPorts));
+  }
+
+  private void serveControlPort() throws IOException {
     int controlPort = directory.readState().getControlPort();
-    try (LinkEmulator emulator = new LinkEmulator(THREAD_COUNT);
+    try (emulator;
         ServerSocket control = new ServerSocket(controlPort, 0, InetAddress.getLoopbackAddress())) {
       while (true) {
         try (Socket request = control.accept()) {
-          emulator.applyConfig(directory.readState().toNetworkConfig());
+          applyState();
           request.getOutputStream().write(0);
         }
       }

@@ -29,7 +29,9 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Serves an {@link ApiDispatcher} over gRPC, with health checks and reflection. */
@@ -45,6 +47,8 @@ public final class GrpcListener implements AutoCloseable {
   private final List<ServiceDescriptor> services = new ArrayList<>();
   private final OpenCalls openCalls = new OpenCalls();
   private final Server server;
+  private final Set<String> activeServiceNames = new HashSet<>();
+  private ServingStatus nodeStatus = ServingStatus.NOT_SERVING;
 
   private GrpcListener(
       InetSocketAddress address,
@@ -99,10 +103,23 @@ public final class GrpcListener implements AutoCloseable {
   }
 
   /** Sets the result of health checks, for the whole server and for each service. */
-  public void setServing(boolean isServing) {
+  public synchronized void setServing(boolean isServing) {
     ServingStatus status = isServing ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
     health.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, status);
     services.forEach(service -> health.setStatus(service.getName(), status));
+    activeServiceNames.forEach(name -> health.setStatus(name, status));
+    nodeStatus = status;
+  }
+
+  /** Lets the health check of the service {@code active/NAMESPACE} pass while the node serves. */
+  public synchronized void setNamespaceActive(String namespace, boolean isActive) {
+    String serviceName = "active/" + namespace;
+    if (isActive) {
+      activeServiceNames.add(serviceName);
+    } else {
+      activeServiceNames.remove(serviceName);
+    }
+    health.setStatus(serviceName, isActive ? nodeStatus : ServingStatus.NOT_SERVING);
   }
 
   /** Tells clients to use another connection for new calls. Calls in progress continue. */
