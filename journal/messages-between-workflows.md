@@ -83,6 +83,9 @@ not require. The report is an ordinary message, so it is resent after a failover
   workflow ID keeps the last 256, because a cron child would otherwise grow without bound.
 - The child's own start is often in a tail that arrives after the parent's. A retry every 2 s let it run for that long, so
   the command is a long poll on the child's workflow ID.
+- A suspended run can receive a result from its child's losing branch, while the child is open and suspended on the winning
+  one. It then forgot the child, which never resumed. 3 of 200 seeds with many children and schedules failed so. A suspended run
+  now records every child that stops being pending.
 - A schedule has both halves of the problem. Its starts are now initiations like a parent's. And it took a running workflow
   that was stranded for a closed one. Repeating the start whenever the workflow is not found would revive deleted runs, so
   it repeats it only while the command that follows each start is still in its outbox. That costs one commit per action.

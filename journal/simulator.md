@@ -216,8 +216,8 @@ fixes were removed in a scratch copy.
 | 146, 513962 | Added. Each fails without its fix |
 | 6211487 | Added, as `RecentEventsTest` |
 | 526 | `MatchingTest` fails without the fix |
-| 523754, 7006207 | None: the rebuild and input cases pass without these fixes. Both need a switch during one read of the store |
-| 514311, 645139, the second defect of 7002713 | None found. Only random seeds cover them |
+| 523754, 7006207 | Both need a switch during one read of the store. Added later, as `SwitchDuringReadCasesTest` |
+| 514311, 645139, the second defect of 7002713 | Added later, as `PurgeCasesTest` |
 | 94, 273, 5206 | None. The order of start-up excludes the defect |
 
 ## Reads at a site that forwards writes
@@ -268,3 +268,18 @@ The check is unchanged. With the fix the seed has the same stall, and its outage
 On later code, seed 8210066 met a case that had been only an assumption. A worker with a sticky task moved to a standby, fetched a losing branch
 there, and its relayed completion was accepted. Such a completion now fails the task, which runs again with the full history. The cost: a local
 activity that outlasts a workflow task at a standby starts again at the active site. A worker that moves away and back within one task is still not detected.
+
+## Scripting a race with one read
+
+Three old defects need an event during one read of the store, which takes 2 ms. A sweep over timings would go stale like a seed.
+A script now holds the next background task that a named class submits, and waits until it has been held, so a test that no longer
+reaches its race fails. Each of the five scripts fails without its fix.
+
+The script for 7006207 also failed with its fix. A pass remembered the tip from before it re-injected a page, so it missed a switch
+that lost only that page, and delivered the next page first. No random seed had found that.
+
+## Tombstones and client retries
+
+The tombstone retention of 24 hours never ended within a seed, and `RandomTombstoneTest` has no retries. One seed in ten now has a
+retention of 15 s. A retry after that may rightly apply twice. Instead of exempting it in the invariants, these seeds limit retries
+to 6 s and clock shifts to 2 s. A trial with 8 s and neither limit reclaimed 8,063 trees in 300 seeds without a failure.

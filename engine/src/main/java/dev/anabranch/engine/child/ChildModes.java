@@ -133,6 +133,10 @@ public final class ChildModes {
     }
   }
 
+  static boolean hasChildren(WorkflowState state, String startId) {
+    return !listChildren(state, startId).isEmpty();
+  }
+
   static void sendReport(
       Decision decision, WorkflowExecution parent, String startId, ChildMode mode) {
     Outbox.enqueueMessage(

@@ -81,7 +81,16 @@ public final class ChildResults {
             .setId(messageId)
             .setTarget(start.getParentWorkflowExecution())
             .setChildMessageId(startMessageId)
-            .setChildResultEvent(result));
+            .setChildResultEvent(result)
+            .setHasDetachedChildren(ChildModes.hasChildren(decision.getState(), startMessageId)));
+  }
+
+  /** Lets commands to this run reach the descendants that the sender of {@code result} leaves. */
+  public static void retainDescendants(Decision decision, WorkflowMessage result) {
+    PendingChild child = findChild(decision, result.getChildMessageId());
+    if (child != null && result.getHasDetachedChildren()) {
+      ChildModes.detachChild(decision, child);
+    }
   }
 
   /** Gives the parent the result if it waits for that child. Returns whether it does. */

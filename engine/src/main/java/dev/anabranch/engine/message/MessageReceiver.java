@@ -37,6 +37,7 @@ public final class MessageReceiver {
       case CHILD_START ->
           ChildStartHandler.startChild(decision, message, receipt.build(), isDuplicate);
       case CHILD_RESULT_EVENT -> {
+        ChildResults.retainDescendants(decision, message);
         boolean isAwaited =
             ChildResults.deliverResult(decision, message.getChildResultEvent(), receipt.build());
         yield toReply(

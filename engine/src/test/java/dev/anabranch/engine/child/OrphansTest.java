@@ -120,6 +120,22 @@ class OrphansTest {
   }
 
   @Test
+  void suspensionReachesTheAbandonedChildOfACompletedGrandchild() {
+    TestBranch descendant = new TestBranch("scan");
+    child.completeTask(START_GRANDCHILD);
+    deliverMessages(child, grandchild);
+    grandchild.completeTask(startChild("scan", PARENT_CLOSE_POLICY_ABANDON), completeRun("done"));
+    grandchild.deliverMessagesTo(descendant);
+    deliverMessages(grandchild, child);
+
+    suspendChild();
+    deliverMessages(child, grandchild);
+    deliverMessages(grandchild, descendant);
+
+    assertThat(Suspensions.isSuspended(descendant.getState())).isTrue();
+  }
+
+  @Test
   void deletionOfAnOrphanTerminatesItsSuspendedChildren() {
     startAndSuspendGrandchild(/* isChildClosed= */ true);
 
