@@ -1,6 +1,5 @@
 package dev.anabranch.engine.child;
 
-import static com.google.common.base.Preconditions.checkState;
 import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_RUNNING;
 import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_SUSPENDED;
 import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_TERMINATED;
@@ -13,6 +12,7 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
+import dev.anabranch.protocol.UnknownKinds;
 import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -62,8 +62,7 @@ public final class ChildModes {
   /** Applies a command at the child. Returns false if this branch does not have its chain. */
   public static boolean receiveCommand(Decision decision, WorkflowMessage command) {
     String startId = command.getChildMessageId();
-    ChildMode mode = command.getChildModeCommand().getMode();
-    checkState(mode != ChildMode.UNRECOGNIZED, "Message %s has an unknown mode", command.getId());
+    ChildMode mode = requireKnownMode(command.getChildModeCommand());
     WorkflowState state = decision.getState();
     boolean isCurrent = startId.equals(Suspensions.getStartId(state.getRun()));
     boolean isOpen = isCurrent && decision.hasOpenRun();
@@ -97,7 +96,7 @@ public final class ChildModes {
   public static void receiveReport(Decision decision, WorkflowMessage report) {
     String startId = report.getChildMessageId();
     ChildMode requiredMode = getRequiredMode(decision.getState(), startId);
-    if (requiredMode != report.getChildModeReport().getMode()) {
+    if (requiredMode != requireKnownMode(report.getChildModeReport())) {
       enqueueCommand(decision, report.getSender().getWorkflowId(), startId, requiredMode);
     }
   }
@@ -166,6 +165,13 @@ public final class ChildModes {
     return ChildModeMessage.newBuilder()
         .setMode(mode)
         .setTransitionId(decision.getContext().transitionId());
+  }
+
+  private static ChildMode requireKnownMode(ChildModeMessage message) {
+    if (message.getMode() == ChildMode.UNRECOGNIZED) {
+      throw UnknownKinds.createError(message);
+    }
+    return message.getMode();
   }
 
   private static ChildMode getRequiredMode(WorkflowState parent, String startId) {
