@@ -21,6 +21,7 @@ import dev.anabranch.protocol.consensus.RaftMessage;
 import dev.anabranch.protocol.consensus.RaftMessageBatch;
 import dev.anabranch.protocol.consensus.StateChunk;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -168,6 +169,11 @@ public final class LocalReplicaHost implements ReplicaHost {
     return group.kind() == GroupKind.PARTITION
         ? dataLoops.get(group.index() % dataLoops.size())
         : host.runtime().getControlLoop();
+  }
+
+  @Override
+  public Duration getSyncLatency() {
+    return host.witness().getSyncLatency();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.anabranch.cluster.consensus;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.transport.NodeId;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -47,6 +48,9 @@ public interface ReplicaHost extends AutoCloseable {
 
   /** Returns the status of every local replica, sorted by group. It can be one tick old. */
   List<ReplicaStatus> getStatuses();
+
+  /** Returns how long a periodic write to the log takes. Call it on the control loop. */
+  Duration getSyncLatency();
 
   /** Runs {@code query} off the loop on the local replica's committed rows, which can be stale. */
   <T> CompletableFuture<T> readLocalReplica(GroupId group, Function<KeyValueReader, T> query);

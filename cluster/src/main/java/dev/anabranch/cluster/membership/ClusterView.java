@@ -47,6 +47,7 @@ final class ClusterView implements Topology {
   private volatile ImmutableMap<String, List<NodeId>> nodesBySite;
   private volatile List<NodeId> reportedLiveNodes;
   private volatile List<NodeId> liveNodes;
+  private volatile List<NodeId> servingNodes;
   private volatile List<NodeId> reportedGlobalVoters = List.of();
 
   ClusterView(MembershipOptions options, NodeClock clock, PeerNetwork network) {
@@ -64,6 +65,7 @@ final class ClusterView implements Topology {
     this.nodesBySite = listNodesBySite(options, state);
     this.reportedLiveNodes = nodesBySite.getOrDefault(localSite, List.of());
     this.liveNodes = reportedLiveNodes;
+    this.servingNodes = reportedLiveNodes;
   }
 
   @Override
@@ -89,6 +91,16 @@ final class ClusterView implements Topology {
   @Override
   public List<NodeId> getLiveNodes() {
     return liveNodes;
+  }
+
+  @Override
+  public List<NodeId> getServingNodes() {
+    return servingNodes;
+  }
+
+  @Override
+  public boolean isEvicted(NodeId node) {
+    return state.getSlowNodesCount() > 0 && SiteStates.isEvicted(state, node.name());
   }
 
   @Override
@@ -190,6 +202,8 @@ final class ClusterView implements Topology {
     if (!nodes.equals(liveNodes)) {
       liveNodes = nodes.isEmpty() ? List.of(getLocalNode()) : nodes;
     }
+    List<NodeId> healthyNodes = liveNodes.stream().filter(node -> !isEvicted(node)).toList();
+    servingNodes = healthyNodes.isEmpty() ? liveNodes : healthyNodes;
   }
 
   private void learnAddresses(String site, List<Member> members) {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class HostedService<L extends GroupLeader> implements LeaderEndpoint<L> {
   private final PeerTransport transport;
   private final ReplicaHost replicaHost;
   private final int partitionCount;
+  private final LongAdder callCount;
 
   /** An entry is read and written only on its group's loop. */
   private final Map<GroupId, HostedLeader> leadersByGroup = new ConcurrentHashMap<>();
@@ -43,13 +45,15 @@ final class HostedService<L extends GroupLeader> implements LeaderEndpoint<L> {
       NodeRuntime runtime,
       PeerTransport transport,
       ReplicaHost replicaHost,
-      int partitionCount) {
+      int partitionCount,
+      LongAdder callCount) {
     this.kind = kind;
     this.factory = factory;
     this.runtime = runtime;
     this.transport = transport;
     this.replicaHost = replicaHost;
     this.partitionCount = partitionCount;
+    this.callCount = callCount;
   }
 
   @Override
@@ -64,6 +68,7 @@ final class HostedService<L extends GroupLeader> implements LeaderEndpoint<L> {
                 Code.INVALID_ARGUMENT,
                 WireNames.describeGroup(group) + " has no method " + method.name());
           }
+          callCount.increment();
           Invocation<L, Q, R> invocation =
               new Invocation<>(handler, request, new CompletableFuture<>());
           replicaHost.getLoop(group).execute(() -> dispatchRequest(group, invocation));

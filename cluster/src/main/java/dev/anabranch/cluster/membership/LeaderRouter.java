@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ final class LeaderRouter implements GroupRouter, ReplicaListener {
   private final Map<String, List<GroupRoute>> routesBySite = new LinkedHashMap<>();
 
   private final GroupRoute globalRoute;
+  private final LongAdder callCount = new LongAdder();
   private final Map<GroupId, Long> epochsByLedGroup = new ConcurrentHashMap<>();
 
   LeaderRouter(
@@ -72,7 +74,7 @@ final class LeaderRouter implements GroupRouter, ReplicaListener {
       GroupKind kind, Function<LeaderSession, CompletableFuture<L>> factory) {
     HostedService<L> service =
         new HostedService<>(
-            kind, factory, runtime, transport, replicaHost, view.getPartitionCount());
+            kind, factory, runtime, transport, replicaHost, view.getPartitionCount(), callCount);
     services.add(service);
     return service;
   }
@@ -82,6 +84,7 @@ final class LeaderRouter implements GroupRouter, ReplicaListener {
       String site, GroupId group, PeerMethod<Q, R> method, Q request, Duration timeout) {
     long deadlineNanos = runtime.getClock().getMonotonicNanos() + timeout.toNanos();
     RoutedCall<Q, R> call = new RoutedCall<>(method, request, deadlineNanos);
+    callCount.increment();
     getRoute(site, group).sendCall(call);
     return call.getResult();
   }
@@ -115,6 +118,11 @@ final class LeaderRouter implements GroupRouter, ReplicaListener {
   @Override
   public void handleStatusChanged(ReplicaStatus status) {
     view.updateReplicaStatus(status);
+  }
+
+  /** Returns the number of calls that this node has sent to leaders or served as one. */
+  long getCallCount() {
+    return callCount.sum();
   }
 
   /** Returns whether this node has an open session of {@code group}. */

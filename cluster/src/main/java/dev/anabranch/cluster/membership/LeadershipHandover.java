@@ -66,7 +66,9 @@ final class LeadershipHandover {
         .whenComplete((_, _) -> loop.execute(() -> transferringGroups.remove(group)));
   }
 
-  /** Prefers live nodes, which are not stopping, but that list lags behind a node's restart. */
+  /**
+   * Prefers nodes that are neither stopping nor slow, but that list lags behind a node's restart.
+   */
   private List<NodeId> listSuccessors(ReplicaStatus status) {
     List<NodeId> healthyVoters =
         status.voters().stream()
@@ -74,7 +76,8 @@ final class LeadershipHandover {
                 voter ->
                     !voter.equals(view.getLocalNode()) && !status.laggingMembers().contains(voter))
             .toList();
-    List<NodeId> liveVoters = healthyVoters.stream().filter(view.getLiveNodes()::contains).toList();
+    List<NodeId> liveVoters =
+        healthyVoters.stream().filter(view.getServingNodes()::contains).toList();
     return liveVoters.isEmpty() ? healthyVoters : liveVoters;
   }
 }

@@ -5,6 +5,8 @@ import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.consensus.ReplicaHost;
 import dev.anabranch.cluster.consensus.ReplicaStatus;
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.cluster.transport.Transport;
@@ -36,6 +38,8 @@ final class MemberAgent {
   private static final Duration STARTUP_HEARTBEAT_INTERVAL = Duration.ofMillis(100);
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final Duration DISCONNECTION_TIMEOUT = HEARTBEAT_INTERVAL.plus(HEARTBEAT_TIMEOUT);
+
   private final MembershipOptions options;
   private final EventLoop loop;
   private final Transport transport;
@@ -44,13 +48,16 @@ final class MemberAgent {
   private final ClusterView view;
   private final SiteStateFile stateFile;
   private final NodeId localNode;
+  private final NodeClock clock;
+  private final PerformanceProbe probe;
+  private volatile long lastRemoteResponseNanos;
   private volatile boolean formed;
   private volatile boolean ready;
   private volatile boolean stopping;
 
   MemberAgent(
       MembershipOptions options,
-      EventLoop loop,
+      NodeRuntime runtime,
       Transport transport,
       ReplicaHost replicaHost,
       LeaderRouter router,
@@ -58,7 +65,9 @@ final class MemberAgent {
       SiteStateFile stateFile)
       throws IOException {
     this.options = options;
-    this.loop = loop;
+    this.loop = runtime.getControlLoop();
+    this.clock = runtime.getClock();
+    this.probe = new PerformanceProbe(runtime, transport, replicaHost, view, router::getCallCount);
     this.transport = transport;
     this.replicaHost = replicaHost;
     this.router = router;
@@ -103,6 +112,15 @@ final class MemberAgent {
     return ready && !stopping;
   }
 
+  /**
+   * Returns whether this node is cut off from its site. Missing responses alone can mean an
+   * election, and failed pings alone that some peers have died.
+   */
+  boolean isDisconnected() {
+    return probe.arePeersUnreachable()
+        && clock.getMonotonicNanos() - lastRemoteResponseNanos > DISCONNECTION_TIMEOUT.toNanos();
+  }
+
   /** Tells the controller to send no more leaders or polls to this node. */
   CompletableFuture<Void> announceStop() {
     stopping = true;
@@ -134,6 +152,8 @@ final class MemberAgent {
     if (!state.getGlobalFounded() || (alone && state.getGlobalFoundersCount() == 1)) {
       bootstrapGroup(GroupId.GLOBAL_METADATA, WireNames.decodeNodes(state.getGlobalFoundersList()));
     }
+    lastRemoteResponseNanos = clock.getMonotonicNanos();
+    probe.scheduleRound();
     runHeartbeats();
   }
 
@@ -180,6 +200,9 @@ final class MemberAgent {
             .setMember(options.getLocalMember())
             .setStateVersion(view.getState().getVersion())
             .setStopping(stopping);
+    if (ready) {
+      request.setPerformance(probe.getPerformance());
+    }
     for (ReplicaStatus status : replicaHost.getStatuses()) {
       request.addHostedGroups(WireNames.encodeGroup(status.group()));
       boolean followsGlobalLeader =
@@ -201,6 +224,9 @@ final class MemberAgent {
   }
 
   private void applyResponse(HeartbeatResponse response) {
+    if (!router.isLeader(GroupId.SITE_METADATA)) {
+      lastRemoteResponseNanos = clock.getMonotonicNanos();
+    }
     if (response.hasState()) {
       adoptState(response.getState());
     }

@@ -5,10 +5,12 @@ import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.membership.GroupReport;
 import dev.anabranch.protocol.membership.HeartbeatRequest;
+import dev.anabranch.protocol.membership.NodePerformance;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +99,26 @@ final class MemberTracker {
     return contact != null
         && isAvailable(name)
         && clock.getMonotonicNanos() - contact.liveSinceNanos() >= duration.toNanos();
+  }
+
+  /** Returns the last measurements of a live node that has joined. */
+  Optional<NodePerformance> findPerformance(String name) {
+    return findHeartbeat(name)
+        .filter(HeartbeatRequest::hasPerformance)
+        .map(HeartbeatRequest::getPerformance);
+  }
+
+  /** Returns whether the node has reported that its process has yet to join and catch up. */
+  boolean isStarting(String name) {
+    return findHeartbeat(name)
+        .filter(heartbeat -> heartbeat.hasMember() && !heartbeat.hasPerformance())
+        .isPresent();
+  }
+
+  private Optional<HeartbeatRequest> findHeartbeat(String name) {
+    return Optional.ofNullable(contactsByName.get(name))
+        .filter(_ -> isLive(name))
+        .map(Contact::heartbeat);
   }
 
   /** Returns how long this controller has been listening without a heartbeat from the node. */

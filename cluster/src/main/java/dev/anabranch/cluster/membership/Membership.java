@@ -44,7 +44,13 @@ public final class Membership {
     this.router = new LeaderRouter(runtime, transport, replicaHost, view);
     this.agent =
         new MemberAgent(
-            options, loop, transport, replicaHost, router, view, new SiteStateFile(runtime, disk));
+            options,
+            runtime,
+            transport,
+            replicaHost,
+            router,
+            view,
+            new SiteStateFile(runtime, disk));
     hostController(
         new SiteController.Context(options, runtime.getClock(), transport, router, view));
     for (GroupKind kind : GroupKind.values()) {
@@ -70,6 +76,11 @@ public final class Membership {
   /** Returns whether this node has joined a founded site and its replicas have caught up. */
   public boolean isReady() {
     return agent.isReady();
+  }
+
+  /** Returns whether this node is neither evicted for being slow nor cut off from its site. */
+  public boolean isHealthy() {
+    return !agent.isDisconnected() && !view.isEvicted(view.getLocalNode());
   }
 
   /** Leaves the site's live nodes, then transfers the groups that this node leads. */

@@ -34,6 +34,8 @@ final class MembershipMethods {
   static final PeerMethod<Empty, SiteStatus> GET_SITE_STATUS =
       createMethod("GetSiteStatus", Empty.parser(), SiteStatus.parser());
 
+  static final PeerMethod<Empty, Empty> PING = createMethod("Ping", Empty.parser(), Empty.parser());
+
   private MembershipMethods() {}
 
   static PeerMethod<ReconcileGroupRequest, Empty> getReconcileMethod(GroupKind kind) {

@@ -1,5 +1,7 @@
 package dev.anabranch.cluster.membership;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.runtime.EventLoop;
@@ -26,11 +28,15 @@ final class Rebalancer {
   /** A node gets leaders back only after this time, so that a crash loop does not move them. */
   private static final Duration STABLE_UPTIME = Duration.ofSeconds(5);
 
+  /** A node on probation gets one leader in this many ticks, so a relapse affects few groups. */
+  private static final int PROBATION_TRANSFER_TICKS = 4;
+
   private final EventLoop loop;
   private final GroupRouter router;
   private final MemberTracker tracker;
   private final String site;
   private final Set<GroupId> calledGroups = new HashSet<>();
+  private long tickCount;
 
   Rebalancer(EventLoop loop, GroupRouter router, MemberTracker tracker, String site) {
     this.loop = loop;
@@ -40,6 +46,8 @@ final class Rebalancer {
   }
 
   void advanceGroups(SiteState state) {
+    tickCount++;
+    moveLeadersOffEvictedNodes(state);
     if (!state.getGlobalFounded()) {
       // A site that is founded again under new node names has no member of the global group, and
       // so no report, until the leader at another site adds one.
@@ -57,8 +65,8 @@ final class Rebalancer {
             .allMatch(node -> reported.hasMember(node) || tracker.isAvailable(node.name()))) {
           movableGroups.add(reported);
         }
-      } else if (transferCount < LEADER_TRANSFERS_PER_TICK
-          && needsLeaderTransfer(reported, nodes.getFirst())) {
+      } else if (needsLeaderTransfer(reported, nodes.getFirst())
+          && transferCount < getTransferLimit(state, nodes.getFirst())) {
         transferCount++;
         requestStep(reported.group(), nodes, nodes.getFirst());
       }
@@ -72,6 +80,50 @@ final class Rebalancer {
         requestStep(group, SiteStates.getPlacedNodes(state, site, group), null);
       }
     }
+  }
+
+  /** Returns the count of transfers in this tick after which {@code target} gets no leader. */
+  private int getTransferLimit(SiteState state, NodeId target) {
+    if (SiteStates.getSlowNode(state, target.name()).getEvictionCount() == 0) {
+      return LEADER_TRANSFERS_PER_TICK;
+    }
+    boolean isDue = tickCount % PROBATION_TRANSFER_TICKS == 0;
+    return isDue && !SiteStates.isEvicted(state, target.name()) ? 1 : 0;
+  }
+
+  /** The site metadata group moves last, because its transfer ends this controller. */
+  private void moveLeadersOffEvictedNodes(SiteState state) {
+    boolean isTransferring = false;
+    Multiset<String> preferredLeaders = HashMultiset.create();
+    for (int index = 0; index < state.getPartitionsCount(); index++) {
+      int spreadIndex = preferredLeaders.add(state.getPartitions(index).getNodes(0), 1);
+      isTransferring |= moveLeaderIfEvicted(state, GroupId.forPartition(index), spreadIndex);
+    }
+    if (!isTransferring) {
+      moveLeaderIfEvicted(state, GroupId.SITE_METADATA, 0);
+    }
+  }
+
+  /**
+   * Returns whether a transfer was requested. {@code spreadIndex} selects the successor. It is
+   * equal in every tick, so that a stale report causes no second transfer.
+   */
+  private boolean moveLeaderIfEvicted(SiteState state, GroupId group, int spreadIndex) {
+    ReportedGroup reported = tracker.findReport(group);
+    if (reported == null || !SiteStates.isEvicted(state, reported.reporter().name())) {
+      return false;
+    }
+    List<NodeId> nodes = SiteStates.getPlacedNodes(state, site, group);
+    List<NodeId> successors =
+        nodes.stream()
+            .filter(node -> tracker.isAvailable(node.name()) && !reported.isLagging(node))
+            .filter(node -> !SiteStates.isEvicted(state, node.name()))
+            .toList();
+    if (successors.isEmpty() || !reported.matchesPlacement(nodes)) {
+      return false;
+    }
+    requestStep(group, nodes, successors.get(spreadIndex % successors.size()));
+    return true;
   }
 
   private boolean needsLeaderTransfer(ReportedGroup reported, NodeId preferredLeader) {

@@ -45,6 +45,7 @@ final class SiteController implements GroupLeader {
   private final String site;
   private final MemberTracker tracker;
   private final Rebalancer rebalancer;
+  private final SlowNodeDetector slowNodeDetector;
   private SiteState stagedState;
   private SiteState committedState;
 
@@ -55,6 +56,7 @@ final class SiteController implements GroupLeader {
     this.site = options.localNode().site();
     this.tracker = new MemberTracker(context.clock(), view);
     this.rebalancer = new Rebalancer(session.getLoop(), context.router(), tracker, site);
+    this.slowNodeDetector = new SlowNodeDetector(context.clock(), tracker);
     this.stagedState = state;
     this.committedState = state;
   }
@@ -179,6 +181,7 @@ final class SiteController implements GroupLeader {
     tracker.refreshReports();
     if (!stagedState.getFounding()) {
       stagedState.getMembersList().forEach(this::updateMemberState);
+      updateSlowNodes();
     } else if (view.getSiteGroups().stream().allMatch(group -> tracker.findReport(group) != null)) {
       LOG.info("Site {} is founded", site);
       stageState(stagedState.toBuilder().setFounding(false).build());
@@ -190,6 +193,13 @@ final class SiteController implements GroupLeader {
       rebalancer.advanceGroups(committedState);
     }
     session.getLoop().scheduleTick(TICK_INTERVAL, this::runTicks);
+  }
+
+  private void updateSlowNodes() {
+    SiteState state = slowNodeDetector.updateSlowNodes(stagedState);
+    if (!state.equals(stagedState)) {
+      stageState(state);
+    }
   }
 
   private void updateMemberState(Member member) {

@@ -6,6 +6,8 @@ import dev.anabranch.protocol.membership.Member;
 import dev.anabranch.protocol.membership.Placement;
 import dev.anabranch.protocol.membership.SiteMembers;
 import dev.anabranch.protocol.membership.SiteState;
+import dev.anabranch.protocol.membership.SlowNode;
+import dev.anabranch.protocol.membership.SlowResource;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +83,29 @@ final class SiteStates {
     state.getMembersList().forEach(existing -> members.put(existing.getName(), existing));
     members.put(member.getName(), member);
     return state.toBuilder().clearMembers().addAllMembers(members.values()).build();
+  }
+
+  /** Returns the entry of the node {@code name}. That of a healthy node has no evictions. */
+  static SlowNode getSlowNode(SiteState state, String name) {
+    for (SlowNode node : state.getSlowNodesList()) {
+      if (node.getName().equals(name)) {
+        return node;
+      }
+    }
+    return SlowNode.newBuilder().setName(name).build();
+  }
+
+  static boolean isEvicted(SiteState state, String name) {
+    return getSlowNode(state, name).getResource() != SlowResource.SLOW_RESOURCE_NONE;
+  }
+
+  /** Returns {@code state} with the entry {@code node}, which is omitted if it has no evictions. */
+  static SiteState putSlowNode(SiteState state, SlowNode node) {
+    Map<String, SlowNode> nodes = new TreeMap<>();
+    state.getSlowNodesList().forEach(existing -> nodes.put(existing.getName(), existing));
+    nodes.put(node.getName(), node);
+    nodes.values().removeIf(entry -> entry.getEvictionCount() == 0);
+    return state.toBuilder().clearSlowNodes().addAllSlowNodes(nodes.values()).build();
   }
 
   static List<NodeId> createNodeIds(String site, List<String> names) {

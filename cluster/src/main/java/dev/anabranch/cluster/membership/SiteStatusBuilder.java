@@ -22,7 +22,9 @@ final class SiteStatusBuilder {
       status.addPartitions(buildPlacement(index, tracker.findReport(GroupId.forPartition(index))));
     }
     for (Member member : state.getMembersList()) {
-      status.addNodes(buildMemberStatus(member, new NodeId(site, member.getName()), tracker));
+      status.addNodes(
+          buildMemberStatus(member, new NodeId(site, member.getName()), tracker).toBuilder()
+              .setSlowResource(SiteStates.getSlowNode(state, member.getName()).getResource()));
     }
     long movingCount =
         tracker.getReports().stream()

@@ -22,6 +22,12 @@ public interface Topology {
    */
   List<NodeId> getLiveNodes();
 
+  /** Returns the live nodes that are not evicted for being slow, sorted. It is never empty. */
+  List<NodeId> getServingNodes();
+
+  /** Returns whether {@code node} of the local site is evicted because it is slow. */
+  boolean isEvicted(NodeId node);
+
   /** Returns the voters of the global metadata group: up to three per site. */
   List<NodeId> getGlobalVoters();
 }

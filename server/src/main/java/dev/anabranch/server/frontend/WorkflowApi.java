@@ -71,6 +71,11 @@ public final class WorkflowApi {
    */
   public void drainPolls() {
     pollCalls.refuseNewPolls();
+    endPolls();
+  }
+
+  /** Ends this node's idle polls without a task. */
+  public void endPolls() {
     matcher.endAllPolls();
   }
 }

@@ -43,9 +43,9 @@ final class RendezvousSelector {
   void offerTasks(QueueKey queue, List<TaskHint> hints, int spreadIndex) {
     long second = TimeUnit.NANOSECONDS.toSeconds(clock.getMonotonicNanos());
     RateCounter counter = rateCounters[Math.floorMod(queue.hashCode(), RATE_COUNTER_COUNT)];
-    int liveNodeCount = Math.max(1, topology.getLiveNodes().size());
-    long siteRate = counter.addAndGetRate(second, hints.size()) * liveNodeCount;
-    int rendezvousCount = Math.clamp(1 + siteRate / OFFERS_PER_SECOND_PER_NODE, 1, liveNodeCount);
+    int nodeCount = topology.getServingNodes().size();
+    long siteRate = counter.addAndGetRate(second, hints.size()) * nodeCount;
+    int rendezvousCount = Math.clamp(1 + siteRate / OFFERS_PER_SECOND_PER_NODE, 1, nodeCount);
     TaskOffer offer =
         TaskOffer.newBuilder()
             .setQueue(queue.toProto())
@@ -56,12 +56,11 @@ final class RendezvousSelector {
     transport.send(target, MatchingMethods.OFFER_TASKS, offer);
   }
 
-  /** Returns the live node at {@code offset} from the one with the highest hash for the queue. */
+  /**
+   * Returns the serving node at {@code offset} from the one with the highest hash for the queue.
+   */
   private NodeId selectNode(QueueKey queue, int offset) {
-    List<NodeId> nodes = topology.getLiveNodes();
-    if (nodes.isEmpty()) {
-      return topology.getLocalNode();
-    }
+    List<NodeId> nodes = topology.getServingNodes();
     long queueBits = (long) queue.hashCode() << Integer.SIZE;
     int primaryIndex = 0;
     int highestScore = Integer.MIN_VALUE;

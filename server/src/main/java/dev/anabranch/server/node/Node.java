@@ -6,6 +6,7 @@ import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Membership;
 import dev.anabranch.cluster.membership.MembershipOptions;
 import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.PeerTransport;
@@ -20,6 +21,7 @@ import dev.anabranch.server.console.ConsoleGateway;
 import dev.anabranch.server.control.ControlCalls;
 import dev.anabranch.server.failover.FailoverModule;
 import dev.anabranch.server.frontend.ApiDispatcher;
+import dev.anabranch.server.frontend.ClientListener;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.job.JobRunner;
 import dev.anabranch.server.job.JobStep;
@@ -49,6 +51,7 @@ import java.util.function.Function;
  * start and peer messages flow, so no request meets a partly assembled node.
  */
 public final class Node implements AutoCloseable {
+  private final EventLoop controlLoop;
   private final PeerTransport transport;
   private final ReplicaHost replicaHost;
   private final Membership membership;
@@ -59,6 +62,7 @@ public final class Node implements AutoCloseable {
 
   private Node(NodeConfig config, NodeEnvironment environment) throws IOException {
     NodeRuntime runtime = environment.runtime();
+    controlLoop = runtime.getControlLoop();
     transport = new PeerTransport(config.getNodeId(), runtime, environment.network());
     replicaHost =
         LocalReplicaHost.open(
@@ -161,6 +165,18 @@ public final class Node implements AutoCloseable {
 
   /** Returns whether clients should be sent to this node. */
   public boolean isReady() {
+    return hasJoined() && membership.isHealthy();
+  }
+
+  /** Makes {@code listener}, which is serving, follow {@link #isReady}. */
+  public void publishReadiness(ClientListener listener) {
+    controlLoop.execute(
+        new ReadinessMonitor(controlLoop, this::isReady, listener, workflowApi::endPolls)
+            ::runChecks);
+  }
+
+  /** Returns whether this node has joined its site and caught up, and is not stopping. */
+  public boolean hasJoined() {
     return membership.isReady() && failover.getDirectory().isLoaded();
   }
 

@@ -183,6 +183,7 @@ public final class ServerProcess implements Closeable {
   private void checkReadiness() {
     if (node.isReady()) {
       grpcListener.setServing(true);
+      node.publishReadiness(grpcListener);
       LOG.info(
           "Node {} is ready for clients on {}:{}",
           config.getNodeId(),

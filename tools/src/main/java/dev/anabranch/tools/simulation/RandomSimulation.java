@@ -12,6 +12,7 @@ import dev.anabranch.tools.simulation.ledger.RunEvent;
 import dev.anabranch.tools.simulation.ledger.WorkflowTree;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
@@ -123,6 +124,9 @@ public final class RandomSimulation {
       }
     }
     Scenario scenario = Scenario.start(options, environment);
+    if (options.seed() % 2 == 0) {
+      scenario.getNodes().forEach(SimulatedNode::enableHealthChecks);
+    }
     if (random.nextInt(5) == 0) {
       namespaces.add("second");
       scenario.createNamespace("second", options.sites().getLast(), options.settings());

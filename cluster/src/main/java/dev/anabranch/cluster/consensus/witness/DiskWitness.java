@@ -1,6 +1,7 @@
 package dev.anabranch.cluster.consensus.witness;
 
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerMessageType;
@@ -67,6 +68,7 @@ public final class DiskWitness {
   }
 
   private final EventLoop loop;
+  private final NodeClock clock;
   private final Transport transport;
   private final WriteAheadLog writeAheadLog;
   private final PeerObservations peerObservations;
@@ -79,6 +81,8 @@ public final class DiskWitness {
   private DiskHeartbeat mark;
   private DiskHeartbeat durableMark = DiskHeartbeat.getDefaultInstance();
   private boolean isSyncRunning;
+  private long syncStartNanos;
+  private long lastSyncNanos;
   private long tickCount;
 
   /** With {@code isDiskSuspect}, no witness can attest the disk, even after another restart. */
@@ -91,6 +95,7 @@ public final class DiskWitness {
     this.transport = transport;
     this.writeAheadLog = writeAheadLog;
     loop = runtime.getControlLoop();
+    clock = runtime.getClock();
     peerObservations = new PeerObservations(recovered.getObservationsList());
     runId = runtime.getRandom().nextLong() | 1;
     isLogDamaged = recovered.getLogDamaged();
@@ -112,6 +117,12 @@ public final class DiskWitness {
   /** Returns whether synced records have ever been lost from this disk's log. */
   public boolean isLogDamaged() {
     return isLogDamaged;
+  }
+
+  /** Returns the time to sync the last mark, or the age of the running sync if that is longer. */
+  public Duration getSyncLatency() {
+    long runningNanos = isSyncRunning ? clock.getMonotonicNanos() - syncStartNanos : 0;
+    return Duration.ofNanos(Math.max(lastSyncNanos, runningNanos));
   }
 
   public void start(Replicas replicas) {
@@ -180,11 +191,13 @@ public final class DiskWitness {
     DiskHeartbeat writtenMark = mark;
     appendState();
     isSyncRunning = true;
+    syncStartNanos = clock.getMonotonicNanos();
     writeAheadLog.sync(
         () ->
             loop.execute(
                 () -> {
                   isSyncRunning = false;
+                  lastSyncNanos = clock.getMonotonicNanos() - syncStartNanos;
                   durableMark = writtenMark;
                   sendDurableMark();
                 }));

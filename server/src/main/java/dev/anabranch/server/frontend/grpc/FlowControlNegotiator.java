@@ -5,6 +5,9 @@ import io.grpc.netty.GrpcHttp2ConnectionHandler;
 import io.grpc.netty.InternalProtocolNegotiator.ProtocolNegotiator;
 import io.grpc.netty.InternalProtocolNegotiators;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.handler.codec.http2.Http2ConnectionAdapter;
+import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.AsciiString;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class FlowControlNegotiator implements ProtocolNegotiator {
   private final ProtocolNegotiator delegate;
   private final MemoryBudget nodeBudget;
+  private final ChannelGroup connections;
 
-  FlowControlNegotiator(@Nullable SslContext sslContext, MemoryBudget nodeBudget) {
+  /** Each connection is added to {@code connections} at its first call. */
+  FlowControlNegotiator(
+      @Nullable SslContext sslContext, MemoryBudget nodeBudget, ChannelGroup connections) {
+    this.connections = connections;
     this.nodeBudget = nodeBudget;
     this.delegate =
         sslContext == null
@@ -33,6 +40,22 @@ final class FlowControlNegotiator implements ProtocolNegotiator {
   @Override
   public ChannelHandler newHandler(GrpcHttp2ConnectionHandler handler) {
     RequestFlowController.installController(handler, nodeBudget);
+    // A connection that is closed before its first call would make its client back off.
+    handler
+        .connection()
+        .addListener(
+            new Http2ConnectionAdapter() {
+              private boolean isAdded;
+
+              @Override
+              public void onStreamActive(Http2Stream stream) {
+                if (!isAdded) {
+                  isAdded = true;
+                  connections.add(
+                      handler.encoder().flowController().channelHandlerContext().channel());
+                }
+              }
+            });
     return delegate.newHandler(handler);
   }
 

@@ -10,6 +10,7 @@ import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.SystemSockets;
 import dev.anabranch.server.frontend.ApiDispatcher;
+import dev.anabranch.server.frontend.ClientListener;
 import io.grpc.DecompressorRegistry;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
@@ -22,8 +23,11 @@ import io.grpc.protobuf.services.HealthStatusManager;
 import io.grpc.protobuf.services.ProtoReflectionService;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.ResourceLeakDetector;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.io.IOException;
@@ -35,7 +39,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Serves an {@link ApiDispatcher} over gRPC, with health checks and reflection. */
-public final class GrpcListener implements AutoCloseable {
+public final class GrpcListener implements ClientListener, AutoCloseable {
   /** Above the request limit, so that {@link RequestFrame} words the refusal and not grpc-java. */
   private static final int MAX_FRAME_BYTES = 8 * RequestFrame.MAX_REQUEST_BYTES;
 
@@ -45,6 +49,7 @@ public final class GrpcListener implements AutoCloseable {
 
   private final HealthStatusManager health = new HealthStatusManager();
   private final List<ServiceDescriptor> services = new ArrayList<>();
+  private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private final OpenCalls openCalls = new OpenCalls();
   private final Server server;
   private final Set<String> activeServiceNames = new HashSet<>();
@@ -103,6 +108,7 @@ public final class GrpcListener implements AutoCloseable {
   }
 
   /** Sets the result of health checks, for the whole server and for each service. */
+  @Override
   public synchronized void setServing(boolean isServing) {
     ServingStatus status = isServing ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
     health.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, status);
@@ -120,6 +126,12 @@ public final class GrpcListener implements AutoCloseable {
       activeServiceNames.remove(serviceName);
     }
     health.setStatus(serviceName, isActive ? nodeStatus : ServingStatus.NOT_SERVING);
+  }
+
+  /** The HTTP/2 handler turns a close into a GOAWAY frame, and waits for the open calls. */
+  @Override
+  public void closeConnections() {
+    connections.close();
   }
 
   /** Tells clients to use another connection for new calls. Calls in progress continue. */
@@ -146,7 +158,7 @@ public final class GrpcListener implements AutoCloseable {
       InetSocketAddress address, EventLoopGroup eventLoops, @Nullable SslContext sslContext) {
     MemoryBudget receivingBudget = new MemoryBudget(ConnectionMemory.NODE_RECEIVING_BYTES);
     return NettyServerBuilder.forAddress(address)
-        .protocolNegotiator(new FlowControlNegotiator(sslContext, receivingBudget))
+        .protocolNegotiator(new FlowControlNegotiator(sslContext, receivingBudget, connections))
         .flowControlWindow(RequestFlowController.STREAM_WINDOW_BYTES)
         .bossEventLoopGroup(eventLoops)
         .workerEventLoopGroup(eventLoops)

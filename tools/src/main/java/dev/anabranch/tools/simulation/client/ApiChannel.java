@@ -40,6 +40,7 @@ public final class ApiChannel {
   private final Set<Attempt<?, ?>> attempts = new LinkedHashSet<>();
   private SiteBalancer balancer;
   private @Nullable ApiEndpoint endpoint;
+  private int connectionEpoch;
   private boolean isClosed;
 
   ApiChannel(Scheduler scheduler, SiteBalancer balancer, CallHeaders headers) {
@@ -146,7 +147,9 @@ public final class ApiChannel {
       if (!attempts.contains(this)) {
         return;
       }
-      if (endpoint == null || !endpoint.getProcess().isAlive()) {
+      if (endpoint == null
+          || !endpoint.getProcess().isAlive()
+          || endpoint.getConnectionEpoch() != connectionEpoch) {
         endpoint = balancer.selectEndpoint();
       }
       ApiEndpoint target = endpoint;
@@ -154,6 +157,7 @@ public final class ApiChannel {
         failLocally(Code.UNAVAILABLE, "no node of " + getSite() + " accepts connections");
         return;
       }
+      connectionEpoch = target.getConnectionEpoch();
       server = target;
       target.addDisconnectListener(disconnectListener);
       target.getProcess().getNetworkExecutor().execute(() -> serveCall(target));

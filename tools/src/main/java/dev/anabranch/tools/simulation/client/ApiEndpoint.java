@@ -1,21 +1,44 @@
 package dev.anabranch.tools.simulation.client;
 
 import dev.anabranch.server.frontend.ApiDispatcher;
+import dev.anabranch.server.frontend.ClientListener;
 import dev.anabranch.tools.simulation.environment.VirtualProcess;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
 /** The client port of one running process. */
-public final class ApiEndpoint {
+public final class ApiEndpoint implements ClientListener {
   private final VirtualProcess process;
   private final ApiDispatcher api;
   private final Set<Runnable> disconnectListeners = new LinkedHashSet<>();
+
+  private boolean isServing = true;
+  private int connectionEpoch;
 
   public ApiEndpoint(VirtualProcess process, ApiDispatcher api) {
     this.process = process;
     this.api = api;
     process.addTerminationListener(() -> List.copyOf(disconnectListeners).forEach(Runnable::run));
+  }
+
+  @Override
+  public void setServing(boolean isServing) {
+    this.isServing = isServing;
+  }
+
+  @Override
+  public void closeConnections() {
+    connectionEpoch++;
+  }
+
+  boolean isServing() {
+    return isServing;
+  }
+
+  /** Returns a number that changes whenever the open connections stop taking new calls. */
+  int getConnectionEpoch() {
+    return connectionEpoch;
   }
 
   VirtualProcess getProcess() {

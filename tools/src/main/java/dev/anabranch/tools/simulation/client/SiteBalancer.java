@@ -38,13 +38,22 @@ public final class SiteBalancer {
     responseLossProbability = probability;
   }
 
+  /** Returns a balancer that connects only to {@code endpoint}. */
+  public SiteBalancer restrictTo(ApiEndpoint endpoint) {
+    SiteBalancer balancer = new SiteBalancer(scheduler, site, callListener);
+    balancer.addEndpoint(endpoint);
+    return balancer;
+  }
+
   public ApiChannel openChannel(CallHeaders headers) {
     return new ApiChannel(scheduler, this, headers);
   }
 
   @Nullable ApiEndpoint selectEndpoint() {
     endpoints.removeIf(endpoint -> !endpoint.getProcess().isAlive());
-    return endpoints.isEmpty() ? null : endpoints.get(random.nextInt(endpoints.size()));
+    List<ApiEndpoint> serving = endpoints.stream().filter(ApiEndpoint::isServing).toList();
+    List<ApiEndpoint> candidates = serving.isEmpty() ? endpoints : serving;
+    return candidates.isEmpty() ? null : candidates.get(random.nextInt(candidates.size()));
   }
 
   boolean shouldLoseResponse() {

@@ -75,7 +75,8 @@ final class TaskQueue implements EventLoop {
   void scheduleDrain() {
     if (!isDrainScheduled && !tasks.isEmpty() && process.canRunTasks()) {
       isDrainScheduled = true;
-      scheduler.scheduleNanos(random.nextLong(maxDelayNanos), drainTask);
+      scheduler.scheduleNanos(
+          process.getRemainingThrottledNanos() + random.nextLong(maxDelayNanos), drainTask);
     }
   }
 

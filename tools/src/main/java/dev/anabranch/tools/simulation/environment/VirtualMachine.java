@@ -3,6 +3,7 @@ package dev.anabranch.tools.simulation.environment;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.anabranch.cluster.transport.NodeId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class VirtualMachine {
 
   private static final long MAX_MONOTONIC_ORIGIN_NANOS = 1L << 55;
+  private static final long CPU_QUOTA_PERIOD_NANOS = Duration.ofMillis(100).toNanos();
 
   private final NodeId nodeId;
   private final Scheduler scheduler;
@@ -25,6 +27,7 @@ public final class VirtualMachine {
   private @Nullable VirtualProcess process;
   private @Nullable BackgroundTaskHold backgroundHold;
   private boolean isPowered = true;
+  private long throttledNanos;
 
   VirtualMachine(NodeId nodeId, Scheduler scheduler, VirtualNetwork network) {
     this.nodeId = nodeId;
@@ -98,6 +101,15 @@ public final class VirtualMachine {
     if (backgroundHold == null || !backgroundHold.tryHold(submission)) {
       submission.run();
     }
+  }
+
+  /** Stops all threads for the first {@code stoppedTime} of every 100 ms, as a CPU quota does. */
+  public void throttleCpu(Duration stoppedTime) {
+    throttledNanos = stoppedTime.toNanos();
+  }
+
+  long getRemainingThrottledNanos() {
+    return Math.max(0, throttledNanos - scheduler.getNowNanos() % CPU_QUOTA_PERIOD_NANOS);
   }
 
   public void resumeProcess() {

@@ -69,6 +69,17 @@ public final class VirtualNetwork {
             }));
   }
 
+  /** Delays each frame on the matching routes by {@code delay}. */
+  public NetworkFault delayFrames(Predicate<Route> routes, Duration delay) {
+    return addRule(
+        new Rule(
+            routes,
+            (frame, rule) -> {
+              scheduler.schedule(delay, () -> applyRules(frame, rule.index + 1));
+              return true;
+            }));
+  }
+
   /** Buffers the frames on the matching routes, and delivers them in order when healed. */
   public NetworkFault holdFrames(Predicate<Route> routes) {
     return addRule(

@@ -158,6 +158,10 @@ public final class VirtualProcess implements NodeRuntime {
     blockedUntilNanos = Math.max(blockedUntilNanos, scheduler.getNowNanos() + durationNanos);
   }
 
+  long getRemainingThrottledNanos() {
+    return machine.getRemainingThrottledNanos();
+  }
+
   boolean canRunTasks() {
     return isAlive && !isPaused;
   }

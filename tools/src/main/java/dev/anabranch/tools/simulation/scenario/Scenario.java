@@ -200,10 +200,11 @@ public final class Scenario {
     }
   }
 
-  /** Ends all network and disk faults, and starts or resumes every node. */
+  /** Ends all network, CPU and disk faults, and starts or resumes every node. */
   public void healFaults() {
     getScheduler().getLog().logAction("all faults are healed");
     getNetwork().healAll();
+    getNodes().forEach(node -> node.getMachine().throttleCpu(Duration.ZERO));
     getNodes().forEach(node -> node.getMachine().getDisk().healFaults());
     for (SimulatedSite site : sites.values()) {
       site.getBalancer().setResponseLossProbability(0);

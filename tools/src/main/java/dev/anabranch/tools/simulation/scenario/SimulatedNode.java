@@ -34,6 +34,7 @@ public final class SimulatedNode {
   private NodeConfig config;
   private @Nullable VirtualProcess process;
   private @Nullable Node node;
+  private @Nullable ApiEndpoint endpoint;
   private boolean isDecommissioned;
 
   SimulatedNode(
@@ -58,8 +59,24 @@ public final class SimulatedNode {
     return machine.isRunning() ? node : null;
   }
 
+  /** Returns whether the node has joined and caught up. It can be slow or cut off. */
   public boolean isReady() {
-    return machine.isRunning() && node != null && node.isReady();
+    return machine.isRunning() && node != null && node.hasJoined();
+  }
+
+  /** Makes clients leave the running process while it is not ready. By default they stay. */
+  public void enableHealthChecks() {
+    requireNonNull(node).publishReadiness(requireNonNull(endpoint));
+  }
+
+  /** Returns the address of the running process alone. */
+  public SiteBalancer getDirectAddress() {
+    return balancer.restrictTo(requireNonNull(endpoint));
+  }
+
+  /** Returns the metrics of the node's latest process. */
+  public MeterRegistry getMeterRegistry() {
+    return meterRegistries.getLast();
   }
 
   /** Returns whether the node is gone for good, or runs without a recovering replica. */
@@ -162,7 +179,8 @@ public final class SimulatedNode {
             () -> {
               try {
                 node = Node.start(config, environment);
-                balancer.addEndpoint(new ApiEndpoint(process, node.getApi()));
+                endpoint = new ApiEndpoint(process, node.getApi());
+                balancer.addEndpoint(endpoint);
               } catch (IOException exception) {
                 process.halt("the node failed to start", exception);
               }

@@ -1,0 +1,91 @@
+package dev.anabranch.cluster.membership;
+
+import com.google.common.math.Quantiles;
+import dev.anabranch.protocol.membership.NodePerformance;
+import dev.anabranch.protocol.membership.SlowResource;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Compares the measurements of {@code node} with the median of its {@code peers}, which is not
+ * empty.
+ */
+record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
+  /** Nodes at their peak throughput measured 65 to 95%. The first to saturate holds the queue. */
+  private static final double BUSY_UTILIZATION = 0.6;
+
+  /** Above this, a node's own threads compete for its processors. */
+  private static final double FULL_UTILIZATION = 0.9;
+
+  /** Above this multiple of its peers' calls, a node's queue would move with its leaders. */
+  private static final double HOT_NODE_CALL_RATIO = 1.5;
+
+  /** A latency is high above {@code ratio} times the peers' and {@code excessMicros} more. */
+  private record Threshold(double ratio, long excessMicros) {}
+
+  private static final Threshold EVICTION = new Threshold(4, 20_000);
+  private static final Threshold RECOVERY = new Threshold(2, 10_000);
+
+  /** Returns the resource that is slow for a reason other than load, if any. */
+  SlowResource findSlowResource() {
+    double utilization = getPeerMedian(NodePerformance::getUtilization);
+    // A scheduling delay also raises the other latencies, so it is checked first.
+    if (isHigh(NodePerformance::getSchedulingDelayMicros, EVICTION)) {
+      return utilization < FULL_UTILIZATION
+          ? SlowResource.SLOW_RESOURCE_CPU
+          : SlowResource.SLOW_RESOURCE_NONE;
+    }
+    if (isHigh(NodePerformance::getRoundTripMicros, EVICTION)) {
+      return SlowResource.SLOW_RESOURCE_NETWORK;
+    }
+    if (isHigh(NodePerformance::getSyncMicros, EVICTION)) {
+      return SlowResource.SLOW_RESOURCE_DISK;
+    }
+    boolean isHot =
+        node.getCallsPerSecond()
+            > HOT_NODE_CALL_RATIO * getPeerMedian(NodePerformance::getCallsPerSecond);
+    boolean isLoaded = isHot || utilization >= BUSY_UTILIZATION;
+    return !isLoaded && isHigh(NodePerformance::getQueueDelayMicros, EVICTION)
+        ? SlowResource.SLOW_RESOURCE_CPU
+        : SlowResource.SLOW_RESOURCE_NONE;
+  }
+
+  /** Returns whether every latency is well below the threshold of an eviction. */
+  boolean hasRecovered() {
+    return !isHigh(NodePerformance::getSchedulingDelayMicros, RECOVERY)
+        && !isHigh(NodePerformance::getRoundTripMicros, RECOVERY)
+        && !isHigh(NodePerformance::getSyncMicros, RECOVERY)
+        && !isHigh(NodePerformance::getQueueDelayMicros, RECOVERY);
+  }
+
+  /** Returns each latency beside the peers' median, for the log. */
+  String describeLatencies() {
+    return String.join(
+        ", ",
+        describeLatency("round trip", NodePerformance::getRoundTripMicros),
+        describeLatency("scheduling delay", NodePerformance::getSchedulingDelayMicros),
+        describeLatency("queue delay", NodePerformance::getQueueDelayMicros),
+        describeLatency("sync", NodePerformance::getSyncMicros));
+  }
+
+  private String describeLatency(String name, ToDoubleFunction<NodePerformance> getMicros) {
+    return String.format(
+        Locale.ROOT,
+        "%s %.1f ms (peers %.1f)",
+        name,
+        getMicros.applyAsDouble(node) / 1000,
+        getPeerMedian(getMicros) / 1000);
+  }
+
+  private boolean isHigh(ToDoubleFunction<NodePerformance> getMicros, Threshold threshold) {
+    double micros = getMicros.applyAsDouble(node);
+    double peerMicros = getPeerMedian(getMicros);
+    return micros > threshold.ratio() * peerMicros
+        && micros > peerMicros + threshold.excessMicros();
+  }
+
+  private double getPeerMedian(ToDoubleFunction<NodePerformance> getValue) {
+    return Quantiles.median().computeInPlace(peers.stream().mapToDouble(getValue).toArray());
+  }
+}

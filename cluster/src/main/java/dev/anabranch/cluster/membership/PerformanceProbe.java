@@ -1,0 +1,138 @@
+package dev.anabranch.cluster.membership;
+
+import com.google.common.collect.EvictingQueue;
+import com.google.protobuf.Empty;
+import dev.anabranch.cluster.consensus.ReplicaHost;
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.Transport;
+import dev.anabranch.protocol.membership.NodePerformance;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+
+/**
+ * Measures this node's network, processors and disk, off the request path. Runs on the control
+ * loop.
+ */
+final class PerformanceProbe {
+  /** The interval is random, so that it cannot align with the 100 ms period of a CPU quota. */
+  private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(125).toNanos();
+
+  private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(225).toNanos();
+  private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The first reply ends the sample, as in a commit, so one slow peer does not affect it. */
+  private static final int PINGED_PEER_COUNT = 2;
+
+  private static final int MAX_UNANSWERED_ROUND_COUNT = 4;
+
+  private record CallCount(long timeNanos, long count) {}
+
+  private final NodeRuntime runtime;
+  private final NodeClock clock;
+  private final Transport transport;
+  private final ReplicaHost replicaHost;
+  private final Topology topology;
+  private final LongSupplier callCounter;
+  private final LatencyWindow roundTrips;
+  private final LatencyWindow schedulingDelays;
+  private final LatencyWindow queueDelays;
+  private final LatencyWindow syncs;
+  private final Queue<CallCount> callCounts = EvictingQueue.create(LatencyWindow.SAMPLE_COUNT);
+  private final AtomicInteger unansweredRoundCount = new AtomicInteger();
+  private long roundCount;
+
+  PerformanceProbe(
+      NodeRuntime runtime,
+      Transport transport,
+      ReplicaHost replicaHost,
+      Topology topology,
+      LongSupplier callCounter) {
+    this.runtime = runtime;
+    this.clock = runtime.getClock();
+    this.transport = transport;
+    this.replicaHost = replicaHost;
+    this.topology = topology;
+    this.callCounter = callCounter;
+    roundTrips = new LatencyWindow(clock);
+    schedulingDelays = new LatencyWindow(clock);
+    queueDelays = new LatencyWindow(clock);
+    syncs = new LatencyWindow(clock);
+    transport.register(
+        MembershipMethods.PING, (_, request) -> CompletableFuture.completedFuture(request));
+  }
+
+  /** Takes samples until the node stops. */
+  void scheduleRound() {
+    long nowNanos = clock.getMonotonicNanos();
+    callCounts.add(new CallCount(nowNanos, callCounter.getAsLong()));
+    long delayNanos = runtime.getRandom().nextLong(MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+    runtime
+        .getControlLoop()
+        .schedule(Duration.ofNanos(delayNanos), () -> runRound(nowNanos + delayNanos));
+  }
+
+  /** Returns whether the latest pings have no reply. Any thread can call this. */
+  boolean arePeersUnreachable() {
+    return unansweredRoundCount.get() > MAX_UNANSWERED_ROUND_COUNT;
+  }
+
+  NodePerformance getPerformance() {
+    CallCount oldest = callCounts.element();
+    double elapsedSeconds = Math.max(1, clock.getMonotonicNanos() - oldest.timeNanos()) / 1e9;
+    return NodePerformance.newBuilder()
+        .setRoundTripMicros(getMicros(roundTrips))
+        .setSchedulingDelayMicros(getMicros(schedulingDelays))
+        .setQueueDelayMicros(getMicros(queueDelays))
+        .setSyncMicros(getMicros(syncs))
+        .setCallsPerSecond((callCounter.getAsLong() - oldest.count()) / elapsedSeconds)
+        .setUtilization(runtime.getUtilization())
+        .build();
+  }
+
+  private static long getMicros(LatencyWindow window) {
+    return TimeUnit.MICROSECONDS.convert(window.getLatency());
+  }
+
+  private void runRound(long dueNanos) {
+    roundCount++;
+    schedulingDelays.addSample(clock.getMonotonicNanos() - dueNanos);
+    syncs.addSample(replicaHost.getSyncLatency().toNanos());
+    List<EventLoop> loops = runtime.getDataLoops();
+    loops.get(Math.floorMod(roundCount, loops.size())).execute(queueDelays.startSample());
+    pingPeers();
+    scheduleRound();
+  }
+
+  /** If every ping fails, the sample never ends. */
+  private void pingPeers() {
+    List<NodeId> nodes = topology.getServingNodes();
+    if (nodes.size() <= PINGED_PEER_COUNT) {
+      nodes = topology.getNodes(topology.getLocalNode().site());
+    }
+    List<NodeId> peers = new ArrayList<>(nodes);
+    peers.remove(topology.getLocalNode());
+    if (peers.size() < PINGED_PEER_COUNT) {
+      roundTrips.addSample(0);
+      unansweredRoundCount.set(0);
+      return;
+    }
+    Runnable endSample = roundTrips.startSample();
+    unansweredRoundCount.incrementAndGet();
+    for (int index = 0; index < PINGED_PEER_COUNT; index++) {
+      NodeId peer = peers.remove(runtime.getRandom().nextInt(peers.size()));
+      transport
+          .call(peer, MembershipMethods.PING, Empty.getDefaultInstance(), PING_TIMEOUT)
+          .thenRun(endSample)
+          .thenRun(() -> unansweredRoundCount.set(0));
+    }
+  }
+}

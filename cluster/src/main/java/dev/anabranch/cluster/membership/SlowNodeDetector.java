@@ -1,0 +1,160 @@
+package dev.anabranch.cluster.membership;
+
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.protocol.membership.Member;
+import dev.anabranch.protocol.membership.MemberState;
+import dev.anabranch.protocol.membership.NodePerformance;
+import dev.anabranch.protocol.membership.SiteState;
+import dev.anabranch.protocol.membership.SlowNode;
+import dev.anabranch.protocol.membership.SlowResource;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which nodes are evicted because they are slow. Part of the {@link SiteController}. An
+ * evicted node keeps its replicas and votes, so a wrong decision costs only capacity.
+ *
+ * <pre>
+ * healthy, probation -> evicted    slower than its peers for CONFIRMATION_TIME, within the limit
+ * evicted -> probation             like its peers for the recovery time, or too few nodes serve
+ * probation -> healthy             after PROBATION_TIME
+ * evicted, probation -> healthy    the node restarts
+ * </pre>
+ *
+ * <p>The states are replicated. The timers are not, and start again under a new controller.
+ */
+final class SlowNodeDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
+
+  /** Three heartbeats. */
+  private static final Duration CONFIRMATION_TIME = Duration.ofMillis(1_200);
+
+  /** Doubles with each eviction during a probation, because a node can be slow only under load. */
+  private static final Duration FIRST_RECOVERY_TIME = Duration.ofSeconds(15);
+
+  private static final int MAX_DOUBLING_COUNT = 7;
+  private static final Duration PROBATION_TIME = Duration.ofMinutes(10);
+  private static final int MIN_PEER_COUNT = 2;
+
+  /** Evictions stop when one member in this many, or one of a smaller site, does not serve. */
+  private static final int MEMBERS_PER_EVICTION = 5;
+
+  private final NodeClock clock;
+  private final MemberTracker tracker;
+
+  /** Since when the condition of each node's next eviction or recovery has held. */
+  private final Map<String, Long> conditionStartNanos = new HashMap<>();
+
+  private final Map<String, Long> probationStartNanos = new HashMap<>();
+
+  SlowNodeDetector(NodeClock clock, MemberTracker tracker) {
+    this.clock = clock;
+    this.tracker = tracker;
+  }
+
+  /** Returns {@code state} with the next change of one slow node, or unchanged. */
+  SiteState updateSlowNodes(SiteState state) {
+    for (Member member : state.getMembersList()) {
+      SlowNode current = SiteStates.getSlowNode(state, member.getName());
+      SlowNode next = decideNextState(state, current);
+      if (!next.equals(current)) {
+        conditionStartNanos.remove(member.getName());
+        probationStartNanos.remove(member.getName());
+        return SiteStates.putSlowNode(state, next);
+      }
+    }
+    return state;
+  }
+
+  private SlowNode decideNextState(SiteState state, SlowNode node) {
+    String name = node.getName();
+    boolean isEvicted = SiteStates.isEvicted(state, name);
+    boolean isOnProbation = !isEvicted && node.getEvictionCount() > 0;
+    if (tracker.isStarting(name)
+        || hasHeldFor(probationStartNanos, name, isOnProbation, PROBATION_TIME)) {
+      return SlowNode.newBuilder().setName(name).build();
+    }
+    return isEvicted ? decideRecovery(state, node) : decideEviction(state, node);
+  }
+
+  private SlowNode decideEviction(SiteState state, SlowNode node) {
+    String name = node.getName();
+    Optional<PeerComparison> comparison = compareWithPeers(state, name);
+    SlowResource resource =
+        comparison.map(PeerComparison::findSlowResource).orElse(SlowResource.SLOW_RESOURCE_NONE);
+    boolean isSlow = resource != SlowResource.SLOW_RESOURCE_NONE;
+    if (!hasHeldFor(conditionStartNanos, name, isSlow, CONFIRMATION_TIME) || !canEvict(state)) {
+      return node;
+    }
+    LOG.warn(
+        "Evicting node {} for {}: {}",
+        name,
+        resource,
+        comparison.orElseThrow().describeLatencies());
+    return node.toBuilder()
+        .setResource(resource)
+        .setEvictionCount(node.getEvictionCount() + 1)
+        .build();
+  }
+
+  private SlowNode decideRecovery(SiteState state, SlowNode node) {
+    String name = node.getName();
+    boolean hasRecovered =
+        compareWithPeers(state, name).filter(PeerComparison::hasRecovered).isPresent();
+    int doublingCount = Math.min(node.getEvictionCount() - 1, MAX_DOUBLING_COUNT);
+    Duration recoveryTime = FIRST_RECOVERY_TIME.multipliedBy(1L << doublingCount);
+    if (hasHeldFor(conditionStartNanos, name, hasRecovered, recoveryTime)) {
+      LOG.info("Node {} serves again after {} s of normal latency", name, recoveryTime.toSeconds());
+    } else if (2 * listServingNames(state).size() <= listActiveNames(state).size()) {
+      LOG.warn("The slow node {} serves again, because at most half of the nodes serve", name);
+    } else {
+      return node;
+    }
+    return node.toBuilder().clearResource().build();
+  }
+
+  private boolean canEvict(SiteState state) {
+    int memberCount = listActiveNames(state).size();
+    return memberCount - listServingNames(state).size()
+        < Math.max(1, memberCount / MEMBERS_PER_EVICTION);
+  }
+
+  private Optional<PeerComparison> compareWithPeers(SiteState state, String name) {
+    List<NodePerformance> peers =
+        listServingNames(state).stream()
+            .filter(peer -> !peer.equals(name))
+            .flatMap(peer -> tracker.findPerformance(peer).stream())
+            .toList();
+    return peers.size() < MIN_PEER_COUNT
+        ? Optional.empty()
+        : tracker.findPerformance(name).map(performance -> new PeerComparison(performance, peers));
+  }
+
+  private List<String> listServingNames(SiteState state) {
+    return listActiveNames(state).stream()
+        .filter(name -> tracker.isAvailable(name) && !SiteStates.isEvicted(state, name))
+        .toList();
+  }
+
+  private static List<String> listActiveNames(SiteState state) {
+    return state.getMembersList().stream()
+        .filter(member -> member.getState() == MemberState.MEMBER_STATE_ACTIVE)
+        .map(Member::getName)
+        .toList();
+  }
+
+  private boolean hasHeldFor(
+      Map<String, Long> startNanosByName, String name, boolean condition, Duration duration) {
+    if (!condition) {
+      startNanosByName.remove(name);
+      return false;
+    }
+    long nowNanos = clock.getMonotonicNanos();
+    return nowNanos - startNanosByName.computeIfAbsent(name, _ -> nowNanos) >= duration.toNanos();
+  }
+}

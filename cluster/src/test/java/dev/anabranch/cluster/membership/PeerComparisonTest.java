@@ -1,0 +1,62 @@
+package dev.anabranch.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.protocol.membership.NodePerformance;
+import dev.anabranch.protocol.membership.SlowResource;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PeerComparisonTest {
+  private static final NodePerformance NORMAL =
+      NodePerformance.newBuilder()
+          .setRoundTripMicros(200)
+          .setSchedulingDelayMicros(100)
+          .setQueueDelayMicros(500)
+          .setSyncMicros(1_000)
+          .setCallsPerSecond(1_000)
+          .setUtilization(0.4)
+          .build();
+  private static final NodePerformance QUEUED =
+      NORMAL.toBuilder().setQueueDelayMicros(200_000).build();
+
+  @Test
+  void longQueueAtTheLoadOfIdlePeersIsASlowCpu() {
+    assertThat(compareWith(QUEUED, NORMAL).findSlowResource())
+        .isEqualTo(SlowResource.SLOW_RESOURCE_CPU);
+  }
+
+  @Test
+  void nodeWithAHotPartitionIsNotSlow() {
+    NodePerformance hot = QUEUED.toBuilder().setCallsPerSecond(2_000).build();
+
+    assertThat(compareWith(hot, NORMAL).findSlowResource())
+        .isEqualTo(SlowResource.SLOW_RESOURCE_NONE);
+  }
+
+  @Test
+  void bottleneckOfAnOverloadedSiteIsNotSlow() {
+    NodePerformance busy = NORMAL.toBuilder().setUtilization(0.65).build();
+    NodePerformance full = NORMAL.toBuilder().setUtilization(0.95).build();
+    NodePerformance late =
+        QUEUED.toBuilder().setSchedulingDelayMicros(50_000).setRoundTripMicros(50_000).build();
+
+    assertThat(compareWith(QUEUED, busy).findSlowResource())
+        .isEqualTo(SlowResource.SLOW_RESOURCE_NONE);
+    assertThat(compareWith(late, full).findSlowResource())
+        .isEqualTo(SlowResource.SLOW_RESOURCE_NONE);
+  }
+
+  @Test
+  void latencyBetweenTheThresholdsChangesNoState() {
+    PeerComparison comparison =
+        compareWith(NORMAL.toBuilder().setSyncMicros(15_000).build(), NORMAL);
+
+    assertThat(comparison.findSlowResource()).isEqualTo(SlowResource.SLOW_RESOURCE_NONE);
+    assertThat(comparison.hasRecovered()).isFalse();
+  }
+
+  private static PeerComparison compareWith(NodePerformance node, NodePerformance peer) {
+    return new PeerComparison(node, List.of(peer, peer));
+  }
+}
