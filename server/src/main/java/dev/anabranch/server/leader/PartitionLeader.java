@@ -1,15 +1,18 @@
 package dev.anabranch.server.leader;
 
+import com.google.common.collect.Multimap;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.PartitionContext;
 import dev.anabranch.server.partition.TimerIndex;
+import dev.anabranch.server.partition.UnsealedSlots;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.reconciliation.PartitionReconciliation;
 import dev.anabranch.server.replication.PartitionReplication;
 import dev.anabranch.server.replication.ReplicationContext;
 import dev.anabranch.server.retention.PartitionRetention;
+import dev.anabranch.server.store.WorkflowKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +30,10 @@ public final class PartitionLeader implements GroupLeader {
   private final PartitionRetention retention;
   private final List<GroupLeader> services = new ArrayList<>();
 
-  private record StoredState(Map<String, Long> timerWatermarks, long lastRollbackSequence) {}
+  private record StoredState(
+      Map<String, Long> timerWatermarks,
+      Multimap<WorkflowKey, Integer> unsealedSlots,
+      long lastRollbackSequence) {}
 
   private PartitionLeader(
       LeaderSession session,
@@ -36,7 +42,12 @@ public final class PartitionLeader implements GroupLeader {
       StoredState stored) {
     this.replication = replication;
     store =
-        new WorkflowStore(session, context, replication.getWriteGate(), stored.timerWatermarks());
+        new WorkflowStore(
+            session,
+            context,
+            replication.getWriteGate(),
+            stored.timerWatermarks(),
+            stored.unsealedSlots());
     reconciliation = new PartitionReconciliation(store, replication, stored.lastRollbackSequence());
     retention = new PartitionRetention(store, replication::getAcknowledgementState);
   }
@@ -51,6 +62,7 @@ public final class PartitionLeader implements GroupLeader {
             reader ->
                 new StoredState(
                     TimerIndex.readWatermarks(reader),
+                    UnsealedSlots.readSlots(reader),
                     PartitionReconciliation.readLastRollbackSequence(reader)));
     return PartitionReplication.open(session, replicationContext)
         .thenCombine(

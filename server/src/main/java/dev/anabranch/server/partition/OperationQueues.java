@@ -67,7 +67,13 @@ public final class OperationQueues {
     void readInputs(WorkflowRows rows, WorkflowEntry entry) {
       var query = InputLookup.createQuery(entry);
       Map<String, List<InputOccurrence>> found = new HashMap<>();
-      inputIds.forEach(inputId -> found.put(inputId, query.apply(rows, inputId)));
+      for (String inputId : inputIds) {
+        found.put(
+            inputId,
+            InputFilter.mayContain(entry.getHead(), inputId)
+                ? query.apply(rows, inputId)
+                : List.of());
+      }
       occurrences = found;
     }
 
@@ -233,7 +239,8 @@ public final class OperationQueues {
       operation.inputIds.forEach(inputId -> occurrences.put(inputId, List.of()));
       operation.occurrences = occurrences;
     }
-    if (occurrences.keySet().stream().noneMatch(entry.getStagedInputs()::mayHaveRow)) {
+    if (occurrences.keySet().stream()
+        .noneMatch(inputId -> InputFilter.mayContain(entry.getHead(), inputId))) {
       drainQueue(queue);
       return;
     }

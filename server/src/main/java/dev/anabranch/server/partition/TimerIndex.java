@@ -1,6 +1,7 @@
 package dev.anabranch.server.partition;
 
 import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyParser;
@@ -13,10 +14,10 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Keeps one timer row per workflow, at or before its next deadline, at every site.
+ * Keeps one timer row per sealed workflow, at or before its next deadline, at every site.
  *
- * <p>The row is a hint. A transition moves it only if the deadline becomes earlier, so that most
- * steps write no timer row; {@link TimerService} moves it forward when it falls due.
+ * <p>The row is a hint. While the workflow has a task, it moves only if the deadline becomes
+ * earlier; {@link TimerService} moves it forward when it falls due.
  */
 public final class TimerIndex {
   private static final long NO_ROW = 0;
@@ -62,9 +63,16 @@ public final class TimerIndex {
         namespaceId, _ -> new TimerQueue(session, context, namespaceId, Long.MAX_VALUE));
   }
 
+  /** Returns the next deadline. A workflow that awaits its rebuild has none until that ends. */
+  static long getDeadlineMillis(WorkflowEntry entry) {
+    return entry.isRebuilding() && entry.getHead().getReconciling()
+        ? Deadlines.NONE
+        : Deadlines.getNextDeadlineMillis(entry.getState());
+  }
+
   /** Moves the row if the entry's new state requires it. Returns whether the head changed. */
   boolean updateRow(WorkflowEntry entry) {
-    long deadlineMillis = Deadlines.getNextDeadlineMillis(entry.getState());
+    long deadlineMillis = getDeadlineMillis(entry);
     long rowMillis = entry.getHead().getTimerMillis();
     if (rowMillis == NO_ROW || deadlineMillis < rowMillis) {
       return moveRow(entry, deadlineMillis);
@@ -77,9 +85,10 @@ public final class TimerIndex {
     return (isNoLongerDue || isFinished) && moveRow(entry, deadlineMillis);
   }
 
-  /** Moves the row to the entry's deadline. The caller writes the head. */
-  void resetRow(WorkflowEntry entry) {
-    moveRow(entry, Deadlines.getNextDeadlineMillis(entry.getState()));
+  /** Moves the row to the entry's deadline. Returns whether the head changed. */
+  @CanIgnoreReturnValue
+  boolean resetRow(WorkflowEntry entry) {
+    return moveRow(entry, getDeadlineMillis(entry));
   }
 
   /** Moves the row to {@code timeMillis}, or deletes it. Returns whether the head changed. */

@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 final class TimerService {
   private static final int MAX_TAKEN_ROWS = 64;
   private static final long OVERDUE_MILLIS = 2_000;
-  private static final long SEAL_IDLE_MILLIS = 1_000;
+
   // A jump of the wall clock is noticed within this time.
   private static final long MAX_SLEEP_MILLIS = 5_000;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
@@ -163,11 +163,7 @@ final class TimerService {
     if (entry.getHead().getTimerMillis() != row.timeMillis()) {
       return false;
     }
-    // A rebuild writes the row again when it ends.
-    long deadlineMillis =
-        entry.isRebuilding() && entry.getHead().getReconciling()
-            ? Deadlines.NONE
-            : Deadlines.getNextDeadlineMillis(entry.getState());
+    long deadlineMillis = TimerIndex.getDeadlineMillis(entry);
     if (deadlineMillis > context.getWallClockMillis()) {
       moveRow(queue, row, entry, deadlineMillis);
       return false;
@@ -192,20 +188,19 @@ final class TimerService {
             });
     // The pipeline has logged any failure. The row stays, so the next visit repeats the attempt.
     boolean hasFired = !previousTipId.equals(entry.getState().getTipId());
-    long deadlineMillis = Deadlines.getNextDeadlineMillis(entry.getState());
+
     long retryMillis = context.getWallClockMillis() + RETRY_DELAY.toMillis();
     if (entry.getHead().getTimerMillis() == row.timeMillis()) {
       TimerQueue queue = index.getQueue(entry.getKey().namespaceId());
-      moveRow(queue, row, entry, hasFired ? deadlineMillis : retryMillis);
+      moveRow(queue, row, entry, hasFired ? Deadlines.NONE : retryMillis);
     }
   }
 
   private void moveRow(TimerQueue queue, TimerRow row, WorkflowEntry entry, long timeMillis) {
-    long idleMillis = context.getWallClockMillis() - entry.getState().getTimestampMillis();
+
     if (!index.moveRow(entry, timeMillis)) {
       queue.addWaitingRow(row);
-    } else if (idleMillis >= SEAL_IDLE_MILLIS && !entry.isRebuilding()) {
-      store.getWriter().sealHead(entry);
+
     } else {
       store.getHeadWriter().writeHead(entry);
     }

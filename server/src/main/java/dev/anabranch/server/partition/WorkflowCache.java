@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,15 +25,27 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every write goes through a cached entry, and an entry stays until its writes have committed.
  * Therefore a load, which reads committed rows, never misses a write.
+ *
+ * <p>Most workflows sleep for long after a step, and keeping them would only lengthen garbage
+ * collections. An idle workflow therefore stays only if it has come back soon after such an
+ * eviction before.
  */
 public final class WorkflowCache {
-  private static final int LOAD_BATCH_SIZE = 16;
+  static final int LOAD_BATCH_SIZE = 16;
+
+  private static final int EVICTED_HASH_COUNT = 256;
   private static final int MAX_SKIPPED_ENTRIES = 64;
 
   private final LeaderSession session;
   private final PartitionContext context;
   private final Map<WorkflowKey, WorkflowEntry> entries = new LinkedHashMap<>(16, 0.75f, true);
   private final Map<WorkflowKey, List<PendingAction<?>>> loads = new HashMap<>();
+  private final UnsealedSlots slots;
+
+  /** The key hashes of recently evicted idle workflows. A hash replaces another at its index. */
+  private final int[] evictedHashes = new int[EVICTED_HASH_COUNT];
+
+  private Consumer<WorkflowEntry> sealRequestHandler = _ -> {};
   private long chargedBytes;
 
   private record PendingAction<R>(
@@ -43,9 +56,22 @@ public final class WorkflowCache {
     }
   }
 
-  WorkflowCache(LeaderSession session, PartitionContext context) {
+  WorkflowCache(LeaderSession session, PartitionContext context, UnsealedSlots slots) {
+    this.slots = slots;
     this.session = session;
     this.context = context;
+  }
+
+  /** {@code handler} receives the unsealed workflows that keep the cache far above its limit. */
+  void setSealRequestHandler(Consumer<WorkflowEntry> handler) {
+    sealRequestHandler = handler;
+  }
+
+  void evictAfterCommitUnlessBusy(WorkflowEntry entry) {
+    if (!entry.isBusy()) {
+      Continuations.handleOrHalt(
+          context.getRuntime(), session.awaitCommit(), _ -> evictIdleEntry(entry), _ -> {});
+    }
   }
 
   public @Nullable WorkflowEntry findEntry(WorkflowKey key) {
@@ -118,7 +144,18 @@ public final class WorkflowCache {
         eldestFirst.remove();
       } else {
         skippedCount++;
+        if (candidate.isUnsealed() && chargedBytes > limitBytes + limitBytes / 4) {
+          sealRequestHandler.accept(candidate);
+        }
       }
+    }
+  }
+
+  private void evictIdleEntry(WorkflowEntry entry) {
+    if (entry.isEvictable() && entries.remove(entry.getKey(), entry)) {
+      chargedBytes -= entry.getChargedBytes();
+      int hash = entry.getKey().hashCode();
+      evictedHashes[Math.floorMod(hash, EVICTED_HASH_COUNT)] = hash;
     }
   }
 
@@ -135,11 +172,18 @@ public final class WorkflowCache {
   private void loadBatch(
       List<WorkflowKey> keys, BiConsumer<WorkflowRows, WorkflowEntry> extraRead) {
     context.getMetrics().workflowLoads().increment(keys.size());
+    List<WorkflowKey> unsealedKeys =
+        keys.stream().filter(slots.getInheritedKeys()::contains).toList();
     CompletableFuture<List<WorkflowEntry>> read =
         session.read(
             reader ->
                 keys.stream()
-                    .map(key -> loadEntry(new WorkflowRows(reader, key), extraRead))
+                    .map(
+                        key ->
+                            loadEntry(
+                                new WorkflowRows(reader, key),
+                                unsealedKeys.contains(key),
+                                extraRead))
                     .toList());
     Continuations.handleOrHalt(
         context.getRuntime(),
@@ -149,14 +193,16 @@ public final class WorkflowCache {
   }
 
   private static WorkflowEntry loadEntry(
-      WorkflowRows rows, BiConsumer<WorkflowRows, WorkflowEntry> extraRead) {
-    WorkflowEntry entry = WorkflowLoader.loadEntry(rows);
+      WorkflowRows rows, boolean mayBeUnsealed, BiConsumer<WorkflowRows, WorkflowEntry> extraRead) {
+    WorkflowEntry entry = WorkflowLoader.loadEntry(rows, mayBeUnsealed);
     extraRead.accept(rows, entry);
     return entry;
   }
 
   private void installEntry(WorkflowEntry entry) {
     entry.pin();
+    int hash = entry.getKey().hashCode();
+    entry.setBusy(evictedHashes[Math.floorMod(hash, EVICTED_HASH_COUNT)] == hash);
     entries.put(entry.getKey(), entry);
     updateSize(entry);
     removeActions(entry.getKey()).forEach(pending -> pending.run(entry));

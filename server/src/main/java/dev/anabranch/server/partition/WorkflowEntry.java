@@ -32,7 +32,7 @@ public final class WorkflowEntry {
 
   private final WorkflowKey key;
   private final WorkflowHead.Builder head;
-  private final StagedInputs stagedInputs;
+  private final StagedInputs stagedInputs = new StagedInputs();
   private final Map<Long, CompletedStep> salvageableSteps = new LinkedHashMap<>();
   private HistoryTree tree;
   private WorkflowState state;
@@ -42,6 +42,8 @@ public final class WorkflowEntry {
   private long bytesSinceHead;
   private @Nullable CompletableFuture<Void> lastCommit;
   private int pinCount;
+  private boolean isUnsealed;
+  private boolean isBusy;
   private long chargedBytes;
 
   WorkflowEntry(WorkflowKey key, WorkflowHead storedHead) {
@@ -49,7 +51,9 @@ public final class WorkflowEntry {
     this.head = storedHead.toBuilder().clearSegments().clearState().clearRecentEvents();
     this.tree = new HistoryTree(storedHead.getSegmentsList());
     this.state = storedHead.getState();
-    this.stagedInputs = new StagedInputs(/* isNewWorkflow= */ tree.isEmpty());
+    if (storedHead.getFormatVersion() == 0) {
+      head.setInputHashes(ByteString.EMPTY);
+    }
     this.recentEvents = RecentEvents.copyEvents(storedHead.getRecentEventsList());
   }
 
@@ -103,14 +107,14 @@ public final class WorkflowEntry {
   }
 
   WorkflowHead buildHeadRow() {
-    RecentEvents unseen =
-        head.getSealed() ? recentEvents.getUnseenEvents(state.getRun()) : RecentEvents.EMPTY;
+    RecentEvents unseen = recentEvents.getUnseenEvents(state.getRun());
     return head.clone()
         .addAllRecentEvents(
             unseen.byteCount() <= MAX_STORED_EVENT_BYTES ? unseen.events() : List.of())
         .setFormatVersion(WorkflowRows.FORMAT_VERSION)
         .addAllSegments(tree.getSegments())
         .setState(state)
+        .setSealed(true)
         .build();
   }
 
@@ -202,8 +206,26 @@ public final class WorkflowEntry {
     return pinCount > 0;
   }
 
+  /** See {@link HeadWriter}. */
+  boolean isUnsealed() {
+    return isUnsealed;
+  }
+
+  void setUnsealed(boolean isUnsealed) {
+    this.isUnsealed = isUnsealed;
+  }
+
+  /** Returns whether the workflow was needed again soon after it became idle. */
+  boolean isBusy() {
+    return isBusy;
+  }
+
+  void setBusy(boolean isBusy) {
+    this.isBusy = isBusy;
+  }
+
   boolean isEvictable() {
-    return pinCount == 0 && (lastCommit == null || lastCommit.isDone());
+    return pinCount == 0 && !isUnsealed && (lastCommit == null || lastCommit.isDone());
   }
 
   /** Returns whether thousands of calls must not each hold a state of this size. */

@@ -3,6 +3,7 @@ package dev.anabranch.server.partition;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.TransitionRange;
 import dev.anabranch.engine.state.TransitionApplier;
+import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -21,16 +22,21 @@ public final class WorkflowLoader {
 
   /** Returns the committed state, for a scan that must not fill the cache. */
   public static WorkflowState loadState(WorkflowRows rows) {
-    return loadEntry(rows).getState();
+    return loadState(rows, /* mayBeUnsealed= */ true);
   }
 
-  static WorkflowEntry loadEntry(WorkflowRows rows) {
+  /** Reads only the head row unless {@code mayBeUnsealed}; see {@link UnsealedSlots#readSlots}. */
+  public static WorkflowState loadState(WorkflowRows rows, boolean mayBeUnsealed) {
+    return loadEntry(rows, mayBeUnsealed).getState();
+  }
+
+  static WorkflowEntry loadEntry(WorkflowRows rows, boolean mayBeUnsealed) {
     WorkflowHead head = rows.findHead();
     if (head == null) {
       return new WorkflowEntry(rows.getKey(), WorkflowHead.getDefaultInstance());
     }
     WorkflowEntry entry = new WorkflowEntry(rows.getKey(), head);
-    if (!head.getRebuilding() && !head.getSealed()) {
+    if (!head.getRebuilding() && (mayBeUnsealed || !head.getSealed())) {
       TransitionId tipId = entry.getTree().getWinningTipId();
       TransitionRange unfolded =
           new TransitionRange(
@@ -46,6 +52,9 @@ public final class WorkflowLoader {
   private static boolean foldTransition(WorkflowEntry entry, byte[] row) {
     Transition transition = StoredRows.parseRow(Transition.parser(), row);
     entry.setTree(entry.getTree().addTransition(transition.getId(), transition.getParentId()));
+    Transitions.getInputIds(transition)
+        .forEach(inputId -> InputFilter.addInput(entry.getHeadBuilder(), inputId));
+    entry.addFoldedBytes(row.length);
     if (entry.isRebuilding()) {
       return true;
     }
@@ -56,7 +65,6 @@ public final class WorkflowLoader {
           entry
               .getRecentEvents()
               .addTransition(new SerializedTransition(transition, row), state.getRun()));
-      entry.addFoldedBytes(row.length);
     } catch (RuntimeException e) {
       // The rebuild meets the same failure and quarantines the workflow.
       LOG.error("Cannot apply a stored transition of workflow {}", entry.getKey(), e);

@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import com.google.common.collect.Multimap;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
@@ -39,15 +40,17 @@ public final class WorkflowStore implements Partition {
       LeaderSession session,
       PartitionContext context,
       WriteGate gate,
-      Map<String, Long> timerWatermarks) {
+      Map<String, Long> timerWatermarks,
+      Multimap<WorkflowKey, Integer> unsealedSlots) {
     this.session = session;
     this.context = context;
     this.gate = gate;
     pacer = new BackgroundPacer(session.getLoop(), context);
-    cache = new WorkflowCache(session, context);
+    UnsealedSlots slots = new UnsealedSlots(session, unsealedSlots);
+    cache = new WorkflowCache(session, context, slots);
     waiters = new WorkflowWaiters(session, this::readWorkflow);
     TimerIndex timerIndex = new TimerIndex(session, context, timerWatermarks);
-    headWriter = new HeadWriter(session);
+    headWriter = new HeadWriter(session, context, cache, timerIndex, slots);
     writer = new WorkflowWriter(session, context, cache, waiters, timerIndex, headWriter);
     heads = new HeadOperations(session, writer, headWriter);
     queues = new OperationQueues(session, context, cache, writer);
@@ -60,6 +63,7 @@ public final class WorkflowStore implements Partition {
   public void start() {
     context.addSessions(1);
     timerService.start();
+    headWriter.start();
   }
 
   public void close() {

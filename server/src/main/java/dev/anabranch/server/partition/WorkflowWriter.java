@@ -27,11 +27,11 @@ import java.util.function.BiConsumer;
 /**
  * Stages the rows of a workflow and keeps its cache entry equal to them.
  *
- * <p>A transition that extends the winning segment writes one row. The head row follows only when
- * the transitions since the last one outweigh the state, so that the bytes written stay linear in
- * the history and a load folds a bounded amount. A workflow that becomes idle gets a current head
- * row when its timer row moves, so a cold load usually folds nothing. Checkpoint rows follow the
- * same rule at a longer interval, and are kept for rebuilds.
+ * <p>A transition that extends the winning segment writes one row. {@link HeadWriter} adds the head
+ * row when the workflow becomes idle. A busy workflow gets one when the transitions since the last
+ * one outweigh the state, so that the bytes written stay linear in the history and a load folds a
+ * bounded amount. Checkpoint rows follow the same rule at a longer interval, and are kept for
+ * rebuilds.
  */
 public final class WorkflowWriter {
   private static final int MIN_HEAD_INTERVAL_BYTES = 32 << 10;
@@ -107,8 +107,8 @@ public final class WorkflowWriter {
     boolean startsSegment =
         transition.getId().getFailoverVersion() != transition.getParentId().getFailoverVersion();
     long headIntervalBytes = (long) HEAD_INTERVAL_IN_STATES * after.getSerializedSize();
-    if (timers.updateRow(entry)
-        || startsSegment
+    heads.trackTransition(entry);
+    if (startsSegment
         || entry.getBytesSinceHead() >= Math.max(MIN_HEAD_INTERVAL_BYTES, headIntervalBytes)) {
       heads.writeHead(entry);
     }
@@ -131,12 +131,6 @@ public final class WorkflowWriter {
     timers.resetRow(entry);
     heads.writeHead(entry);
     publishChange(entry, new StateChange(entry.getKey(), before, state, runChanges, Cause.REBUILD));
-  }
-
-  /** Stages the head row of a workflow that is probably not written again soon. */
-  void sealHead(WorkflowEntry entry) {
-    entry.getHeadBuilder().setSealed(true);
-    heads.writeHead(entry);
   }
 
   public void writeRunRecords(WorkflowEntry entry, List<RunRecord> records) {
@@ -182,15 +176,16 @@ public final class WorkflowWriter {
   private void writeTransition(WorkflowEntry entry, SerializedTransition serialized) {
     Transition transition = serialized.message();
     entry.setTree(entry.getTree().addTransition(transition.getId(), transition.getParentId()));
-    if (entry.getHead().getSealed()) {
-      entry.getHeadBuilder().setSealed(false);
-      heads.writeHead(entry);
-    }
-    writeTransitionRows(entry, serialized);
+    writeRows(entry, serialized);
   }
 
   /** Stages the rows of a transition, and leaves the tree as it is. */
   public void writeTransitionRows(WorkflowEntry entry, SerializedTransition serialized) {
+    writeRows(entry, serialized);
+    heads.writeHead(entry);
+  }
+
+  private void writeRows(WorkflowEntry entry, SerializedTransition serialized) {
     Transition transition = serialized.message();
     session.put(
         WorkflowRows.getTransitionKey(entry.getKey(), transition.getId()), serialized.bytes());
@@ -216,6 +211,7 @@ public final class WorkflowWriter {
     }
   }
 
+  /** The caller must store the transition of {@code occurrence} or change the head. */
   public void writeInputOccurrence(
       WorkflowEntry entry, String inputId, InputOccurrence occurrence) {
     session.put(
@@ -224,6 +220,7 @@ public final class WorkflowWriter {
       entry.getHeadBuilder().setHasRepeatableInputs(true);
       heads.writeHead(entry);
     }
+    InputFilter.addInput(entry.getHeadBuilder(), inputId);
     entry.getStagedInputs().addOccurrence(inputId, occurrence, session.awaitCommit());
   }
 
@@ -264,7 +261,6 @@ public final class WorkflowWriter {
     } finally {
       notifying = false;
     }
-    entry.setLastCommit(session.awaitCommit());
     waiters.notifyAfterCommit(entry);
     cache.updateSize(entry);
   }

@@ -10,6 +10,7 @@ import dev.anabranch.protocol.reconciliation.RetryStepsResponse;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.partition.NamespaceScan;
+import dev.anabranch.server.partition.UnsealedSlots;
 import dev.anabranch.server.partition.WorkflowLoader;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.store.PartitionTable;
@@ -17,6 +18,7 @@ import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -56,6 +58,7 @@ final class StepRetries {
   }
 
   private ByteString findSteps(KeyValueReader reader) {
+    Set<WorkflowKey> unsealedKeys = UnsealedSlots.readSlots(reader).keySet();
     return new NamespaceScan(reader, PartitionTable.WORKFLOW_HEAD, request.getNamespaceId())
         .scanPage(
             request.getPageToken(),
@@ -66,7 +69,9 @@ final class StepRetries {
                   .isEmpty()) {
                 return;
               }
-              WorkflowState state = WorkflowLoader.loadState(new WorkflowRows(reader, key));
+              WorkflowState state =
+                  WorkflowLoader.loadState(
+                      new WorkflowRows(reader, key), unsealedKeys.contains(key));
               long stepCount =
                   state.getRun().getActivitiesList().stream().filter(this::isSelected).count();
               if (stepCount > 0 && !state.getRun().hasCloseEvent()) {

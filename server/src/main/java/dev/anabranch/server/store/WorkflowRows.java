@@ -125,7 +125,7 @@ public final class WorkflowRows {
     }
     List<HistorySegment> segments = new ArrayList<>(head.getSegmentsList());
     HistorySegment last = segments.getLast();
-    if (!head.getRebuilding() && !head.getSealed()) {
+    if (!head.getRebuilding()) {
       scanTransitionRows(
           List.of(
               new TransitionRange(
