@@ -2,6 +2,8 @@ package dev.anabranch.cluster.consensus;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.Shorts;
+
 /** Names a Raft group. {@code index} is the partition index, and 0 for a metadata group. */
 public record GroupId(GroupKind kind, int index) implements Comparable<GroupId> {
   public static final GroupId SITE_METADATA = new GroupId(GroupKind.SITE_METADATA, 0);
@@ -18,6 +20,11 @@ public record GroupId(GroupKind kind, int index) implements Comparable<GroupId> 
 
   static boolean isValidNumber(int number) {
     return number >= SITE_METADATA_NUMBER && number <= MAX_NUMBER;
+  }
+
+  /** Returns whether {@code storeKey}, of at least two bytes, belongs to a partition. */
+  public static boolean isPartitionKey(byte[] storeKey) {
+    return Short.toUnsignedInt(Shorts.fromByteArray(storeKey)) >= FIRST_PARTITION_NUMBER;
   }
 
   static GroupId fromNumber(int number) {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,7 +24,11 @@ public final class BufferedStore implements KeyValueStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(BufferedStore.class);
   private static final int MAX_BUFFERED_BYTES = 256 << 10;
 
+  /** A writer that finds this much waits for the target. */
+  private static final int STALL_BYTES = 16 << 20;
+
   private final KeyValueStore target;
+  private volatile Executor drainExecutor = Runnable::run;
 
   private final Object bufferLock = new Object();
   private final List<RecordedBatch> bufferedBatches = new ArrayList<>();
@@ -38,18 +43,26 @@ public final class BufferedStore implements KeyValueStore {
     this.target = target;
   }
 
+  /** Passes a full buffer on in a task of {@code executor}, and no longer in the writing thread. */
+  public void setDrainExecutor(Executor executor) {
+    drainExecutor = executor;
+  }
+
   @Override
   public void write(Consumer<KeyValueWriter> batch) {
     var recorded = new RecordedBatch();
     batch.accept(recorded);
-    boolean isFull;
+    long previousBytes;
     synchronized (bufferLock) {
       bufferedBatches.add(recorded);
+      previousBytes = bufferedBytes;
       bufferedBytes += recorded.byteCount;
-      isFull = bufferedBytes >= MAX_BUFFERED_BYTES;
     }
-    if (isFull) {
+    if (previousBytes >= STALL_BYTES) {
       drainBuffer();
+    } else if (previousBytes < MAX_BUFFERED_BYTES
+        && previousBytes + recorded.byteCount >= MAX_BUFFERED_BYTES) {
+      drainExecutor.execute(this::drainBuffer);
     }
   }
 

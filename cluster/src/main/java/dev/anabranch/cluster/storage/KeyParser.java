@@ -13,6 +13,16 @@ public final class KeyParser {
     this.key = key;
   }
 
+  /** Returns the position after the string at {@code position}, or 0 if the key ends inside it. */
+  public static int findStringEnd(byte[] key, int position) {
+    for (int index = position; index < key.length; index++) {
+      if (key[index] == KeyBuilder.STRING_TERMINATOR) {
+        return index + 1;
+      }
+    }
+    return 0;
+  }
+
   public int readByte() {
     return Byte.toUnsignedInt(key[position++]);
   }

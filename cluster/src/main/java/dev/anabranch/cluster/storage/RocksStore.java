@@ -35,7 +35,7 @@ import org.rocksdb.WriteOptions;
  * <p>Calls throw {@link StorageCorruptionException} after a checksum failure, {@link
  * UncheckedIOException} after any other failure, and {@link IllegalStateException} once closed.
  */
-public final class RocksStore implements KeyValueStore, MeterBinder {
+public final class RocksStore implements AppendableStore, MeterBinder {
   private static final List<String> GAUGE_PROPERTIES =
       List.of(
           "live-sst-files-size",
@@ -98,7 +98,7 @@ public final class RocksStore implements KeyValueStore, MeterBinder {
   }
 
   @Override
-  public void write(Consumer<KeyValueWriter> batch) {
+  public void writeWithAppends(Consumer<? super AppendingWriter> batch) {
     try (WriteBatch writeBatch = new WriteBatch()) {
       batch.accept(new BatchWriter(writeBatch));
       runOnDatabase(() -> database.write(writeOptions, writeBatch));
@@ -249,7 +249,7 @@ public final class RocksStore implements KeyValueStore, MeterBinder {
     void run() throws RocksDBException;
   }
 
-  private final class BatchWriter implements KeyValueWriter {
+  private final class BatchWriter implements AppendingWriter {
     private final WriteBatch batch;
 
     BatchWriter(WriteBatch batch) {
@@ -259,6 +259,11 @@ public final class RocksStore implements KeyValueStore, MeterBinder {
     @Override
     public void put(byte[] key, byte[] value) {
       addOperation(() -> batch.put(key, value));
+    }
+
+    @Override
+    public void append(byte[] key, byte[] suffix) {
+      addOperation(() -> batch.merge(key, suffix));
     }
 
     @Override

@@ -15,7 +15,9 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.MergeOperator;
 import org.rocksdb.Options;
+import org.rocksdb.StringAppendOperator;
 import org.rocksdb.TablePropertiesCollectorFactory;
 
 /**
@@ -55,6 +57,7 @@ final class RocksTuning implements AutoCloseable {
   private final TablePropertiesCollectorFactory deletionCollector =
       TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(0, 0, 0.5);
 
+  private final MergeOperator appendOperator = new StringAppendOperator("");
   private final Options options = createOptionsWithInsertHints();
 
   RocksTuning(long memoryBudgetBytes) {
@@ -67,6 +70,7 @@ final class RocksTuning implements AutoCloseable {
     blockCache = new LRUCache(memoryBudgetBytes - memtableBytes * MAX_MEMTABLE_COUNT);
     options
         .setCreateIfMissing(true)
+        .setMergeOperator(appendOperator)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setKeepLogFileNum(4)
         .setMaxLogFileSize(16 * MEBIBYTE)
@@ -88,6 +92,7 @@ final class RocksTuning implements AutoCloseable {
   public void close() {
     options.close();
     deletionCollector.close();
+    appendOperator.close();
     bloomFilter.close();
 
     blockCache.close();

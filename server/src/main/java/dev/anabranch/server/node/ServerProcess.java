@@ -5,8 +5,8 @@ import com.google.common.io.Closer;
 import dev.anabranch.cluster.consensus.ConsensusOptions;
 import dev.anabranch.cluster.runtime.ThreadedRuntime;
 import dev.anabranch.cluster.storage.BufferedStore;
+import dev.anabranch.cluster.storage.ExtentStore;
 import dev.anabranch.cluster.storage.FileDisk;
-import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.storage.RocksStore;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.tcp.TcpOptions;
@@ -23,6 +23,7 @@ import dev.anabranch.server.http.HttpListener;
 import dev.anabranch.server.http.StatusRoutes;
 import dev.anabranch.server.partition.PartitionOptions;
 import dev.anabranch.server.security.NodeSecurity;
+import dev.anabranch.server.store.HistoryExtents;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
@@ -75,13 +76,15 @@ public final class ServerProcess implements Closeable {
     RocksStore rocksStore =
         RocksStore.open(
             config.dataDirectory().resolve("store"), config.resources().storeMemory().bytes());
-    KeyValueStore store = new BufferedStore(rocksStore);
+    resources.register(rocksStore::close);
+    BufferedStore store = new BufferedStore(ExtentStore.open(rocksStore, HistoryExtents.LAYOUT));
     resources.register(store::close);
     rocksStore.bindTo(registry);
     Closer nodeFiles = resources.register(Closer.create());
     runtime =
         ThreadedRuntime.start(createRuntimeSettings(config.resources()), registry, haltHandler);
     resources.register(runtime::close);
+    store.setDrainExecutor(runtime.getBackgroundExecutor());
     network =
         new TcpPeerNetwork(
             createTcpOptions(config, security),

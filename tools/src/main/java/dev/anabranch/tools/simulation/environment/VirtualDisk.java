@@ -2,9 +2,13 @@ package dev.anabranch.tools.simulation.environment;
 
 import dev.anabranch.cluster.storage.BufferedStore;
 import dev.anabranch.cluster.storage.Disk;
+import dev.anabranch.cluster.storage.ExtentLayout;
+import dev.anabranch.cluster.storage.ExtentReader;
+import dev.anabranch.cluster.storage.ExtentStore;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.storage.StorageCorruptionException;
+import dev.anabranch.server.store.HistoryExtents;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -19,6 +23,10 @@ import java.util.function.Consumer;
 public final class VirtualDisk {
   public static final Duration DEFAULT_SYNC_LATENCY = Duration.ofMillis(1);
   private static final int MAX_UNFLUSHED_BATCH_COUNT = 2048;
+
+  /** Limits that the short histories of a simulation exceed. */
+  private static final ExtentLayout EXTENT_LAYOUT =
+      new ExtentLayout(HistoryExtents.LAYOUT.prefixLength(), 1 << 10, 6 << 10);
 
   private final Scheduler scheduler;
   private final SplittableRandom random;
@@ -97,7 +105,7 @@ public final class VirtualDisk {
   /** Returns the current rows, for inspection by a test. Later writes do not change them. */
   public KeyValueReader getRows() {
     bufferDrain.run();
-    return rowVersions.getLast();
+    return new ExtentReader(rowVersions.getLast(), EXTENT_LAYOUT);
   }
 
   /** Calls {@code listener} with the keys and values that each batch puts, once it is applied. */
@@ -134,7 +142,9 @@ public final class VirtualDisk {
   }
 
   KeyValueStore openStore(VirtualProcess process) {
-    BufferedStore store = new BufferedStore(new VirtualStore(this, process));
+    BufferedStore store =
+        new BufferedStore(ExtentStore.open(new VirtualStore(this, process), EXTENT_LAYOUT));
+    store.setDrainExecutor(process.getBackgroundExecutor());
     bufferDrain =
         () -> {
           if (process.isAlive() && !isStoreCorrupt) {

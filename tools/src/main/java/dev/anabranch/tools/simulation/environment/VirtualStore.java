@@ -3,15 +3,15 @@ package dev.anabranch.tools.simulation.environment;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.primitives.Bytes;
+import dev.anabranch.cluster.storage.AppendableStore;
 import dev.anabranch.cluster.storage.KeyBuilder;
-import dev.anabranch.cluster.storage.KeyValueStore;
-import dev.anabranch.cluster.storage.KeyValueWriter;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One process's handle to the rows of a {@link VirtualDisk}. */
-final class VirtualStore implements KeyValueStore {
+final class VirtualStore implements AppendableStore {
   private final VirtualDisk disk;
   private final VirtualProcess process;
 
@@ -36,7 +36,7 @@ final class VirtualStore implements KeyValueStore {
   }
 
   @Override
-  public void write(Consumer<KeyValueWriter> batch) {
+  public void writeWithAppends(Consumer<? super AppendingWriter> batch) {
     Batch writer = new Batch(disk.readRows(process));
     batch.accept(writer);
     disk.writeRows(process, writer.rows);
@@ -59,7 +59,7 @@ final class VirtualStore implements KeyValueStore {
     }
   }
 
-  private static final class Batch implements KeyValueWriter {
+  private static final class Batch implements AppendingWriter {
 
     private RowTree rows;
 
@@ -70,6 +70,12 @@ final class VirtualStore implements KeyValueStore {
     @Override
     public void put(byte[] key, byte[] value) {
       rows = rows.put(key, value);
+    }
+
+    @Override
+    public void append(byte[] key, byte[] suffix) {
+      byte[] value = rows.get(key);
+      put(key, value == null ? suffix : Bytes.concat(value, suffix));
     }
 
     @Override

@@ -165,19 +165,20 @@ public final class SimulatedNode {
     VirtualProcess process = machine.startProcess();
     this.process = process;
     meterRegistries.add(process.getMeterRegistry());
-    NodeEnvironment environment =
-        new NodeEnvironment(
-            process,
-            process.getDisk(),
-            process.getStore(),
-            process.getPeerNetwork(),
-            options,
-            partition);
+
     process
         .createSerialExecutor("main")
         .execute(
             () -> {
               try {
+                NodeEnvironment environment =
+                    new NodeEnvironment(
+                        process,
+                        process.getDisk(),
+                        process.getStore(),
+                        process.getPeerNetwork(),
+                        options,
+                        partition);
                 node = Node.start(config, environment);
                 endpoint = new ApiEndpoint(process, node.getApi());
                 balancer.addEndpoint(endpoint);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.anabranch.cluster.storage.BufferedStore;
+import dev.anabranch.cluster.storage.ExtentLayout;
+import dev.anabranch.cluster.storage.ExtentStore;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.storage.KeyValueWriter;
@@ -33,11 +35,16 @@ final class KeyValueStoreContractTest {
   enum StoreKind {
     ROCKS,
     BUFFERED,
+    EXTENTS,
     VIRTUAL
   }
 
   private static final HexFormat HEX = HexFormat.of();
   private static final List<String> KEY_BYTES = List.of("00", "01", "7f", "80", "ff");
+
+  /** Each first byte but 00 and ff is the key of an extent. */
+  private static final ExtentLayout EXTENT_LAYOUT =
+      new ExtentLayout(key -> key.length > 0 && key[0] != 0 && key[0] != -1 ? 1 : 0, 200, 1000);
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final NavigableMap<String, String> model = new TreeMap<>();
@@ -57,6 +64,7 @@ final class KeyValueStoreContractTest {
         switch (kind) {
           case ROCKS -> RocksStore.open(directory, 8 << 20);
           case BUFFERED -> new BufferedStore(RocksStore.open(directory, 8 << 20));
+          case EXTENTS -> ExtentStore.open(RocksStore.open(directory, 8 << 20), EXTENT_LAYOUT);
           case VIRTUAL -> process.getStore();
         };
   }
@@ -97,12 +105,12 @@ final class KeyValueStoreContractTest {
       assertReadsMatch(snapshot, expectedRows);
     }
     snapshot.close();
-    assertThatIllegalStateException().isThrownBy(() -> snapshot.get(new byte[] {1}));
+    assertThatIllegalStateException().isThrownBy(() -> snapshot.get(new byte[] {0}));
   }
 
   @Test
   void batchThatThrowsWritesNothing() {
-    byte[] key = {1};
+    byte[] key = {0};
     assertThatThrownBy(
             () ->
                 store.write(
@@ -116,10 +124,10 @@ final class KeyValueStoreContractTest {
 
   @Test
   void closeMakesBatchesDurable() throws IOException {
-    store.write(writer -> writer.put(new byte[] {1}, new byte[] {2}));
+    store.write(writer -> writer.put(new byte[] {0}, new byte[] {2}));
     store.close();
     openStore();
-    assertThat(store.get(new byte[] {1})).containsExactly(2);
+    assertThat(store.get(new byte[] {0})).containsExactly(2);
   }
 
   private void addRandomWrites(KeyValueWriter writer) {
@@ -136,6 +144,7 @@ final class KeyValueStoreContractTest {
           model.remove(key);
         }
         default -> {
+          key += kind == StoreKind.EXTENTS && key.length() == 2 ? createKey() : "";
           String value = createKey().repeat(random.nextInt(100));
           writer.put(HEX.parseHex(key), HEX.parseHex(value));
           model.put(key, value);

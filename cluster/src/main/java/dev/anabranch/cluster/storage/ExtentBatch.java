@@ -1,0 +1,164 @@
+package dev.anabranch.cluster.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Bytes;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Translates one batch of rows into writes of extents. Additions append without a read. A deletion
+ * rewrites the extent, which frees its bytes.
+ */
+final class ExtentBatch implements KeyValueWriter {
+  private final KeyValueReader base;
+  private final AppendableStore.AppendingWriter writer;
+  private final ExtentLayout layout;
+  private final NavigableMap<byte[], Change> changes = new TreeMap<>(Arrays::compareUnsigned);
+  private final List<KeyRange> deletedRanges = new ArrayList<>();
+
+  private record KeyRange(byte[] startKey, byte[] endKey) {
+    boolean contains(byte[] key) {
+      return Arrays.compareUnsigned(startKey, key) <= 0 && Arrays.compareUnsigned(key, endKey) < 0;
+    }
+  }
+
+  /** Records to append, either to the stored extent or to {@code rewritten}. */
+  private static final class Change {
+    final List<byte[]> records = new ArrayList<>();
+    @Nullable Extent rewritten;
+  }
+
+  /** {@code base} has the rows from before the batch. */
+  ExtentBatch(KeyValueReader base, AppendableStore.AppendingWriter writer, ExtentLayout layout) {
+    this.base = base;
+    this.writer = writer;
+    this.layout = layout;
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    byte[] extentKey = layout.findExtentKey(key);
+    boolean isPlain = extentKey == null || value.length > layout.maxRowBytes();
+    if (isPlain) {
+      writer.put(key, value);
+    }
+    if (extentKey != null) {
+      checkArgument(key.length > extentKey.length, "a row has the key of an extent");
+      getChange(extentKey)
+          .records
+          .add(Extent.encodeRecord(key, extentKey.length, isPlain ? null : value));
+    }
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    byte[] extentKey = layout.findExtentKey(key);
+    if (extentKey == null
+        || (key.length > extentKey.length
+            && removeRows(extentKey, key, KeyBuilder.getSuccessor(key)))) {
+      writer.delete(key);
+    }
+  }
+
+  @Override
+  public void deleteRange(byte[] startKey, byte[] endKey) {
+    writer.deleteRange(startKey, endKey);
+    for (byte[] boundKey : List.of(startKey, endKey)) {
+      byte[] extentKey = layout.findExtentKey(boundKey);
+      if (extentKey != null) {
+        removeRows(extentKey, startKey, endKey);
+      }
+    }
+    byte[] lastExtentKey = layout.findExtentKey(endKey);
+    changes
+        .subMap(startKey, endKey)
+        .keySet()
+        .removeIf(extentKey -> !Arrays.equals(extentKey, lastExtentKey));
+    deletedRanges.add(new KeyRange(startKey, endKey));
+  }
+
+  /** Writes the extents. Returns the keys of those that may have lost their last plain row. */
+  List<byte[]> finishBatch() {
+    List<byte[]> emptiedKeys = new ArrayList<>(0);
+    changes.forEach(
+        (extentKey, change) -> {
+          if (change.rewritten == null) {
+            appendRecords(extentKey, change);
+          } else {
+            Extent extent = loadExtent(extentKey);
+            if (extent.hasPlainRows() && extent.getRows().isEmpty()) {
+              emptiedKeys.add(extentKey);
+            }
+            rewriteExtent(extent);
+          }
+        });
+    return emptiedKeys;
+  }
+
+  /**
+   * Only a read reveals the size of an extent. A pseudo-random sample of the appends reads it,
+   * about once for each half of the maximum size that they add.
+   */
+  private void appendRecords(byte[] extentKey, Change change) {
+    byte[] records =
+        change.records.size() == 1
+            ? change.records.getFirst()
+            : Bytes.concat(change.records.toArray(byte[][]::new));
+    int hash = Checksums.computeCrc32c(records, 0, records.length);
+    byte[] stored =
+        Math.floorMod(hash, layout.maxExtentBytes() / 2) < records.length
+            ? base.get(extentKey)
+            : null;
+    if (stored != null && stored.length + records.length > layout.maxExtentBytes()) {
+      rewriteExtent(loadExtent(extentKey));
+    } else {
+      writer.append(extentKey, records);
+    }
+  }
+
+  private void rewriteExtent(Extent extent) {
+    byte[] records = extent.encodeRows();
+    if (records.length > layout.maxExtentBytes()) {
+      extent.getRows().forEach(row -> writer.put(extent.buildKey(row), row.copyValue()));
+      writer.put(extent.getExtentKey(), Extent.PLAIN_ROWS_RECORD);
+    } else if (extent.hasPlainRows()) {
+      writer.put(extent.getExtentKey(), Bytes.concat(Extent.PLAIN_ROWS_RECORD, records));
+    } else if (records.length > 0) {
+      writer.put(extent.getExtentKey(), records);
+    } else {
+      writer.delete(extent.getExtentKey());
+    }
+  }
+
+  /** Returns whether the range can also have plain rows. */
+  @CanIgnoreReturnValue
+  private boolean removeRows(byte[] extentKey, byte[] startKey, byte[] endKey) {
+    Extent extent = loadExtent(extentKey);
+    extent.getRows(startKey, endKey).clear();
+    return extent.hasPlainRows();
+  }
+
+  /** Returns the extent with the batch's changes so far, and marks it for a rewrite. */
+  private Extent loadExtent(byte[] extentKey) {
+    Change change = getChange(extentKey);
+    Extent extent = change.rewritten;
+    if (extent == null) {
+      boolean isDeleted = deletedRanges.stream().anyMatch(range -> range.contains(extentKey));
+      extent = new Extent(extentKey, isDeleted ? null : base.get(extentKey));
+      change.rewritten = extent;
+    }
+    change.records.forEach(extent::addRecords);
+    change.records.clear();
+    return extent;
+  }
+
+  private Change getChange(byte[] extentKey) {
+    return changes.computeIfAbsent(extentKey, _ -> new Change());
+  }
+}

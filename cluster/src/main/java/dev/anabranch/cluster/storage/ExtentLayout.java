@@ -1,0 +1,21 @@
+package dev.anabranch.cluster.storage;
+
+import java.util.Arrays;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says which rows an {@link ExtentStore} keeps together.
+ *
+ * @param prefixLength returns the length of the extent key with which a key starts, or 0 if there
+ *     is none. No row may have an extent key as its own key. Part of the disk format.
+ * @param maxRowBytes a larger value is stored as a plain row
+ * @param maxExtentBytes the rows of a larger extent are soon moved to plain rows
+ */
+public record ExtentLayout(
+    ToIntFunction<byte[]> prefixLength, int maxRowBytes, int maxExtentBytes) {
+  byte @Nullable [] findExtentKey(byte[] key) {
+    int length = prefixLength.applyAsInt(key);
+    return length == 0 ? null : Arrays.copyOf(key, length);
+  }
+}

@@ -1,0 +1,105 @@
+package dev.anabranch.cluster.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Ints;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code KeyValueStoreContractTest} compares the results of reads with a model. */
+class ExtentStoreTest {
+  private static final ExtentLayout LAYOUT =
+      new ExtentLayout(key -> key.length >= 2 ? 2 : 0, 100, 1000);
+
+  @TempDir private Path directory;
+  private RocksStore base;
+
+  @BeforeEach
+  void openBase() throws IOException {
+    base = RocksStore.open(directory, 8 << 20);
+  }
+
+  @AfterEach
+  void closeBase() {
+    base.close();
+  }
+
+  @Test
+  void storesRowsOfSeparateBatchesUnderOneKey() {
+    ExtentStore store = ExtentStore.open(base, LAYOUT);
+    writeRows(store, 1, 0, 20);
+
+    assertThat(readValues(base)).hasSize(1);
+    assertThat(readValues(store)).hasSize(20);
+  }
+
+  @Test
+  void boundsTheExtentOfALongSeriesAndFreesItWithItsLastRow() {
+    ExtentStore store = ExtentStore.open(base, LAYOUT);
+    writeRows(store, 1, 0, 5_000);
+    assertThat(base.get(new byte[] {0, 1})).hasSizeLessThan(10 * LAYOUT.maxExtentBytes());
+    assertThat(readValues(store)).map(Ints::fromByteArray).isSorted().hasSize(5_000);
+
+    for (int index = 0; index < 5_000; index++) {
+      byte[] key = createKey(1, index);
+      store.write(writer -> writer.delete(key));
+    }
+
+    assertThat(readValues(base)).isEmpty();
+  }
+
+  @Test
+  void opensRowsThatWereWrittenWithoutExtents() {
+    for (int extentIndex = 0; extentIndex < 5_000; extentIndex++) {
+      writeRows(base, extentIndex, 0, 2);
+    }
+
+    ExtentStore store = ExtentStore.open(base, LAYOUT);
+    writeRows(store, 4_999, 2, 3);
+
+    for (int extentIndex = 0; extentIndex < 5_000; extentIndex++) {
+      assertThat(store.get(createKey(extentIndex, 1))).isEqualTo(Ints.toByteArray(1));
+    }
+    assertThat(readValues(store)).hasSize(10_001);
+  }
+
+  @Test
+  void refusesAnExtentThatEndsInsideARecord() {
+    ExtentStore store = ExtentStore.open(base, LAYOUT);
+    writeRows(store, 1, 0, 3);
+    byte[] records = base.get(new byte[] {0, 1});
+    base.write(writer -> writer.put(new byte[] {0, 1}, Arrays.copyOf(records, records.length - 1)));
+
+    assertThatThrownBy(() -> store.get(createKey(1, 0)))
+        .isInstanceOf(StorageCorruptionException.class);
+  }
+
+  private static void writeRows(
+      KeyValueStore store, int extentIndex, int firstIndex, int endIndex) {
+    IntStream.range(firstIndex, endIndex)
+        .forEach(
+            index ->
+                store.write(
+                    writer -> writer.put(createKey(extentIndex, index), Ints.toByteArray(index))));
+  }
+
+  private static byte[] createKey(int extentIndex, int rowIndex) {
+    return ByteBuffer.allocate(6).putShort((short) extentIndex).putInt(rowIndex).array();
+  }
+
+  private static List<byte[]> readValues(KeyValueReader reader) {
+    List<byte[]> values = new ArrayList<>();
+    reader.scan(new byte[] {0}, new byte[] {-1}, (_, value) -> values.add(value));
+    return values;
+  }
+}

@@ -1,0 +1,29 @@
+package dev.anabranch.server.store;
+
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.storage.ExtentLayout;
+import dev.anabranch.cluster.storage.KeyParser;
+
+/** Keeps all transitions of a workflow ID in one extent of the node's store. */
+public final class HistoryExtents {
+  /** An extent holds about 400 steps with payloads of 256 bytes. */
+  public static final ExtentLayout LAYOUT =
+      new ExtentLayout(HistoryExtents::getPrefixLength, 32 << 10, 512 << 10);
+
+  /** The group number precedes the table. */
+  private static final int TABLE_OFFSET = Short.BYTES;
+
+  private static final byte TABLE_PREFIX = PartitionTable.TRANSITION.startKey().build()[0];
+
+  private HistoryExtents() {}
+
+  private static int getPrefixLength(byte[] key) {
+    if (key.length <= TABLE_OFFSET
+        || key[TABLE_OFFSET] != TABLE_PREFIX
+        || !GroupId.isPartitionKey(key)) {
+      return 0;
+    }
+    int namespaceEnd = KeyParser.findStringEnd(key, TABLE_OFFSET + 1);
+    return namespaceEnd == 0 ? 0 : KeyParser.findStringEnd(key, namespaceEnd + Integer.BYTES);
+  }
+}
