@@ -3,6 +3,7 @@ package dev.anabranch.tools.simulation;
 import static dev.anabranch.tools.simulation.WeightedChoice.drawUniformly;
 
 import com.google.protobuf.util.Durations;
+import dev.anabranch.tools.simulation.worker.Step;
 import dev.anabranch.cluster.consensus.ConsensusOptions;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.server.partition.PartitionOptions;
@@ -66,10 +67,14 @@ final class DeploymentGenerator {
   }
 
   private static SettingsUpdate.Builder generateSettings(RandomGenerator random) {
+    int failoverChoice = random.nextInt(4);
     SettingsUpdate.Builder settings =
         SettingsUpdate.newBuilder()
-            .setAutomaticFailover(random.nextInt(4) > 0)
+            .setAutomaticFailover(failoverChoice > 0)
             .setForwardWrites(random.nextInt(4) == 0);
+    if (failoverChoice == 1) {
+      settings.getSalvageByInputActivityTypesBuilder().addNames(Step.ACTIVITY_TYPE);
+    }
     return random.nextInt(5) == 0
         ? settings.setRetention(Durations.fromSeconds(random.nextInt(1, 10)))
         : settings;

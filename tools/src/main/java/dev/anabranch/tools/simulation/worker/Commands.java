@@ -59,7 +59,7 @@ public final class Commands {
     var attributes =
         ScheduleActivityTaskCommandAttributes.newBuilder()
             .setActivityId(activityId)
-            .setActivityType(ActivityType.newBuilder().setName("ScriptedStep"))
+            .setActivityType(ActivityType.newBuilder().setName(Step.ACTIVITY_TYPE))
             .setTaskQueue(RequestFactory.TASK_QUEUE)
             .setInput(TextPayloads.encodeText(input))
             .setStartToCloseTimeout(Durations.fromMillis(duration.plus(TIMEOUT_MARGIN).toMillis()))

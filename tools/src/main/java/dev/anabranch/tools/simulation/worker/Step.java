@@ -5,6 +5,9 @@ import java.util.List;
 
 /** One statement of a scripted workflow. The workflow completes after its last step. */
 public sealed interface Step {
+  /** The type of every scripted activity. */
+  String ACTIVITY_TYPE = "ScriptedStep";
+
   /** Returns a step with one activity that takes 10 ms and succeeds. */
   static RunActivities runActivity() {
     return runActivity(Duration.ofMillis(10));

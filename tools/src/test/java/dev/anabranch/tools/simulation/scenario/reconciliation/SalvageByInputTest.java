@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -44,14 +45,17 @@ class SalvageByInputTest extends PaymentFixture {
 
   @Test
   void resultIsNotUsedAgainAtASiteThatReceivesItAfterItsUse() {
-    NetworkFault eastHold = east.holdReplication();
+    NetworkFault eastHold = holdReplication(east, central);
+    holdReplication(east, west);
     runCharge(east, "x");
     central.getClient().failOverByForce();
-    scenario.getNetwork().holdFrames(Route.matchReplication().and(Route.matchSite("west")));
+    NetworkFault centralHold = holdReplication(central, west);
     runCharge(central, "y");
     eastHold.heal();
     scenario.awaitReplication(List.of("east", "central"));
     scheduleCharges(central, "x");
+    centralHold.heal();
+    awaitEvents(west, EVENT_TYPE_ACTIVITY_TASK_COMPLETED, 2);
     finishScenario();
     west.getClient().failOverGracefully();
 
