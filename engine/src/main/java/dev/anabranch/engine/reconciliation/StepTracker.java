@@ -1,5 +1,6 @@
 package dev.anabranch.engine.reconciliation;
 
+import dev.anabranch.protocol.UnknownKinds;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_CANCELED;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_COMPLETED;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_FAILED;
@@ -208,6 +209,7 @@ public final class StepTracker {
         ActivityAttemptFailed failed = record.getActivityAttemptFailed();
         endAttempt(failed.getScheduledEventId(), createFailedEnd(failed.getFailure()));
       }
+      case KIND_NOT_SET -> throw UnknownKinds.createError(record);
       default -> {}
     }
   }
