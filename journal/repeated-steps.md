@@ -65,6 +65,9 @@ deleting the stored result at its use is not enough.
 | Search the winning branch when a lost result arrives, and after each rebuild | A read in the replication path, and two more places to keep right. Not built. |
 | Keep the input keys of the last 256 marked steps in the folded state | Chosen: the same at every site by construction. Up to 3.5 KB per workflow, and nothing for unmarked types. |
 
+Tombstones kept the keys at first. Random simulation showed that a site which had reclaimed the
+tombstone then folded a different state for the next run, so a deletion clears them.
+
 That alone missed the goal. A tail arrives in segments, and a signal precedes the result of its step.
 In the simulator, 200 workflows had 400 completed steps stranded:
 

@@ -1,6 +1,5 @@
 package dev.anabranch.engine.reconciliation;
 
-import dev.anabranch.protocol.UnknownKinds;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_CANCELED;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_COMPLETED;
 import static dev.anabranch.protocol.reconciliation.ExecutionStatus.EXECUTION_STATUS_FAILED;
@@ -22,6 +21,7 @@ import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.task.EventReferences;
+import dev.anabranch.protocol.UnknownKinds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.reconciliation.ExecutionStatus;
 import dev.anabranch.protocol.reconciliation.StepExecution;

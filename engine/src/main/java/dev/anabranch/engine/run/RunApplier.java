@@ -73,6 +73,7 @@ public final class RunApplier {
           .setDeletedParentMessageId(state.getRunOrBuilder().getOrigin().getParentMessageId())
           .setDeletedRun(summarizeRun(state.getRun()))
           .clearRun()
+          .clearCompletedInputs()
           .clearDetachedChildren()
           .setDeletedRunId(deleted.getRunId());
     }

@@ -6,6 +6,7 @@ import static dev.anabranch.engine.testing.Commands.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.engine.activity.CompletedInputs;
+import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.state.TaskToken;
@@ -75,6 +76,22 @@ class SalvageTest {
       scheduleCharge(branch, "x");
       assertThat(branch.salvageFrom(loser)).isZero();
     }
+  }
+
+  @Test
+  void tombstoneKeepsNoInputKeys() {
+    loser.setSettings(
+        NamespaceSettings.newBuilder().addSalvageByInputActivityTypes("charge").build());
+    runCharge(loser, "x");
+    assertThat(loser.getState().getCompletedInputsList()).hasSize(1);
+
+    loser.decide(
+        decision -> {
+          DeletionHandler.deleteRun(decision, decision.getRun().getRunId());
+          return true;
+        });
+
+    assertThat(loser.getState().getCompletedInputsList()).isEmpty();
   }
 
   private static void scheduleCharge(TestBranch branch, String input) {

@@ -3,11 +3,11 @@ package dev.anabranch.tools.simulation;
 import static dev.anabranch.tools.simulation.WeightedChoice.drawUniformly;
 
 import com.google.protobuf.util.Durations;
-import dev.anabranch.tools.simulation.worker.Step;
 import dev.anabranch.cluster.consensus.ConsensusOptions;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.server.partition.PartitionOptions;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.worker.Step;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;

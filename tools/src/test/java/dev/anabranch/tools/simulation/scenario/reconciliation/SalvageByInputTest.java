@@ -9,7 +9,6 @@ import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
-import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.history.v1.HistoryEvent;
