@@ -21,9 +21,8 @@ import java.util.function.Consumer;
  * the same at every site. A site stores a prefix of it, and trims what all sites have.
  *
  * <p>The entries of one proposal are one row, so the log adds one key per commit and its watermark
- * needs no row of its own. The row only names each transition, which commits with it, or before it.
- * Only committed entries are readable, so a sequence that another site has seen is never issued
- * again.
+ * needs no row of its own. The row holds the transitions, so catch-up is one sequential scan. Only
+ * committed entries are readable, so a sequence that another site has seen is never issued again.
  */
 final class OriginLog {
   private static final int MAX_TAIL_BYTES = 512 << 10;
@@ -34,7 +33,7 @@ final class OriginLog {
   private final ReplicationSession session;
   private final String namespaceId;
   private final Consumer<OriginLog> commitListener;
-  private final List<UnsealedEntry> unsealedEntries = new ArrayList<>();
+  private final List<LogEntry> unsealedEntries = new ArrayList<>();
   private final Deque<LogSegment> tail = new ArrayDeque<>();
   private long tailBytes;
   private long sealedByteCount;
@@ -89,14 +88,13 @@ final class OriginLog {
 
   /** Stages the first entry. */
   void appendActivation(LogEntry entry) {
-    appendEntry(entry, entry, 0);
+    appendEntry(entry, 0);
     storeDescriptor(descriptor.toBuilder().setActivation(entry.getActivation()).build());
   }
 
   /** Stages the next entry, which holds the serialized {@code transition}. */
   void appendTransition(LogEntry entry, Transition transition) {
-    LogEntry reference = entry.toBuilder().setWorkflowId(transition.getWorkflowId()).build();
-    appendEntry(entry, reference, countEvents(transition));
+    appendEntry(entry, countEvents(transition));
   }
 
   /** Notes the origin's report that its log ended at {@code originEnd} at the time given there. */
@@ -219,7 +217,7 @@ final class OriginLog {
     }
   }
 
-  private void appendEntry(LogEntry entry, LogEntry storedEntry, int eventCount) {
+  private void appendEntry(LogEntry entry, int eventCount) {
     if (staged.getByteCount() - sealedByteCount >= MAX_SEGMENT_BYTES) {
       sealSegment();
     }
@@ -227,7 +225,7 @@ final class OriginLog {
       sealedByteCount = staged.getByteCount();
       session.leader().beforeProposal(this::sealSegment);
     }
-    unsealedEntries.add(new UnsealedEntry(entry, storedEntry));
+    unsealedEntries.add(entry);
     staged =
         staged.toBuilder()
             .setSequence(staged.getSequence() + 1)
@@ -238,7 +236,7 @@ final class OriginLog {
             .build();
   }
 
-  /** A site that still needs a purged transition gets a full copy, as if it had been trimmed. */
+  /** Trims a row of format version 1 that refers to a purged transition. */
   private LogSegment finishRead(SegmentReader segments) {
     Watermark unreadable = segments.getUnreadableThrough();
     if (unreadable != null
@@ -252,20 +250,16 @@ final class OriginLog {
     if (unsealedEntries.isEmpty()) {
       return;
     }
-    LogSegment.Builder shipped = LogSegment.newBuilder().setEnd(staged);
-    LogSegment.Builder stored = LogSegment.newBuilder().setEnd(staged);
-    for (UnsealedEntry entry : unsealedEntries) {
-      shipped.addEntries(entry.shipped());
-      stored.addEntries(entry.stored());
-    }
+    LogSegment segment =
+        LogSegment.newBuilder().setEnd(staged).addAllEntries(unsealedEntries).build();
     unsealedEntries.clear();
     NamespaceRecord namespace = session.context().directory().findById(namespaceId);
     if (namespace != null && !namespace.getReplicated()) {
       storeDescriptor(descriptor.toBuilder().setTrimmedThrough(staged).build());
     } else {
-      session.leader().put(buildKey(staged.getSequence()), stored.build().toByteArray());
+      session.leader().put(buildKey(staged.getSequence()), segment.toByteArray());
     }
-    session.runAfterCommit(() -> handleCommit(shipped.build()));
+    session.runAfterCommit(() -> handleCommit(segment));
   }
 
   private void handleCommit(LogSegment segment) {
@@ -303,8 +297,6 @@ final class OriginLog {
     }
     return eventCount;
   }
-
-  private record UnsealedEntry(LogEntry shipped, LogEntry stored) {}
 
   private record CompressedSegment(long firstSequence, long lastSequence, ByteString bytes) {}
 }
