@@ -4,6 +4,8 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_C
 import static io.temporal.api.enums.v1.HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.tools.simulation.client.ApiChannel;
@@ -19,7 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** A client of a site that forwards writes finds its own start, also while that site takes over. */
+/** A client of a site that forwards writes is not told that its own write is missing. */
 class ForwardedReadCasesTest extends ThreeSiteFixture {
   ForwardedReadCasesTest() {
     super(OPTIONS.withSettings(SettingsUpdate.newBuilder().setForwardWrites(true)));
@@ -63,5 +65,25 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
           .extracting(HistoryEvent::getEventType)
           .containsExactly(EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED);
     }
+  }
+
+  @Test
+  void relayedRetryOfAStrandedSignalIsNotRefused() {
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    var signal = east.getClient().signalWorkflow(WORKFLOW_ID, "tracking");
+    west.getClient().failOverByForce();
+    west.getClient().terminateWorkflow(WORKFLOW_ID);
+    scenario.runFor(Duration.ofSeconds(1));
+
+    ApiException retryError =
+        catchApiException(
+            () ->
+                east.getClient()
+                    .callOnce(WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(), signal));
+
+    assertThat(retryError.getCode()).isEqualTo(Code.UNAVAILABLE);
+    assertThat(catchApiException(() -> sendSignal(east, "tracking")).getCode())
+        .isEqualTo(Code.NOT_FOUND);
   }
 }
