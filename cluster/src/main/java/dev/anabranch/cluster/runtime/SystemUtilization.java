@@ -17,6 +17,7 @@ final class SystemUtilization {
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final Executor samplingExecutor;
+  private final AllowedProcessorLoad allowedProcessorLoad = new AllowedProcessorLoad();
   private final AtomicLong requestNanos = new AtomicLong(System.nanoTime());
   private volatile double utilization;
 
@@ -53,7 +54,9 @@ final class SystemUtilization {
     long nowNanos = System.nanoTime();
     // Includes other processes, and follows the limits of a container.
     double processorLoad =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
+        Math.max(
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad(),
+            allowedProcessorLoad.sampleLoad());
     utilization =
         Math.min(1, Math.max(processorLoad, (double) busiestNanos / (nowNanos - sampleNanos)));
     cpuNanosByThreadId = newCpuNanosByThreadId;

@@ -1,13 +1,18 @@
 package dev.anabranch.server.frontend;
 
+import com.google.protobuf.Parser;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.WorkflowMethod;
+import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -30,6 +35,13 @@ final class AdmissionController {
 
   /** Workflows share counters by hash, which bounds the memory and needs no removal. */
   private static final int WORKFLOW_COUNTER_COUNT = 16_384;
+
+  /** Identifies the calls that add a step to a workflow. Those that end a workflow are exempt. */
+  private static final Set<Parser<?>> WAKING_REQUEST_PARSERS =
+      Set.of(
+          SignalWorkflowExecutionRequest.parser(),
+          UpdateWorkflowExecutionRequest.parser(),
+          ExecuteMultiOperationRequest.parser());
 
   private final NodeClock clock;
   private final OverloadDetector overloadDetector;
@@ -66,7 +78,9 @@ final class AdmissionController {
         totalBytes.get(),
         method.isLongPoll() ? MAX_LONG_POLL_BYTES : priority.getShare(MAX_REQUEST_BYTES));
     if (priority == CallPriority.START) {
-      overloadDetector.checkStart(expectedQueues);
+      overloadDetector.checkStart(namespace.getId(), expectedQueues);
+    } else if (WAKING_REQUEST_PARSERS.contains(method.requestParser())) {
+      overloadDetector.checkSignal(namespace.getId());
     }
     int workflowIndex = Math.floorMod(key.workflowId().hashCode(), WORKFLOW_COUNTER_COUNT);
     if (method.isLongPoll()) {

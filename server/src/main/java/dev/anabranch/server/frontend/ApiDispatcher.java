@@ -112,7 +112,9 @@ public final class ApiDispatcher {
     try {
       outcome = call.get();
     } catch (RuntimeException failure) {
-      outcome = CompletableFuture.failedFuture(failure);
+      ApiException error = translateFailure(method, failure);
+      countCall(method, error.getCode());
+      return CompletableFuture.failedFuture(error);
     }
     CompletableFuture<T> result = new CompletableFuture<>();
     outcome.whenComplete(

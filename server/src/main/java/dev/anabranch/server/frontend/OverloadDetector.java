@@ -5,71 +5,138 @@ import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.matching.IntervalMean;
 import dev.anabranch.server.matching.QueueKey;
+import dev.anabranch.server.matching.TokenBucket;
 import io.temporal.api.enums.v1.ResourceExhaustedCause;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 
 /**
- * Refuses starts while the site has a standing queue. With many polls that queue is in the nodes,
- * and task results are slow. With few it is in the task backlog. See journal/overload.md.
- * Thread-safe.
+ * Refuses new work while the site has a standing queue, so that steps in progress finish first.
+ * With many polls that queue is in the nodes, and task results are slow. With few it is in the task
+ * backlog. See journal/overload.md. Thread-safe.
  */
 final class OverloadDetector {
-  static final Duration SLOW_RESULT_LATENCY = Duration.ofMillis(100);
-  static final int MIN_RESULT_COUNT = 100;
+  static final Duration SLOW_RESULT_LATENCY = Duration.ofMillis(50);
+  static final int MIN_RESULT_COUNT = 50;
 
   /**
-   * The share of refused starts rises from none to all between these mean waits. A single threshold
+   * The share of refused starts rises from none to all between these delays. A single threshold
    * makes the backlog oscillate, and workers are idle at its low points.
    */
   static final long MIN_REFUSAL_WAIT_MILLIS = 100;
 
-  static final long FULL_REFUSAL_WAIT_MILLIS = 300;
+  static final long FULL_REFUSAL_WAIT_MILLIS = 200;
 
-  /** A majority, so that a burst or the partitions of one dead node do not stop all starts. */
+  /** So few starts cause no overload, and a delay then has another cause, such as a restart. */
+  static final int MIN_STARTS_PER_SECOND = 5;
+
+  /** Signals keep the delay above that at which starts are refused, and must not starve them. */
+  static final int SIGNALS_PER_GUARANTEED_START = 10;
+
+  /** A majority, so that a burst or the partitions of one dead node do not stop all new work. */
   private static final double MAX_SLOW_RESULT_SHARE = 0.5;
 
-  private final NodeClock clock;
-  private final RandomGenerator random;
-  private final ToDoubleFunction<QueueKey> backlogWaitMillis;
-  private final IntervalMean slowResultShare;
+  private static final long MAX_SAMPLE_MILLIS = 1_000;
 
-  /**
-   * {@code backlogWaitMillis} returns the mean time that a queue's tasks wait for saturated nodes.
-   */
+  private final NodeClock clock;
+
+  private final RandomGenerator random;
+  private final ToDoubleFunction<QueueKey> queueWaitMillis;
+  private final ToDoubleFunction<String> namespaceWaitMillis;
+  private final IntervalMean slowResultShare;
+  private final IntervalMean resultLatencyMillis;
+  private final Map<String, NamespaceState> statesByNamespaceId = new ConcurrentHashMap<>();
+
+  /** The two functions return the mean time that tasks wait for saturated nodes. */
   OverloadDetector(
-      NodeClock clock, RandomGenerator random, ToDoubleFunction<QueueKey> backlogWaitMillis) {
+      NodeClock clock,
+      RandomGenerator random,
+      ToDoubleFunction<QueueKey> queueWaitMillis,
+      ToDoubleFunction<String> namespaceWaitMillis) {
     this.clock = clock;
     this.random = random;
-    this.backlogWaitMillis = backlogWaitMillis;
+    this.queueWaitMillis = queueWaitMillis;
+    this.namespaceWaitMillis = namespaceWaitMillis;
     this.slowResultShare = new IntervalMean(MIN_RESULT_COUNT, clock.getMonotonicNanos());
+    this.resultLatencyMillis = new IntervalMean(MIN_RESULT_COUNT, clock.getMonotonicNanos());
   }
 
   void recordResultLatency(long latencyNanos) {
-    slowResultShare.addSample(
-        latencyNanos > SLOW_RESULT_LATENCY.toNanos() ? 1 : 0, clock.getMonotonicNanos());
+    long nowNanos = clock.getMonotonicNanos();
+    slowResultShare.addSample(latencyNanos > SLOW_RESULT_LATENCY.toNanos() ? 1 : 0, nowNanos);
+    resultLatencyMillis.addSample(
+        Math.min(TimeUnit.NANOSECONDS.toMillis(latencyNanos), MAX_SAMPLE_MILLIS), nowNanos);
   }
 
   /** Throws {@code RESOURCE_EXHAUSTED} if a start on {@code queues} is to be refused. */
-  void checkStart(List<QueueKey> queues) {
-    if (slowResultShare.getMean(clock.getMonotonicNanos()) > MAX_SLOW_RESULT_SHARE) {
-      throw createRefusal(
-          "most task results take over %d ms to store".formatted(SLOW_RESULT_LATENCY.toMillis()));
-    }
-    double waitMillis = queues.stream().mapToDouble(backlogWaitMillis).max().orElse(0);
-    if (waitMillis > MIN_REFUSAL_WAIT_MILLIS
-        && waitMillis > random.nextDouble(MIN_REFUSAL_WAIT_MILLIS, FULL_REFUSAL_WAIT_MILLIS)) {
-      throw createRefusal(
-          "the tasks of their queue wait %d ms on average for saturated nodes"
-              .formatted(Math.round(waitMillis)));
+  void checkStart(String namespaceId, List<QueueKey> queues) {
+    long nowNanos = clock.getMonotonicNanos();
+    double waitMillis = queues.stream().mapToDouble(queueWaitMillis).max().orElse(0);
+    double delayMillis = Math.max(waitMillis, getResultDelayMillis(nowNanos));
+    if (delayMillis > MIN_REFUSAL_WAIT_MILLIS
+        && delayMillis > random.nextDouble(MIN_REFUSAL_WAIT_MILLIS, FULL_REFUSAL_WAIT_MILLIS)
+        && !getState(namespaceId).takeGuaranteedStart(nowNanos)) {
+      throw createRefusal("New workflows", delayMillis);
     }
   }
 
-  private static ApiException createRefusal(String condition) {
+  /** Throws {@code RESOURCE_EXHAUSTED} if a signal or an update is to be refused. */
+  void checkSignal(String namespaceId) {
+    long nowNanos = clock.getMonotonicNanos();
+    double delayMillis =
+        namespaceWaitMillis.applyAsDouble(namespaceId) + getResultDelayMillis(nowNanos);
+    NamespaceState state = getState(namespaceId);
+
+    if (!state.signalLimit.tryAdmitCall(delayMillis, nowNanos)) {
+      throw createRefusal("Some signals and updates", delayMillis);
+    }
+    state.countSignal();
+  }
+
+  private double getResultDelayMillis(long nowNanos) {
+    double meanMillis = resultLatencyMillis.getMean(nowNanos);
+    return slowResultShare.getMean(nowNanos) > MAX_SLOW_RESULT_SHARE ? meanMillis : 0;
+  }
+
+  private NamespaceState getState(String namespaceId) {
+    return statesByNamespaceId.computeIfAbsent(
+        namespaceId, _ -> new NamespaceState(clock.getMonotonicNanos()));
+  }
+
+  private static ApiException createRefusal(String calls, double delayMillis) {
     return Errors.createResourceExhausted(
         ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_SYSTEM_OVERLOADED,
-        "New workflows are refused while " + condition);
+        "%s are refused while tasks wait %d ms on average for saturated nodes"
+            .formatted(calls, Math.round(delayMillis)));
+  }
+
+  private static final class NamespaceState {
+    private static final int MAX_SIGNAL_CREDIT = 100 * SIGNALS_PER_GUARANTEED_START;
+
+    private final AdaptiveRateLimit signalLimit;
+    private final TokenBucket guaranteedStarts;
+    private int signalCredit;
+
+    NamespaceState(long nowNanos) {
+      signalLimit = new AdaptiveRateLimit(nowNanos);
+      guaranteedStarts = new TokenBucket(MIN_STARTS_PER_SECOND, nowNanos);
+    }
+
+    synchronized void countSignal() {
+      signalCredit = Math.min(signalCredit + 1, MAX_SIGNAL_CREDIT);
+    }
+
+    synchronized boolean takeGuaranteedStart(long nowNanos) {
+      if (signalCredit < SIGNALS_PER_GUARANTEED_START) {
+        return guaranteedStarts.takeTokens(1, nowNanos) == 1;
+      }
+      signalCredit -= SIGNALS_PER_GUARANTEED_START;
+      return true;
+    }
   }
 }

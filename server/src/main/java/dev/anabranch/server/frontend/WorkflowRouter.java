@@ -86,7 +86,10 @@ public final class WorkflowRouter {
         new AdmissionController(
             runtime.getClock(),
             new OverloadDetector(
-                runtime.getClock(), runtime.getRandom(), matcher.getBacklogWaits()::getWaitMillis));
+                runtime.getClock(),
+                runtime.getRandom(),
+                matcher.getBacklogWaits()::getWaitMillis,
+                matcher.getBacklogWaits()::getNamespaceWaitMillis));
   }
 
   /** Validates the names that a request gives for its workflow, and returns the workflow's key. */

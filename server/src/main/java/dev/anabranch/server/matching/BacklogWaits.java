@@ -53,6 +53,17 @@ public final class BacklogWaits {
         Math.clamp(clock.getWallClockMillis() - hint.getReadyTimeMillis(), 0, MAX_SAMPLE_MILLIS);
     getMean(queue.namespaceId(), hint.getNormalQueue(), classifyTask(queue, hint))
         .addSample(waitMillis, clock.getMonotonicNanos());
+    getNamespaceMean(queue.namespaceId()).addSample(waitMillis, clock.getMonotonicNanos());
+  }
+
+  /** Records a task that started in the transition that scheduled it. */
+  public void recordImmediateStart(String namespaceId) {
+    getNamespaceMean(namespaceId).addSample(0, clock.getMonotonicNanos());
+  }
+
+  /** Returns the mean wait of all tasks of a namespace, in which a small queue weighs little. */
+  public double getNamespaceWaitMillis(String namespaceId) {
+    return getNamespaceMean(namespaceId).getMean(clock.getMonotonicNanos());
   }
 
   /** Returns the highest mean wait among the kinds of task that have the name of {@code queue}. */
@@ -72,6 +83,10 @@ public final class BacklogWaits {
     return polledQueue.name().equals(hint.getNormalQueue())
         ? TaskClass.NORMAL_WORKFLOW_TASK
         : TaskClass.STICKY_WORKFLOW_TASK;
+  }
+
+  private IntervalMean getNamespaceMean(String namespaceId) {
+    return means.get(Math.floorMod(namespaceId.hashCode(), MEAN_COUNT));
   }
 
   private IntervalMean getMean(String namespaceId, String queueName, TaskClass taskClass) {

@@ -2,9 +2,13 @@ package dev.anabranch.server.matching;
 
 import java.time.Duration;
 
-/** The mean of the samples of the last complete interval, or 0 if it had too few. Thread-safe. */
+/**
+ * The mean of the samples of the last interval. An interval is extended until it has enough
+ * samples, and the mean is 0 if that takes too long. Thread-safe.
+ */
 public final class IntervalMean {
-  public static final Duration INTERVAL = Duration.ofMillis(500);
+  public static final Duration INTERVAL = Duration.ofMillis(100);
+  public static final Duration MAX_INTERVAL = Duration.ofSeconds(1);
 
   private final int minSampleCount;
   private long intervalStartNanos;
@@ -30,9 +34,9 @@ public final class IntervalMean {
 
   private void advanceInterval(long nowNanos) {
     long elapsedNanos = nowNanos - intervalStartNanos;
-    if (elapsedNanos >= INTERVAL.toNanos()) {
-      boolean isRecent = elapsedNanos < 2 * INTERVAL.toNanos();
-      mean = isRecent && sampleCount >= minSampleCount ? (double) sampleSum / sampleCount : 0;
+    boolean isExpired = elapsedNanos >= MAX_INTERVAL.toNanos();
+    if (isExpired || (elapsedNanos >= INTERVAL.toNanos() && sampleCount >= minSampleCount)) {
+      mean = isExpired ? 0 : (double) sampleSum / sampleCount;
       intervalStartNanos = nowNanos;
       sampleCount = 0;
       sampleSum = 0;

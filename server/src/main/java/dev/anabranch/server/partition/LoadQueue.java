@@ -5,11 +5,12 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
-import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.enums.v1.ResourceExhaustedCause;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -29,8 +30,10 @@ public final class LoadQueue {
   private final NodeClock clock;
   private final MemoryBudget nodeBudget;
   private final ReadLimiter limiter;
-  private int queuedCallCount;
-  private long lastWaitNanos;
+  private final ReadLimiter newWorkLimiter;
+
+  /** When the queued calls that add work arrived, oldest first. */
+  private final Queue<Long> newWorkArrivalNanos = new ArrayDeque<>();
 
   LoadQueue(LeaderSession session, PartitionContext context, WorkflowCache cache) {
     this.session = session;
@@ -38,6 +41,7 @@ public final class LoadQueue {
     this.clock = context.getRuntime().getClock();
     this.nodeBudget = context.getLoadBudget();
     this.limiter = new ReadLimiter(session, nodeBudget);
+    this.newWorkLimiter = new ReadLimiter(session, context.getNewWorkBudget());
   }
 
   /**
@@ -51,39 +55,51 @@ public final class LoadQueue {
       return call.get();
     }
     Errors.requireBelowLimit(
-        "queued workflow loads on this node", nodeBudget.getWaitingCount(), MAX_QUEUED_LOAD_COUNT);
-    if (addsWork && queuedCallCount > 0 && lastWaitNanos > MAX_WAIT_FOR_NEW_WORK.toNanos()) {
-      throw createWaitError();
-    }
-    long submitNanos = clock.getMonotonicNanos();
+        "queued workflow loads",
+        nodeBudget.getWaitingCount() + newWorkArrivalNanos.size(),
+        MAX_QUEUED_LOAD_COUNT);
+    long arrivalNanos = clock.getMonotonicNanos();
     CompletableFuture<R> result = new CompletableFuture<>();
-    queuedCallCount++;
-    limiter
-        .runRead(
-            () -> {
-              queuedCallCount--;
-              lastWaitNanos = clock.getMonotonicNanos() - submitNanos;
-              if (timeoutMillis > 0
-                  && lastWaitNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMillis)) {
-                throw createWaitError();
-              }
-              Futures.forwardResult(call.get(), result);
-              // The call reports a failure of its own load.
-              return cache.useEntry(key, this::chargeEntry).exceptionally(_ -> false);
-            })
-        .exceptionally(result::completeExceptionally);
+    Supplier<CompletableFuture<Boolean>> load =
+        () -> {
+          if (timeoutMillis > 0) {
+            requireWaitBelow(arrivalNanos, timeoutMillis);
+          }
+          Futures.forwardResult(call.get(), result);
+          // The call reports a failure of its own load.
+          return cache.useEntry(key, this::chargeEntry).exceptionally(_ -> false);
+        };
+    CompletableFuture<Boolean> outcome =
+        addsWork ? queueNewWork(arrivalNanos, load) : limiter.runRead(load);
+    outcome.exceptionally(result::completeExceptionally);
     return result;
   }
 
   void close() {
+    newWorkLimiter.close();
     limiter.close();
   }
 
-  private ApiException createWaitError() {
-    return Failures.createOverloadError(
-        ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_SYSTEM_OVERLOADED,
-        "Workflows wait %d ms to load at the partition's leader."
-            .formatted(TimeUnit.NANOSECONDS.toMillis(lastWaitNanos)));
+  private CompletableFuture<Boolean> queueNewWork(
+      long arrivalNanos, Supplier<CompletableFuture<Boolean>> load) {
+    if (!newWorkArrivalNanos.isEmpty()) {
+      requireWaitBelow(newWorkArrivalNanos.element(), MAX_WAIT_FOR_NEW_WORK.toMillis());
+    }
+    newWorkArrivalNanos.add(arrivalNanos);
+    return newWorkLimiter.runRead(
+        () -> {
+          newWorkArrivalNanos.remove();
+          return limiter.runRead(load);
+        });
+  }
+
+  private void requireWaitBelow(long arrivalNanos, long limitMillis) {
+    long waitMillis = TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - arrivalNanos);
+    if (waitMillis > limitMillis) {
+      throw Failures.createOverloadError(
+          ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_SYSTEM_OVERLOADED,
+          "Workflows wait %d ms to load; the limit is %d ms.".formatted(waitMillis, limitMillis));
+    }
   }
 
   /** The call holds the workflow's state until its commit, even if the cache evicts the entry. */

@@ -7,7 +7,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** What the partitions of one node share. Thread-safe. */
 public final class PartitionContext {
-  private static final int MAX_LOAD_COUNT = 64;
+  private static final int MAX_LOAD_COUNT = 96;
+
+  /** The remaining loads are for steps in progress, which never queue behind new work. */
+  private static final int MAX_NEW_WORK_LOAD_COUNT = 24;
+
   private static final int MAX_HISTORY_READ_COUNT = 48;
 
   private final NodeRuntime runtime;
@@ -17,6 +21,8 @@ public final class PartitionContext {
   private final PacingBudget pacingBudget;
   private final MemoryBudget loadBudget =
       new MemoryBudget(MAX_LOAD_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
+  private final MemoryBudget newWorkBudget =
+      new MemoryBudget(MAX_NEW_WORK_LOAD_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
   private final MemoryBudget historyBudget =
       new MemoryBudget(MAX_HISTORY_READ_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
   private final AtomicInteger sessionCount = new AtomicInteger();
@@ -53,6 +59,10 @@ public final class PartitionContext {
 
   MemoryBudget getLoadBudget() {
     return loadBudget;
+  }
+
+  MemoryBudget getNewWorkBudget() {
+    return newWorkBudget;
   }
 
   MemoryBudget getHistoryBudget() {

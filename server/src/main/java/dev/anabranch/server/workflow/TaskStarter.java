@@ -78,6 +78,7 @@ final class TaskStarter {
         exhaustedQueue = queue;
         continue;
       }
+      matcher.getBacklogWaits().recordImmediateStart(key.namespaceId());
       startTask(update, task, claim.getPoller())
           .whenComplete(
               (startedTask, failure) -> {
@@ -114,6 +115,7 @@ final class TaskStarter {
       int index =
           Runs.findIndex(tasks, task -> QueueKey.forTask(queue.namespaceId(), task).equals(queue));
       if (index >= 0) {
+        matcher.getBacklogWaits().recordImmediateStart(queue.namespaceId());
         startedTasks.add(startTask(update, tasks.remove(index), poller));
       }
     }

@@ -26,7 +26,9 @@ class AdmissionControllerTest {
   private double backlogWaitMillis;
   private final AdmissionController admission =
       new AdmissionController(
-          clock, new OverloadDetector(clock, new SplittableRandom(1), _ -> backlogWaitMillis));
+          clock,
+          new OverloadDetector(
+              clock, new SplittableRandom(1), _ -> backlogWaitMillis, _ -> backlogWaitMillis));
   private final List<Runnable> callsInProgress = new ArrayList<>();
 
   @Test
@@ -72,6 +74,7 @@ class AdmissionControllerTest {
     admitCall(FREIGHT, "first", START);
 
     recordInterval(/* slowPercent= */ 60);
+    assertThat(admitUntilRefused(FREIGHT, START)).isEqualTo(OverloadDetector.MIN_STARTS_PER_SECOND);
     assertThatThrownBy(() -> admitCall(FREIGHT, "second", START))
         .hasMessageContaining("New workflows are refused");
     admitCall(FREIGHT, "first", SIGNAL);
@@ -91,6 +94,20 @@ class AdmissionControllerTest {
     backlogWaitMillis = OverloadDetector.FULL_REFUSAL_WAIT_MILLIS;
     assertThat(countAdmittedStarts(1_000)).isZero();
     admitCall(FREIGHT, "first", SIGNAL);
+  }
+
+  @Test
+  void refusesSignalsButNoTaskResultsWhileTasksWaitLong() {
+    backlogWaitMillis = 1_000;
+
+    int signalCount = admitUntilRefused(FREIGHT, SIGNAL);
+
+    assertThat(signalCount).isEqualTo((int) AdaptiveRateLimit.MIN_CALLS_PER_SECOND);
+    assertThat(admitUntilRefused(FREIGHT, START))
+        .isEqualTo(
+            OverloadDetector.MIN_STARTS_PER_SECOND
+                + signalCount / OverloadDetector.SIGNALS_PER_GUARANTEED_START);
+    admitCall(FREIGHT, "first", COMPLETE_ACTIVITY);
   }
 
   @Test
@@ -118,9 +135,9 @@ class AdmissionControllerTest {
   }
 
   private void recordInterval(int slowPercent) {
-    long slowNanos = OverloadDetector.SLOW_RESULT_LATENCY.toNanos() + 1;
-    for (int index = 0; index < OverloadDetector.MIN_RESULT_COUNT; index++) {
-      long latencyNanos = index % 100 < slowPercent ? slowNanos : 0;
+    long slowNanos = Duration.ofMillis(900).toNanos();
+    for (int index = 0; index < 100; index++) {
+      long latencyNanos = index < slowPercent ? slowNanos : 0;
       admission.recordLatency(COMPLETE_ACTIVITY, latencyNanos);
     }
     clock.advanceTime(IntervalMean.INTERVAL);

@@ -25,6 +25,8 @@ class BacklogWaitsTest {
     isSaturated = true;
     recordWaits(QUEUE, 10, 300, /* isSenderSaturated= */ false);
     assertThat(finishInterval(QUEUE)).isEqualTo(300);
+
+    clock.advanceTime(IntervalMean.MAX_INTERVAL);
     assertThat(finishInterval(QUEUE)).isZero();
   }
 
@@ -42,6 +44,17 @@ class BacklogWaitsTest {
 
     assertThat(finishInterval(QUEUE)).isEqualTo(400);
     assertThat(waits.getWaitMillis(QueueKey.forWorkflowTasks("namespace", "billing"))).isZero();
+  }
+
+  @Test
+  void smallBackloggedQueueWeighsLittleInItsNamespace() {
+    recordWaits(QUEUE, 10, 1_000, /* isSenderSaturated= */ true);
+    for (int index = 0; index < 90; index++) {
+      waits.recordImmediateStart(QUEUE.namespaceId());
+    }
+    clock.advanceTime(IntervalMean.INTERVAL);
+
+    assertThat(waits.getNamespaceWaitMillis(QUEUE.namespaceId())).isEqualTo(100);
   }
 
   private void recordWaits(

@@ -20,8 +20,6 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
-import io.grpc.protobuf.StatusProto;
 import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.Objects;
@@ -52,6 +50,8 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
   private static final Metadata.Key<String> CLIENT_NAME = createKey("client-name");
   private static final Metadata.Key<String> REDIRECTION = createKey("xdc-redirection");
   private static final Metadata.Key<String> AUTHORIZATION = createKey("authorization");
+  private static final Metadata.Key<byte[]> STATUS_DETAILS =
+      Metadata.Key.of("grpc-status-details-bin", Metadata.BINARY_BYTE_MARSHALLER);
   private static final Metadata.Key<String> FEATURES = createKey("supported-features");
 
   private final MethodDescriptor<Q, R> method;
@@ -138,7 +138,12 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
             frame.getInflatedSize() <= UNRESERVED_MESSAGE_BYTES
                 ? dispatchRequest(frame)
                 : dispatchLargeRequest(frame);
-        openCalls.trackCall(response).whenComplete(this::endCall);
+        if (response.isCompletedExceptionally()) {
+          // A dependent stage would record a stack trace for each refusal.
+          sendError(ApiException.fromFailure(response.exceptionNow()));
+        } else {
+          openCalls.trackCall(response).whenComplete(this::endCall);
+        }
       } catch (ApiException error) {
         sendError(error);
       }
@@ -232,10 +237,14 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
     }
 
     private void sendError(ApiException error) {
+
       var status = ErrorTrailers.limitStatus(error.getStatus());
       if (claimReply(status.getSerializedSize())) {
-        StatusRuntimeException exception = StatusProto.toStatusRuntimeException(status);
-        call.close(exception.getStatus(), exception.getTrailers());
+        // StatusProto would record a stack trace, and refusals must be cheap under overload.
+        Metadata trailers = new Metadata();
+        trailers.put(STATUS_DETAILS, status.toByteArray());
+        call.close(
+            Status.fromCodeValue(status.getCode()).withDescription(status.getMessage()), trailers);
       }
     }
 
