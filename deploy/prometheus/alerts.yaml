@@ -29,6 +29,13 @@ groups:
         annotations:
           summary: "{{ $labels.site }} has no lease and refuses writes"
           description: "Check its links to the other sites. Run `anabranch namespace describe`."
+      - alert: AnabranchMultiSiteStepsWaiting
+        expr: sum by (site) (anabranch_multisite_waiting_partitions) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Multi-site steps at {{ $labels.site }} wait for a second site"
+          description: No standby site is reachable and current. Restore one, or remove the namespace's setting.
       - alert: AnabranchReplicationLagHigh
         expr: max by (site, peer) (anabranch_replication_pending_age_seconds) > 10
         for: 1m

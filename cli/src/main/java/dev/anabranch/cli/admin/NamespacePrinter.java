@@ -12,6 +12,7 @@ import dev.anabranch.protocol.admin.FailoverNamespaceResponse;
 import dev.anabranch.protocol.admin.LagWindow;
 import dev.anabranch.protocol.admin.ListNamespacesResponse;
 import dev.anabranch.protocol.lease.LeaseStatus;
+import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
@@ -38,6 +39,7 @@ final class NamespacePrinter {
     printField(output, "Retention", formatDuration(settings.getRetention()));
     if (namespace.getReplicated()) {
       printField(output, "Forward writes", settings.getForwardWrites() ? "on" : "off");
+      printField(output, "Multi-site", describeDurability(settings));
       printField(
           output,
           "Salvage by input",
@@ -131,10 +133,21 @@ final class NamespacePrinter {
             lease.getVoterCount());
   }
 
+  private static String describeDurability(NamespaceSettings settings) {
+    return settings.getDurability() == Durability.DURABILITY_MULTI_SITE
+        ? "every write"
+        : String.join(", ", settings.getMultiSiteActivityTypesList());
+  }
+
   private static String describePartitions(DescribeNamespaceResponse response) {
     String summary =
         "%d of %d writable"
             .formatted(response.getWritablePartitionCount(), response.getPartitionCount());
+    if (response.getConfirmationStalledPartitionCount() > 0) {
+      summary +=
+          "; %d waiting for a second site to confirm"
+              .formatted(response.getConfirmationStalledPartitionCount());
+    }
     return response.getUnavailablePartitionsCount() == 0
         ? summary
         : summary + "; unavailable: " + response.getUnavailablePartitionsList();

@@ -3,9 +3,12 @@ package dev.anabranch.cli.admin;
 import com.google.common.base.Splitter;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.namespace.ActivityTypeList;
+import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import java.time.Duration;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** The options that set a namespace's settings. An absent option changes nothing. */
 final class SettingsOptions {
@@ -61,6 +64,25 @@ final class SettingsOptions {
     update.setSalvageByInputActivityTypes(parseActivityTypes(names));
   }
 
+  @Option(
+      names = "--multi-site-activity-types",
+      paramLabel = "TYPE[,TYPE]",
+      description =
+          "Activity types that start, and are acknowledged, only after a second site has confirmed it. '' clears the list.")
+  void setMultiSiteActivityTypes(String names) {
+    update.setMultiSiteActivityTypes(parseActivityTypes(names));
+  }
+
+  @Option(
+      names = "--durability",
+      paramLabel = "single-site|multi-site",
+      converter = DurabilityConverter.class,
+      description =
+          "With multi-site, every write is acknowledged only after a second site has confirmed it. Initially single-site.")
+  void setDurability(Durability durability) {
+    update.setDurability(durability);
+  }
+
   SettingsUpdate buildUpdate() {
     return update.build();
   }
@@ -69,5 +91,18 @@ final class SettingsOptions {
     return ActivityTypeList.newBuilder()
         .addAllNames(Splitter.on(',').trimResults().omitEmptyStrings().split(names))
         .build();
+  }
+
+  static final class DurabilityConverter implements ITypeConverter<Durability> {
+    @Override
+    public Durability convert(String value) {
+      return switch (value) {
+        case "single-site" -> Durability.DURABILITY_SINGLE_SITE;
+        case "multi-site" -> Durability.DURABILITY_MULTI_SITE;
+        default ->
+            throw new TypeConversionException(
+                "expected single-site or multi-site, but was '" + value + "'");
+      };
+    }
   }
 }

@@ -6,10 +6,12 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Splitter;
 import dev.anabranch.cli.OutputOptions;
 import dev.anabranch.cli.TextTable;
+import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.tools.check.CheckReport;
 import dev.anabranch.tools.check.Checker;
 import dev.anabranch.tools.check.Scenario;
 import dev.anabranch.tools.check.scenario.FailoverScenario;
+import dev.anabranch.tools.check.scenario.MultiSiteScenario;
 import dev.anabranch.tools.check.scenario.NodeFault;
 import dev.anabranch.tools.check.scenario.NodeFaultScenario;
 import dev.anabranch.tools.check.scenario.OverloadScenario;
@@ -60,6 +62,8 @@ public final class CheckCommand implements Callable<Integer> {
     STRANDED_STORM,
     PAYMENTS,
     SALVAGE,
+    MULTI_SITE_STEPS,
+    MULTI_SITE_WRITES,
     NODE_FAULTS,
     SINGLE_SITE,
     RESIZE,
@@ -106,7 +110,7 @@ public final class CheckCommand implements Callable<Integer> {
       names = "--nodes",
       paramLabel = "N",
       description =
-          "failover, upgrade, stranded-storm, payments, salvage: nodes per site. Default: ${DEFAULT-VALUE}.")
+          "failover, upgrade, stranded-storm, payments, salvage, multi-site-*: nodes per site. Default: ${DEFAULT-VALUE}.")
   private int nodesPerSite = DEFAULT_NODES_PER_SITE;
 
   @Mixin private NodeOptions nodeOptions;
@@ -121,7 +125,7 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(
       names = "--kills",
       paramLabel = "N",
-      description = "payments: the number of site kills. Default: ${DEFAULT-VALUE}.")
+      description = "payments, multi-site-*: the number of site faults. Default: ${DEFAULT-VALUE}.")
   private int killCount = 20;
 
   @Option(
@@ -179,8 +183,10 @@ public final class CheckCommand implements Callable<Integer> {
             || scenario == ScenarioName.UPGRADE
             || scenario == ScenarioName.PAYMENTS
             || scenario == ScenarioName.SALVAGE
+            || scenario == ScenarioName.MULTI_SITE_STEPS
+            || scenario == ScenarioName.MULTI_SITE_WRITES
             || scenario == ScenarioName.STRANDED_STORM,
-        "--nodes applies only to the scenarios failover, upgrade, stranded-storm, payments and salvage");
+        "--nodes applies only to the scenarios failover, upgrade, stranded-storm, payments, salvage and multi-site-*");
     checkArgument(
         (previousRelease != null) == (scenario == ScenarioName.UPGRADE),
         "--previous-release is required for the scenario upgrade, and not allowed for the others");
@@ -205,6 +211,8 @@ public final class CheckCommand implements Callable<Integer> {
       case STRANDED_STORM -> checkLocally(checker, new StrandedStormScenario(scale));
       case PAYMENTS -> checkLocally(checker, new PaymentScenario(killCount, checker.directory()));
       case SALVAGE -> checkLocally(checker, new SalvageScenario(checker.directory()));
+      case MULTI_SITE_STEPS -> checkDurability(checker, Durability.DURABILITY_SINGLE_SITE);
+      case MULTI_SITE_WRITES -> checkDurability(checker, Durability.DURABILITY_MULTI_SITE);
       case NODE_FAULTS -> checkLocally(checker, new NodeFaultScenario(3, faults));
       case SINGLE_SITE -> checkLocally(checker, new NodeFaultScenario(1, faults));
       case RESIZE -> checkLocally(checker, new ResizeScenario());
@@ -219,6 +227,10 @@ public final class CheckCommand implements Callable<Integer> {
       }
       case EXTERNAL -> checker.checkDeployment(parseDeployment(), duration, clockTolerance);
     };
+  }
+
+  private CheckReport checkDurability(Checker checker, Durability durability) throws IOException {
+    return checkLocally(checker, new MultiSiteScenario(durability, killCount, checker.directory()));
   }
 
   private Deployment parseDeployment() {

@@ -63,6 +63,10 @@ public final class DemoCommand implements Callable<Integer> {
         "Steps repeated",
         "%d of %d; each had its idempotency key"
             .formatted(report.repeatedStepCount(), report.stepCount()));
+    table.addRow(
+        "Payments repeated",
+        "%d of %d; these steps have multi-site durability"
+            .formatted(report.repeatedPaymentCount(), report.paymentCount()));
     table.print(writer);
     writer.printf("%nThe history tree of %s:%n", report.forkedWorkflowId());
     BranchTreePrinter.printTree(report.forkedHistory(), writer);

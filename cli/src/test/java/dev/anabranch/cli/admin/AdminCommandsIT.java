@@ -72,6 +72,16 @@ class AdminCommandsIT {
             runAt("east", "namespace", "update", "billing", "--salvage-by-input-activity-types", "")
                 .requireOutput())
         .doesNotContain("Salvage by input");
+    assertThat(
+            runAt("east", "namespace", "update", "billing", "--multi-site-activity-types=Charge")
+                .requireOutput())
+        .containsPattern("Multi-site +Charge");
+    assertThat(
+            runAt("east", "namespace", "update", "billing", "--durability=multi-site")
+                .requireOutput())
+        .containsPattern("Multi-site +every write");
+    assertThat(runAt("east", "namespace", "update", "billing", "--durability=global").errorOutput())
+        .contains("expected single-site or multi-site");
     assertThat(moved).contains("moved from central to west").contains("graceful");
     assertThat(runAt("east", "namespace", "list").requireOutput())
         .containsPattern("billing +west +12");

@@ -15,9 +15,11 @@ class DemoIT {
   void completesShipmentsThroughLossOfActiveSite(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
     JsonNode report =
-        runCommand("demo", "--shipments", 30, "--dir", directory, "--json").requireJson();
+        runCommand("demo", "--shipments", 33, "--dir", directory, "--json").requireJson();
 
     assertThat(report.get("failures")).isEmpty();
+    assertThat(report.get("paymentCount").asInt()).isEqualTo(66);
+    assertThat(report.get("repeatedPaymentCount").asInt(-1)).isZero();
     assertThat(report.get("strandedEventCount").asInt()).isPositive();
     assertThat(report.at("/rollbacks/reinjectedInputCount").asInt()).isGreaterThanOrEqualTo(20);
     assertThat(

@@ -19,6 +19,7 @@ import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAI
 import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_UNHANDLED_COMMAND;
 
 import dev.anabranch.engine.activity.ActivityCommandHandler;
+import dev.anabranch.engine.activity.MultiSiteSteps;
 import dev.anabranch.engine.child.ChildCommandHandler;
 import dev.anabranch.engine.message.ExternalCommandHandler;
 import dev.anabranch.engine.run.AnnotationCommandHandler;
@@ -96,7 +97,9 @@ final class CommandDispatcher {
     switch (command.getCommandType()) {
       case COMMAND_TYPE_SCHEDULE_ACTIVITY_TASK -> {
         long eventId = ActivityCommandHandler.scheduleActivity(context);
-        if (command.getScheduleActivityTaskCommandAttributes().getRequestEagerExecution()) {
+        // An eager multi-site step would make the whole response wait for a second site.
+        if (command.getScheduleActivityTaskCommandAttributes().getRequestEagerExecution()
+            && !MultiSiteSteps.isMultiSite(context.decision(), eventId)) {
           eagerActivityEventIds.add(eventId);
         }
       }

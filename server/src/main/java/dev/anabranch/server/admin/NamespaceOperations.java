@@ -117,8 +117,11 @@ final class NamespaceOperations {
 
   /** The serving node checks, because a global leader of release 0.1.0 ignores unknown fields. */
   private SettingsUpdate requireSupportedSettings(SettingsUpdate settings) {
-    if (settings.hasSalvageByInputActivityTypes()
-        && directory.getFormatVersion() < FormatVersions.VERSION_2) {
+    boolean needsVersion2 =
+        settings.hasSalvageByInputActivityTypes()
+            || settings.hasMultiSiteActivityTypes()
+            || settings.hasDurability();
+    if (needsVersion2 && directory.getFormatVersion() < FormatVersions.VERSION_2) {
       throw new ApiException(
           Code.FAILED_PRECONDITION,
           "The setting needs format version 2, and the deployment has version %d. Upgrade every site first."

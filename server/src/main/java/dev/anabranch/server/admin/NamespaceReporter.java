@@ -148,6 +148,8 @@ final class NamespaceReporter {
         .addAllPartitions(partitions)
         .setWritablePartitionCount(
             (int) partitions.stream().filter(PartitionStatus::getWritable).count())
+        .setConfirmationStalledPartitionCount(
+            (int) partitions.stream().filter(PartitionStatus::getConfirmationStalled).count())
         .addAllLags(summary.listLags())
         .addAllWindows(summary.listWindows());
   }

@@ -302,7 +302,7 @@ public final class WorkflowRouter {
             claims, new ApiException(Code.UNAVAILABLE, "The site's lease ended during the call."));
         return;
       }
-      admission.recordLatency(method, latencyNanos);
+      admission.recordLatency(method, latencyNanos - reply.getConfirmationWaitNanos());
       deliverTasks(claims, reply);
       result.complete(reply);
     }

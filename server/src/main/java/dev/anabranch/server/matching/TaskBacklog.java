@@ -87,6 +87,14 @@ public final class TaskBacklog implements StateListener {
     QueueBacklog queue = queues.get(row.queue());
     if (queue != null) {
       queue.removeRow(row.key());
+      offerDueTasks(row.queue());
+    }
+  }
+
+  /** Offers the namespace's tasks again, including those that {@link #skipTask} has withdrawn. */
+  public void reloadNamespace(String namespaceId) {
+    if (writeGate.isWritable(namespaceId)) {
+      activateNamespace(namespaceId);
     }
   }
 

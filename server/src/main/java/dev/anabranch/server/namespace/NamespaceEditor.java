@@ -1,6 +1,7 @@
 package dev.anabranch.server.namespace;
 
 import com.google.rpc.Code;
+import dev.anabranch.engine.activity.MultiSiteSteps;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.CreateNamespaceCommand;
@@ -61,15 +62,18 @@ public final class NamespaceEditor {
         namespace.addSites(site);
       }
     }
+    requireSecondSiteIfNeeded(namespace);
     change.putNamespace(namespace);
   }
 
   public void updateNamespace(DirectoryChange change, UpdateNamespaceCommand command) {
     NamespaceRecord namespace = change.getNamespace(command.getNamespaceId());
-    change.putNamespace(
+    NamespaceRecord.Builder updated =
         namespace.toBuilder()
             .setSettings(
-                SettingsEditor.applyUpdate(namespace.getSettings(), command.getSettings())));
+                SettingsEditor.applyUpdate(namespace.getSettings(), command.getSettings()));
+    requireSecondSiteIfNeeded(updated);
+    change.putNamespace(updated);
   }
 
   /** Marks the namespace as deleted, unless it already is. */
@@ -84,6 +88,14 @@ public final class NamespaceEditor {
             .clearPendingFailover()
             .clearFailovers()
             .clearSettings());
+  }
+
+  private static void requireSecondSiteIfNeeded(NamespaceRecord.Builder namespace) {
+    if (!namespace.getReplicated() && MultiSiteSteps.isEnabled(namespace.getSettings())) {
+      throw Errors.createInvalidArgument(
+          "Multi-site durability needs a second site, and namespace %s has only %s.",
+          namespace.getName(), namespace.getActiveSite());
+    }
   }
 
   private static void requireAvailableName(DirectorySnapshot directory, String name) {

@@ -6,6 +6,7 @@ import com.google.rpc.Code;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.ActivityTypeList;
+import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import io.temporal.api.enums.v1.IndexedValueType;
@@ -57,6 +58,17 @@ final class SettingsEditor {
           .clearSalvageByInputActivityTypes()
           .addAllSalvageByInputActivityTypes(
               validateActivityTypes(update.getSalvageByInputActivityTypes()));
+    }
+    if (update.hasMultiSiteActivityTypes()) {
+      updated
+          .clearMultiSiteActivityTypes()
+          .addAllMultiSiteActivityTypes(validateActivityTypes(update.getMultiSiteActivityTypes()));
+    }
+    if (update.getDurability() == Durability.UNRECOGNIZED) {
+      throw Errors.createInvalidArgument("Unknown durability: %d.", update.getDurabilityValue());
+    }
+    if (update.hasDurability()) {
+      updated.setDurability(update.getDurability());
     }
     update.getRemovedSearchAttributesList().forEach(updated::removeCustomSearchAttributes);
     update

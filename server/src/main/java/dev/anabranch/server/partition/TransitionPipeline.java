@@ -79,24 +79,47 @@ public final class TransitionPipeline {
             return updateWorkflow(key, inputIds, handler);
           }
           long startNanos = context.getRuntime().getClock().getMonotonicNanos();
-          return decide(entry, inputs, handler)
-              .thenApply(
-                  result -> {
-                    context.getPacingBudget().recordLiveCommit(startNanos);
-                    return result;
-                  });
+          return beginTransaction(
+              entry,
+              inputs,
+              update -> finishUpdate(update, runHandler(entry, update, handler), startNanos));
         });
+  }
+
+  private <R> CompletableFuture<R> finishUpdate(
+      WorkflowTransaction update, CompletableFuture<R> outcome, long startNanos) {
+    CompletableFuture<R> measuredOutcome =
+        outcome.thenApply(
+            result -> {
+              context.getPacingBudget().recordLiveCommit(startNanos);
+              return result;
+            });
+    return update
+        .getConfirmationWait()
+        .delayOutcome(measuredOutcome, update.getDecision(), gate, context.getRuntime().getClock());
   }
 
   /** Runs one decision now. Call it only from an action of {@link OperationQueues}. */
   public <R> CompletableFuture<R> decide(
       WorkflowEntry entry, InputLookup inputs, Function<WorkflowTransaction, R> handler) {
+    return beginTransaction(entry, inputs, update -> runHandler(entry, update, handler));
+  }
+
+  private <R> CompletableFuture<R> beginTransaction(
+      WorkflowEntry entry,
+      InputLookup inputs,
+      Function<WorkflowTransaction, CompletableFuture<R>> body) {
     WorkflowTransaction update;
     try {
       update = new WorkflowTransaction(entry, createDecision(entry), inputs, gate);
     } catch (ApiException e) {
       return CompletableFuture.failedFuture(e);
     }
+    return body.apply(update);
+  }
+
+  private <R> CompletableFuture<R> runHandler(
+      WorkflowEntry entry, WorkflowTransaction update, Function<WorkflowTransaction, R> handler) {
     R result;
     try {
       update.salvageSteps();
@@ -105,6 +128,7 @@ public final class TransitionPipeline {
       for (DecisionHook hook : hooks) {
         hook.extendDecision(update);
       }
+      ConfirmationWait.claimUnconfirmedTip(update.getDecision(), gate);
       if (update.getDecision().hasRecords()) {
         StateSizeLimit.checkStoredSize(update.getDecision());
         // The lease can end while the handler runs. After this check nothing may fail.

@@ -19,6 +19,7 @@ public final class WorkflowTransaction {
   private final InputLookup inputs;
   private final WriteGate gate;
   private final CompletableFuture<WorkflowSnapshot> commit = new CompletableFuture<>();
+  private final ConfirmationWait confirmationWait = new ConfirmationWait();
   private List<RunState> deletedRuns = List.of();
 
   WorkflowTransaction(WorkflowEntry entry, Decision decision, InputLookup inputs, WriteGate gate) {
@@ -80,6 +81,11 @@ public final class WorkflowTransaction {
    */
   public CompletableFuture<WorkflowSnapshot> getCommit() {
     return commit;
+  }
+
+  /** Returns the wait that follows {@link #getCommit} and precedes the update's outcome. */
+  public ConfirmationWait getConfirmationWait() {
+    return confirmationWait;
   }
 
   /** Deletes {@code run}, which is current, superseded or lost. A lost run is in no index. */

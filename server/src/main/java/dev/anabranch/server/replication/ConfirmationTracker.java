@@ -155,7 +155,7 @@ final class ConfirmationTracker {
     }
   }
 
-  private long getAcceptedSequence(String site, OriginLog log) {
+  long getAcceptedSequence(String site, OriginLog log) {
     long committedSequence = log.getCommitted().getSequence();
     if (session.isOriginSite(site, log.getVersion())) {
       return committedSequence;

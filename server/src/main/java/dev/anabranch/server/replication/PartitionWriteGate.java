@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.rpc.Code;
+import dev.anabranch.engine.activity.MultiSiteSteps;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -152,6 +153,24 @@ final class PartitionWriteGate implements WriteGate {
       String namespaceId, TransitionId id, Duration timeout) {
     peers.expediteShipping(namespaceId, id);
     return confirmations.awaitConfirmed(namespaceId, id, timeout);
+  }
+
+  @Override
+  public boolean hasMultiSiteDurability(String namespaceId) {
+    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
+    return namespace != null && MultiSiteSteps.coversEveryWrite(namespace.getSettings());
+  }
+
+  @Override
+  public boolean canConfirmWrites(String namespaceId) {
+    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
+    OriginLog log = logs.findLatestLog(namespaceId);
+    if (namespace == null || log == null) {
+      return false;
+    }
+    long currentPeerCount =
+        peers.listPeers(namespaceId).stream().filter(peer -> peer.isCurrent(log)).count();
+    return SiteQuorums.isConfirmationQuorum(namespace, currentPeerCount + 1);
   }
 
   @Override

@@ -86,6 +86,14 @@ final class PeerSite {
         && !logs.hasCommitted(namespaceId, report.getWatermarksList());
   }
 
+  /** Returns whether the peer is likely to accept a new entry of {@code log} without delay. */
+  boolean isCurrent(OriginLog log) {
+    LogShipper shipper = getShipper(log);
+    return acceptsEntries(log.getNamespaceId())
+        && confirmations.getAcceptedSequence(site, log) >= shipper.getAcknowledged().getSequence()
+        && shipper.getLagTracker().getLagMillis() < WriteGate.MAX_CONFIRMATION_LAG.toMillis();
+  }
+
   boolean acceptsEntries(String namespaceId) {
     return reachability == Reachability.REACHABLE
         && !isTransferringSnapshot(namespaceId)

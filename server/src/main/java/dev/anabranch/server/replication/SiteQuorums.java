@@ -31,6 +31,10 @@ final class SiteQuorums {
     return Math.max(majoritySequence, commonSequence);
   }
 
+  static boolean isConfirmationQuorum(NamespaceRecord namespace, long siteCount) {
+    return siteCount >= Math.min(getMajorityCount(namespace), namespace.getSitesCount());
+  }
+
   /**
    * Returns whether {@code fencedSites} together have every confirmed transition that still exists.
    *

@@ -17,6 +17,8 @@ record StatusReporter(
         PartitionStatus.newBuilder()
             .setPartitionIndex(session.leader().getGroupId().index())
             .setWritable(gate.isWritable(namespaceId))
+            .setConfirmationStalled(
+                gate.isWritable(namespaceId) && !gate.canConfirmWrites(namespaceId))
             .setAwaitsCopy(awaitsCopy(namespaceId))
             .addAllAwaitedVersions(gate.listAwaitedVersions(namespaceId));
     for (LogStatus log : logs.describeLogs(namespaceId)) {

@@ -19,6 +19,9 @@ import java.util.function.Supplier;
  * the same loop task, await the commit, {@link #requireLease}, reply or dispatch.
  */
 public interface WriteGate {
+  /** A site that lags by more than this does not count for {@link #canConfirmWrites}. */
+  Duration MAX_CONFIRMATION_LAG = Duration.ofSeconds(2);
+
   /** Returns whether the site has the lease, the partition has activated and no fence stands. */
   boolean isWritable(String namespaceId);
 
@@ -40,6 +43,12 @@ public interface WriteGate {
 
   /** Stages {@code transition} in the origin log. It is shipped once it has committed. */
   void appendTransition(String namespaceId, SerializedTransition transition);
+
+  /** Returns whether the namespace acknowledges only confirmed writes. */
+  boolean hasMultiSiteDurability(String namespaceId);
+
+  /** Returns whether enough sites are reachable and current to confirm a new write promptly. */
+  boolean canConfirmWrites(String namespaceId);
 
   /**
    * Returns whether clients may read the namespace here. After its site has started with empty or

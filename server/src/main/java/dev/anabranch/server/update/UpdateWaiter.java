@@ -17,6 +17,7 @@ import dev.anabranch.protocol.state.CompletedUpdate;
 import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.UpdateRejected;
+import dev.anabranch.server.partition.ConfirmationWait;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.workflow.LeaderCall;
 import io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage;
@@ -77,6 +78,7 @@ final class UpdateWaiter {
             call.getKey(),
             snapshot -> isReady(snapshot.state().getRun(), runId),
             call.getWaitTime())
+        .thenCompose(snapshot -> ConfirmationWait.awaitDurable(partition, snapshot))
         .thenCompose(
             snapshot ->
                 isNamedBy(snapshot.state().getRun(), runId)

@@ -9,6 +9,7 @@ import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.partition.ConfirmationWait;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.WorkflowKey;
@@ -27,6 +28,7 @@ public final class LeaderCall {
   private final WorkflowKey key;
   private final List<CompletableFuture<StartedTask>> startedTasks = new ArrayList<>();
   private final OptionalLong initialVersion;
+  private @Nullable ConfirmationWait confirmationWait;
   private boolean canStartTasks = true;
   private @Nullable RunState sourceRun;
 
@@ -66,6 +68,7 @@ public final class LeaderCall {
             key,
             inputIds,
             update -> {
+              confirmationWait = update.getConfirmationWait();
               R result = handler.apply(update);
               StateSizeLimit.checkGrowth(update.getDecision());
               if (canStartTasks && call.getPollersCount() > 0) {
@@ -133,6 +136,9 @@ public final class LeaderCall {
           WorkflowReply.newBuilder().setWithheldResponseBytes(responseBytes).build());
     }
     WorkflowReply.Builder reply = WorkflowReply.newBuilder().setResponse(response.toByteString());
+    if (confirmationWait != null) {
+      reply.setConfirmationWaitNanos(confirmationWait.getElapsedNanos());
+    }
     CompletableFuture<WorkflowReply.Builder> result = completedFuture(reply);
     for (CompletableFuture<StartedTask> task : startedTasks) {
       result = result.thenCombine(task, WorkflowReply.Builder::addTasks);

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.Empty;
 import com.google.rpc.Code;
 import dev.anabranch.engine.activity.ActivityTaskHandler;
-import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.engine.task.WorkflowTaskHandler;
@@ -24,9 +23,7 @@ import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
-import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -76,7 +73,7 @@ final class MatchingHandlers {
     WorkflowKey key = new WorkflowKey(queue.namespaceId(), request.getWorkflowId());
     Partition partition = leader.partition();
     if (queue.isActivityQueue()) {
-      return partition.updateWorkflow(key, update -> findActivity(update.getDecision(), claimId));
+      return findActivity(leader, key, claimId);
     }
     return partition
         .updateWorkflow(key, update -> leader.taskStarter().findWorkflowTask(update, claimId))
@@ -108,11 +105,12 @@ final class MatchingHandlers {
         && !error.hasDetail(NamespaceNotActiveFailure.class);
   }
 
-  private static StartedTask findActivity(Decision decision, String claimId) {
-    List<PollActivityTaskQueueResponse> activities = TaskStarter.findActivities(decision, claimId);
-    return activities.isEmpty()
-        ? StartedTasks.NONE
-        : StartedTasks.forActivity(claimId, activities.getFirst());
+  private static CompletableFuture<StartedTask> findActivity(
+      WorkflowLeader leader, WorkflowKey key, String claimId) {
+    return leader
+        .partition()
+        .updateWorkflow(key, update -> leader.taskStarter().findActivity(update, claimId))
+        .thenCompose(Function.identity());
   }
 
   private static RespondWorkflowTaskFailedRequest createUndeliveredFailure() {

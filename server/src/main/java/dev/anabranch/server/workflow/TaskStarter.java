@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.engine.activity.ActivityPollResponses;
 import dev.anabranch.engine.activity.ActivityTaskHandler;
+import dev.anabranch.engine.activity.MultiSiteSteps;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.DecisionContext;
 import dev.anabranch.engine.state.DispatchableTask;
@@ -49,14 +50,20 @@ final class TaskStarter {
   private final Matcher matcher;
   private final QueryRegistry queries;
   private final WorkerCachePolicy cachePolicy;
+  private final MultiSiteDispatcher multiSiteDispatcher;
   private final StickyMissPredictor missPredictor = new StickyMissPredictor();
 
   TaskStarter(
-      Partition partition, Matcher matcher, QueryRegistry queries, WorkerCachePolicy cachePolicy) {
+      Partition partition,
+      Matcher matcher,
+      QueryRegistry queries,
+      WorkerCachePolicy cachePolicy,
+      MultiSiteDispatcher multiSiteDispatcher) {
     this.partition = partition;
     this.matcher = matcher;
     this.queries = queries;
     this.cachePolicy = cachePolicy;
+    this.multiSiteDispatcher = multiSiteDispatcher;
   }
 
   WorkerCachePolicy getCachePolicy() {
@@ -72,6 +79,9 @@ final class TaskStarter {
     WorkflowKey key = update.getKey();
     QueueKey exhaustedQueue = null;
     for (DispatchableTask task : listTasks(update)) {
+      if (multiSiteDispatcher.mustWait(update, task)) {
+        continue;
+      }
       QueueKey queue = QueueKey.forTask(key.namespaceId(), task);
       PollClaim claim = queue.equals(exhaustedQueue) ? null : reservePoll(update, task, queue);
       if (claim == null) {
@@ -110,6 +120,8 @@ final class TaskStarter {
     update.salvageSteps();
     List<CompletableFuture<StartedTask>> startedTasks = new ArrayList<>();
     List<DispatchableTask> tasks = listTasks(update);
+    // These tasks travel in the call's reply, which must not wait for a second site.
+    tasks.removeIf(task -> MultiSiteDispatcher.isMultiSite(update, task));
     for (Poller poller : pollers) {
       QueueKey queue = QueueKey.fromProto(poller.getQueue());
       int index =
@@ -133,6 +145,10 @@ final class TaskStarter {
                 candidate.type() == queue.getType()
                     && candidate.scheduledEventId() == hint.getScheduledEventId()
                     && candidate.taskQueue().equals(hint.getNormalQueue()));
+    if (task != null && multiSiteDispatcher.mustWait(update, task)) {
+      multiSiteDispatcher.deferTask(QueueKey.fromProto(queue), hint);
+      return completedFuture(StartedTasks.NONE);
+    }
     return task == null ? completedFuture(StartedTasks.NONE) : startTask(update, task, poller);
   }
 
@@ -168,6 +184,21 @@ final class TaskStarter {
     PendingWorkflowTask task = decision.getRun().getWorkflowTask();
     return task.getRequestId().equals(requestId)
         && isCurrentVersion(decision, task.getStartTransitionId());
+  }
+
+  /** Returns the running activity again if it was started for the poll {@code claimId}. */
+  CompletableFuture<StartedTask> findActivity(WorkflowTransaction update, String claimId) {
+    List<PollActivityTaskQueueResponse> activities = findActivities(update.getDecision(), claimId);
+    if (activities.isEmpty()) {
+      return completedFuture(StartedTasks.NONE);
+    }
+    PollActivityTaskQueueResponse activity = activities.getFirst();
+    return MultiSiteSteps.isMultiSite(
+            update.getDecision().getContext().settings(), activity.getActivityType())
+        ? update
+            .getCommit()
+            .thenCompose(_ -> multiSiteDispatcher.redispatchAttempt(claimId, activity))
+        : completedFuture(StartedTasks.forActivity(claimId, activity));
   }
 
   /** Returns the running activities that were started under {@code requestId}. */
@@ -208,6 +239,11 @@ final class TaskStarter {
       Optional<PollActivityTaskQueueResponse> activity =
           ActivityTaskHandler.startAttempt(
               decision, task.scheduledEventId(), poller.getIdentity(), claimId);
+      if (activity.isPresent() && MultiSiteDispatcher.isMultiSite(update, task)) {
+        return update
+            .getCommit()
+            .thenCompose(_ -> multiSiteDispatcher.dispatchAttempt(claimId, activity.get()));
+      }
       // Until it is serialized, the response shares its input with the workflow's state.
       return update
           .getCommit()

@@ -12,6 +12,7 @@ import dev.anabranch.server.matching.MatchingMethods;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.replication.WriteGate;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -41,9 +42,15 @@ public final class WorkflowEndpoint {
     storedRequests = new StoredRequests(localSite, directory, runtime.getClock());
     lagWindowErrors = new LagWindowErrors(directory);
     WorkerCachePolicy cachePolicy = new WorkerCachePolicy(directory);
+    AtomicInteger waitingPartitionCount = new AtomicInteger();
+    runtime
+        .getMeterRegistry()
+        .gauge("anabranch.multisite.waiting.partitions", waitingPartitionCount);
     endpoint =
         partitionHost.attachService(
-            partition -> WorkflowLeader.attachTo(partition, matcher, cachePolicy, runtime));
+            partition ->
+                WorkflowLeader.attachTo(
+                    partition, matcher, cachePolicy, runtime, waitingPartitionCount));
     endpoint.register(MatchingMethods.START_TASK, MatchingHandlers::startTask);
     endpoint.register(MatchingMethods.FIND_TASK, MatchingHandlers::findTask);
     endpoint.register(MatchingMethods.RELEASE_TASK, MatchingHandlers::releaseTask);

@@ -5,30 +5,39 @@ import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.TaskBacklog;
 import dev.anabranch.server.partition.Partition;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The services that serve one partition's workflow calls during one leader session. */
 record WorkflowLeader(
     Partition partition,
     Matcher matcher,
     TaskBacklog backlog,
+    MultiSiteDispatcher multiSiteDispatcher,
     TaskStarter taskStarter,
     QueryRegistry queries)
     implements GroupLeader {
 
   static WorkflowLeader attachTo(
-      Partition partition, Matcher matcher, WorkerCachePolicy cachePolicy, NodeRuntime runtime) {
+      Partition partition,
+      Matcher matcher,
+      WorkerCachePolicy cachePolicy,
+      NodeRuntime runtime,
+      AtomicInteger waitingPartitionCount) {
     TaskBacklog backlog =
         new TaskBacklog(matcher, partition.getSession(), partition.getWriteGate());
     QueryRegistry queries = new QueryRegistry(matcher, cachePolicy, runtime.getClock());
-    TaskStarter taskStarter = new TaskStarter(partition, matcher, queries, cachePolicy);
+    MultiSiteDispatcher dispatcher =
+        new MultiSiteDispatcher(partition, backlog, waitingPartitionCount);
+    TaskStarter taskStarter = new TaskStarter(partition, matcher, queries, cachePolicy, dispatcher);
     partition.addStateListener(backlog);
     partition.addDecisionHook(taskStarter::startTasksForLocalPolls);
-    return new WorkflowLeader(partition, matcher, backlog, taskStarter, queries);
+    return new WorkflowLeader(partition, matcher, backlog, dispatcher, taskStarter, queries);
   }
 
   @Override
   public void close() {
     backlog.close();
+    multiSiteDispatcher.close();
     queries.failAllQueries();
   }
 }

@@ -1,9 +1,11 @@
 package dev.anabranch.tools.demo;
 
+import com.google.common.collect.Maps;
 import dev.anabranch.examples.shipment.InMemoryPartners;
 import dev.anabranch.examples.shipment.Receipt;
 import dev.anabranch.examples.shipment.ShipmentMain;
 import dev.anabranch.protocol.admin.DescribeBranchesRequest;
+import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
 import dev.anabranch.protocol.replication.PeerLag;
 import dev.anabranch.tools.client.DeploymentReports;
 import dev.anabranch.tools.client.Parallel;
@@ -13,6 +15,7 @@ import dev.anabranch.tools.client.SiteClient;
 import dev.anabranch.tools.cluster.ClusterOptions;
 import dev.anabranch.tools.cluster.LocalCluster;
 import dev.anabranch.tools.cluster.Polling;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.worker.WorkerFactory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,12 +32,17 @@ import java.util.stream.IntStream;
 public final class Demo {
   private static final List<String> SITES = ClusterOptions.SITE_NAMES;
   private static final String FIRST_SITE = SITES.getFirst();
+  private static final List<String> PAYMENT_TYPES = List.of("HoldPayment", "CapturePayment");
   private static final int CONCURRENCY = 24;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   private final LocalCluster cluster;
   private final ProgressLog log;
   private final List<DemoShipment> shipments;
+
+  /** Ordered while replication is held, and again at the site that takes over. */
+  private final List<DemoShipment> lateShipments;
+
   private final InMemoryPartners partners = new InMemoryPartners();
   private final Map<String, SiteClient> clientsBySite = new HashMap<>();
   private final DeploymentReports reports = new DeploymentReports(SITES, this::getClient, TIMEOUT);
@@ -43,7 +51,11 @@ public final class Demo {
   private Demo(LocalCluster cluster, int shipmentCount, ProgressLog log) {
     this.cluster = cluster;
     this.log = log;
-    shipments = IntStream.rangeClosed(1, shipmentCount).mapToObj(DemoShipment::new).toList();
+    List<DemoShipment> allShipments =
+        IntStream.rangeClosed(1, shipmentCount).mapToObj(DemoShipment::new).toList();
+    int earlyCount = shipmentCount - shipmentCount / 10;
+    shipments = new ArrayList<>(allShipments.subList(0, earlyCount));
+    lateShipments = allShipments.subList(earlyCount, shipmentCount);
   }
 
   public static DemoReport runDemo(Path directory, int basePort, int shipmentCount, ProgressLog log)
@@ -78,8 +90,10 @@ public final class Demo {
   }
 
   private DemoReport runShipments() throws IOException {
+    markPaymentSteps();
     startShipments();
     long strandedEventCount = strandSignals();
+    strandOrders();
 
     log.printLine("Killing all nodes of %s with SIGKILL", FIRST_SITE);
     long killNanos = System.nanoTime();
@@ -90,14 +104,47 @@ public final class Demo {
     log.printLine("%s has taken over by itself, after %.1f s", newSite, takeoverSeconds);
 
     forkHistories(newSite);
+    repeatOrders(newSite);
     restartFirstSite();
     deliverShipments(newSite);
     compareHistories();
     return createReport(newSite, takeoverSeconds, strandedEventCount);
   }
 
-  private void startShipments() throws IOException {
+  private void markPaymentSteps() throws IOException {
     reports.waitForActiveSite(List.of(FIRST_SITE));
+    log.printLine("Giving %s multi-site durability", String.join(" and ", PAYMENT_TYPES));
+    var request = UpdateNamespaceRequest.newBuilder().setNamespace(LocalCluster.NAMESPACE);
+    request.getSettingsBuilder().getMultiSiteActivityTypesBuilder().addAllNames(PAYMENT_TYPES);
+    getClient(FIRST_SITE).getAdminService().updateNamespace(request.build());
+  }
+
+  private void strandOrders() throws IOException {
+    log.printLine(
+        "Ordering %d more shipments, whose payments wait for a second site", lateShipments.size());
+    SiteClient client = getClient(FIRST_SITE);
+    Parallel.runForEach(
+        lateShipments,
+        CONCURRENCY,
+        shipment -> {
+          shipment.start(client);
+          Polling.waitUntil(
+              "the payment step of " + shipment.getWorkflowId(),
+              TIMEOUT,
+              () ->
+                  client.readHistory(shipment.getWorkflowId(), "").stream()
+                      .anyMatch(HistoryEvent::hasActivityTaskScheduledEventAttributes));
+        });
+  }
+
+  private void repeatOrders(String newSite) throws IOException {
+    log.printLine("Repeating the %d orders that %s has never seen", lateShipments.size(), newSite);
+    Parallel.runForEach(lateShipments, CONCURRENCY, shipment -> shipment.start(getClient(newSite)));
+    shipments.addAll(lateShipments);
+    waitForSteps();
+  }
+
+  private void startShipments() throws IOException {
     log.printLine("Starting %d shipments at %s", shipments.size(), FIRST_SITE);
     Parallel.runForEach(shipments, CONCURRENCY, shipment -> shipment.start(getClient(FIRST_SITE)));
     waitForSteps();
@@ -176,6 +223,12 @@ public final class Demo {
       failures.add(FIRST_SITE + " reports no re-injected signal, so no history has forked");
     }
     Map<String, Integer> requestCounts = partners.getRequestCounts();
+    Map<String, Integer> paymentCounts =
+        Maps.filterKeys(
+            requestCounts, key -> key.startsWith("hold/") || key.startsWith("capture/"));
+    if (countRepetitions(paymentCounts) > 0) {
+      failures.add(countRepetitions(paymentCounts) + " payments were repeated");
+    }
     String forkedWorkflowId = shipments.getFirst().getWorkflowId();
     DescribeBranchesRequest request =
         DescribeBranchesRequest.newBuilder()
@@ -190,10 +243,16 @@ public final class Demo {
         strandedEventCount,
         rollbacks,
         requestCounts.size(),
-        requestCounts.values().stream().mapToInt(count -> count - 1).sum(),
+        countRepetitions(requestCounts),
+        paymentCounts.size(),
+        countRepetitions(paymentCounts),
         forkedWorkflowId,
         getClient(FIRST_SITE).getAdminService().describeBranches(request),
         List.copyOf(failures));
+  }
+
+  private static int countRepetitions(Map<String, Integer> requestCounts) {
+    return requestCounts.values().stream().mapToInt(count -> count - 1).sum();
   }
 
   private void reportLocation(List<DemoShipment> selected, String site, String location)

@@ -12,6 +12,7 @@ import java.util.List;
  * @param strandedEventCount the events that only the killed site had
  * @param rollbacks the killed site's rollback records, after its return
  * @param repeatedStepCount the requests that reached a partner with a known idempotency key
+ * @param paymentCount the steps with multi-site durability
  * @param failures the checks that failed
  */
 public record DemoReport(
@@ -23,6 +24,8 @@ public record DemoReport(
     RollbackTotals rollbacks,
     int stepCount,
     int repeatedStepCount,
+    int paymentCount,
+    int repeatedPaymentCount,
     String forkedWorkflowId,
     @JsonIgnore DescribeBranchesResponse forkedHistory,
     List<String> failures) {}

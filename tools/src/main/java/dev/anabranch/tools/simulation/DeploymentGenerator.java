@@ -4,6 +4,7 @@ import static dev.anabranch.tools.simulation.WeightedChoice.drawUniformly;
 
 import com.google.protobuf.util.Durations;
 import dev.anabranch.cluster.consensus.ConsensusOptions;
+import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.server.partition.PartitionOptions;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
@@ -68,10 +69,16 @@ final class DeploymentGenerator {
 
   private static SettingsUpdate.Builder generateSettings(RandomGenerator random) {
     int failoverChoice = random.nextInt(4);
+    int writeChoice = random.nextInt(64);
     SettingsUpdate.Builder settings =
         SettingsUpdate.newBuilder()
             .setAutomaticFailover(failoverChoice > 0)
-            .setForwardWrites(random.nextInt(4) == 0);
+            .setForwardWrites(writeChoice % 4 == 0);
+    switch (writeChoice / 4) {
+      case 0 -> settings.getMultiSiteActivityTypesBuilder().addNames(Step.ACTIVITY_TYPE);
+      case 1 -> settings.setDurability(Durability.DURABILITY_MULTI_SITE);
+      default -> {}
+    }
     if (failoverChoice == 1) {
       settings.getSalvageByInputActivityTypesBuilder().addNames(Step.ACTIVITY_TYPE);
     }

@@ -1,7 +1,9 @@
 package dev.anabranch.tools.check.payment;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import dev.anabranch.tools.check.CheckRun;
 import dev.anabranch.tools.check.record.SdkPayloads;
 import dev.anabranch.tools.client.Parallel;
@@ -48,6 +50,14 @@ public final class PaymentClient {
         .callActiveSite(
             client -> client.getWorkflowService().signalWithStartWorkflowExecution(request));
     workflowIdsByPaymentId.put(paymentId, request.getWorkflowId());
+  }
+
+  /** Returns the IDs of the payments that a site has acknowledged so far, by workflow ID. */
+  SetMultimap<String, String> listAcknowledgedPayments() {
+    SetMultimap<String, String> paymentIds = HashMultimap.create();
+    workflowIdsByPaymentId.forEach(
+        (paymentId, workflowId) -> paymentIds.put(workflowId, paymentId));
+    return paymentIds;
   }
 
   /** Waits until {@code site} has saved the result of every accepted payment. */

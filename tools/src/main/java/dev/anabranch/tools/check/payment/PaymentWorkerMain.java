@@ -3,6 +3,7 @@ package dev.anabranch.tools.check.payment;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.anabranch.tools.client.SiteClient;
 import dev.anabranch.tools.cluster.LocalCluster;
+import io.temporal.activity.Activity;
 import io.temporal.worker.Worker;
 import io.temporal.worker.WorkerFactory;
 import java.time.Duration;
@@ -17,7 +18,7 @@ public final class PaymentWorkerMain {
   private PaymentWorkerMain() {}
 
   public static void main(String[] arguments) {
-    SiteClient client = new SiteClient(arguments[0], LocalCluster.NAMESPACE);
+    SiteClient client = new SiteClient(arguments[0], LocalCluster.NAMESPACE, new AttemptLog());
     WorkerFactory workers = WorkerFactory.newInstance(client.getWorkflowClient());
     Worker worker = workers.newWorker(AccountWorkflow.TASK_QUEUE);
     worker.registerWorkflowImplementationTypes(AccountWorkflowRunner.class);
@@ -32,6 +33,7 @@ public final class PaymentWorkerMain {
     @Override
     public String chargeCard(String paymentId) {
       System.out.println(CHARGE_PREFIX + paymentId);
+      AttemptLog.printAttempt(paymentId, Activity.getExecutionContext().getInfo());
       Uninterruptibles.sleepUninterruptibly(CHARGE_DURATION);
       return paymentId + " " + UUID.randomUUID();
     }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -62,13 +63,24 @@ public final class PaymentWorkers implements AutoCloseable {
   /** Returns the payment ID of each execution that any worker has logged. */
   public Multiset<String> readCharges() throws IOException {
     Multiset<String> paymentIds = TreeMultiset.create();
-    for (ManagedProcess process : processesBySite.values()) {
-      readLog(process).stream()
-          .filter(line -> line.startsWith(PaymentWorkerMain.CHARGE_PREFIX))
-          .forEach(
-              line -> paymentIds.add(line.substring(PaymentWorkerMain.CHARGE_PREFIX.length())));
-    }
+    readLogs().stream()
+        .filter(line -> line.startsWith(PaymentWorkerMain.CHARGE_PREFIX))
+        .forEach(line -> paymentIds.add(line.substring(PaymentWorkerMain.CHARGE_PREFIX.length())));
     return paymentIds;
+  }
+
+  /** Waits until the workers have logged {@code chargeCount} further charges. */
+  public void waitForCharges(int chargeCount, Duration timeout) throws IOException {
+    int expectedCount = readCharges().size() + chargeCount;
+    Polling.waitUntil("further charges", timeout, () -> readCharges().size() >= expectedCount);
+  }
+
+  List<String> readLogs() throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (ManagedProcess process : processesBySite.values()) {
+      lines.addAll(readLog(process));
+    }
+    return lines;
   }
 
   @Override

@@ -2,6 +2,8 @@ package dev.anabranch.tools.check.record;
 
 /** The input and the result of a checked step. */
 public final class StepText {
+  public static final String ACTIVITY_TYPE = "ExecuteStep";
+
   private StepText() {}
 
   /** The input states what the worker has seen of the run's history. */

@@ -14,6 +14,7 @@ public enum Promise {
   LOSING_BRANCH("4  Tasks of a losing branch are never dispatched", LosingBranchRule::new),
   ACTIVE_SITE("5  Only a confirmed active site accepts writes", ActiveSiteRule::new),
   CONFIRMED_HISTORY("   Confirmed history never rolls back", ConfirmedHistoryRule::new),
+  MULTI_SITE("   Multi-site steps and writes never roll back", MultiSiteRule::new),
   CONVERGENCE("   All sites end with the same closed runs", ConvergenceRule::new),
   WORKFLOW_STATE("   Workers and timers follow the winning history", WorkflowStateRule::new),
   RELATED_RUNS("   Children and resets agree with their origins", RelatedRunsRule::new),

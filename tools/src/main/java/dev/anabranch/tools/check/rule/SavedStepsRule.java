@@ -53,12 +53,12 @@ final class SavedStepsRule implements Rule {
         .toList();
   }
 
-  private static String getStepKey(StepDispatch dispatch) {
+  static String getStepKey(StepDispatch dispatch) {
     return dispatch.runId() + "/" + dispatch.input();
   }
 
   /** An earlier attempt that was delayed on its way to the worker is not a repetition. */
-  private static boolean isRepetition(SavedStep saved, StepDispatch dispatch) {
+  static boolean isRepetition(SavedStep saved, StepDispatch dispatch) {
     return dispatch.call().endMillis() > saved.call().endMillis()
         && dispatch.startedMillis() >= saved.dispatch().startedMillis();
   }

@@ -1,6 +1,8 @@
 package dev.anabranch.tools.check.workload;
 
+import dev.anabranch.tools.check.record.StepText;
 import io.temporal.activity.ActivityInterface;
+import io.temporal.activity.ActivityMethod;
 import io.temporal.workflow.SignalMethod;
 import io.temporal.workflow.UpdateMethod;
 import io.temporal.workflow.WorkflowInterface;
@@ -27,6 +29,7 @@ public interface CheckedWorkflow {
   @ActivityInterface
   interface Step {
     /** Returns a value that no other execution returns. */
+    @ActivityMethod(name = StepText.ACTIVITY_TYPE)
     String executeStep(String input);
   }
 

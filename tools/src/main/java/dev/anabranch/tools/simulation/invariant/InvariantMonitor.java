@@ -5,6 +5,7 @@ import com.google.common.base.VerifyException;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.consensus.ReplicaStatus;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.tools.simulation.client.CallRecord;
 import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.environment.Scheduler;
@@ -32,6 +33,7 @@ public final class InvariantMonitor implements WorkerListener {
   private final WinningBranchDispatchInvariant dispatchInvariant;
   private final ElectionSafetyInvariant electionInvariant = new ElectionSafetyInvariant();
   private final ReplicaAgreementInvariant agreementInvariant = new ReplicaAgreementInvariant();
+  private final MultiSiteInvariant multiSiteInvariant;
   private final Set<String> intactSites;
   private final RelayLog relays = new RelayLog();
   private final EventCounter eventCounter = new EventCounter(relays);
@@ -43,6 +45,7 @@ public final class InvariantMonitor implements WorkerListener {
     this.intactSites = new HashSet<>(sites);
     this.ledger = new TransitionLedger(scheduler);
     this.dispatchInvariant = new WinningBranchDispatchInvariant(ledger);
+    this.multiSiteInvariant = new MultiSiteInvariant(ledger, sites);
     this.invariants =
         List.of(
             new SavedStepInvariant(ledger),
@@ -52,6 +55,7 @@ public final class InvariantMonitor implements WorkerListener {
             new RepeatedStepInvariant(ledger),
             new LagWindowInvariant(),
             new ConfirmedHistoryInvariant(),
+            multiSiteInvariant,
             new SignalDeliveryInvariant(),
             dispatchInvariant,
             new SingleActiveSiteInvariant(ledger, relays, new ActivationLog(scheduler), sites),
@@ -96,6 +100,10 @@ public final class InvariantMonitor implements WorkerListener {
     for (Map.Entry<byte[], byte[]> put : puts) {
       checkAll(invariant -> invariant.observeRow(site, put.getKey(), put.getValue()));
     }
+  }
+
+  public void observeSettings(String namespace, SettingsUpdate settings) {
+    multiSiteInvariant.observeSettings(namespace, settings);
   }
 
   public void observeFrame(Route route, ByteString frame) {

@@ -143,6 +143,7 @@ public final class Scenario {
 
   /** Creates a namespace on all sites, and waits until it accepts writes. */
   public void createNamespace(String namespace, String activeSite, SettingsUpdate settings) {
+    expectSettings(namespace, settings);
     ScenarioClient client = createClient(activeSite, namespace);
     client.call(
         AdminServiceGrpc.getCreateNamespaceMethod(),
@@ -152,6 +153,11 @@ public final class Scenario {
             .setSettings(settings)
             .build());
     client.awaitActive();
+  }
+
+  /** Makes the invariants require the durability that {@code settings} promise. */
+  public void expectSettings(String namespace, SettingsUpdate settings) {
+    monitor.observeSettings(namespace, settings);
   }
 
   /** Runs {@code task} just after the next transition has committed, before any reply to it. */

@@ -10,8 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
+import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverState;
+import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.tools.check.record.CheckRecord;
 import dev.anabranch.tools.check.record.Isolation;
 import dev.anabranch.tools.check.record.Observation;
@@ -91,6 +93,36 @@ class PromiseTest {
         .satisfiesExactly(
             violation -> assertThat(violation).contains("east rolled back shipment"),
             violation -> assertThat(violation).contains("version 22 activated without it"));
+  }
+
+  @Test
+  void detectsMultiSiteStepThatStartsOnALosingBranchRollsBackAndRunsAgain() {
+    record
+        .namespace
+        .getNamespaceBuilder()
+        .getSettingsBuilder()
+        .addMultiSiteActivityTypes(StepText.ACTIVITY_TYPE);
+    assertThat(Promise.MULTI_SITE.findViolations(record.build(true)))
+        .satisfiesExactly(
+            violation -> assertThat(violation).contains("lost-result", "rolled back"),
+            violation -> assertThat(violation).contains("started on a branch that lost"),
+            violation -> assertThat(violation).contains("lost-result", "ran again"));
+  }
+
+  @Test
+  void detectsAcknowledgedSignalThatRollsBackInAMultiSiteNamespace() {
+    record
+        .namespace
+        .getNamespaceBuilder()
+        .getSettingsBuilder()
+        .setDurability(Durability.DURABILITY_MULTI_SITE);
+    record
+        .rollback
+        .addInputsBuilder()
+        .setInputId("signal/stranded")
+        .setOutcome(InputOutcome.INPUT_OUTCOME_REINJECTED);
+    assertThat(Promise.MULTI_SITE.findViolations(record.build(true)))
+        .anySatisfy(violation -> assertThat(violation).contains("inputId=stranded", "rolled back"));
   }
 
   @Test

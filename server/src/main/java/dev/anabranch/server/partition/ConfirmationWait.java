@@ -1,0 +1,104 @@
+package dev.anabranch.server.partition;
+
+import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.engine.activity.MultiSiteSteps;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.server.replication.WriteGate;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Delays the outcome of one update until the state on which it depends is confirmed (R9). */
+public final class ConfirmationWait {
+  /** Shorter than the timeout of a routed call, so that the client learns the cause. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private boolean isRequired;
+  private long elapsedNanos;
+
+  /**
+   * Completes with {@code snapshot} once a reply may acknowledge the writes in it. For a reply that
+   * does not come from the update that wrote them.
+   */
+  public static CompletableFuture<WorkflowSnapshot> awaitDurable(
+      Partition partition, WorkflowSnapshot snapshot) {
+    WriteGate gate = partition.getWriteGate();
+    String namespaceId = snapshot.key().namespaceId();
+    TransitionId tipId = snapshot.state().getTipId();
+    if (!gate.hasMultiSiteDurability(namespaceId) || gate.isConfirmed(namespaceId, tipId)) {
+      return CompletableFuture.completedFuture(snapshot);
+    }
+    if (!gate.isWritable(namespaceId)) {
+      return gate.awaitConfirmed(namespaceId, tipId, TIMEOUT).thenApply(_ -> snapshot);
+    }
+    return partition.updateWorkflow(
+        snapshot.key(),
+        update -> {
+          if (!update.isOnWinningBranch(tipId)) {
+            throw new ApiException(Code.UNAVAILABLE, "The winning branch changed during the call.");
+          }
+          return snapshot;
+        });
+  }
+
+  /** Makes the update wait, whatever the namespace's durability. */
+  public void requireConfirmation() {
+    isRequired = true;
+  }
+
+  /** Returns how long the outcome was delayed. Call it once the update has completed. */
+  public long getElapsedNanos() {
+    return elapsedNanos;
+  }
+
+  /** Returns {@code outcome}, a result or an error of {@code decision}, after any required wait. */
+  <R> CompletableFuture<R> delayOutcome(
+      CompletableFuture<R> outcome, Decision decision, WriteGate gate, NodeClock clock) {
+    if (!isRequired && !MultiSiteSteps.coversEveryWrite(decision.getContext().settings())) {
+      return outcome;
+    }
+    return outcome
+        .handle((_, failure) -> selectAwaitedId(decision, failure))
+        .thenCompose(
+            id -> {
+              if (id.getFailoverVersion() != decision.getFailoverVersion()) {
+                return outcome;
+              }
+              long startNanos = clock.getMonotonicNanos();
+              return gate.awaitConfirmed(decision.getContext().namespaceId(), id, TIMEOUT)
+                  .thenCompose(
+                      _ -> {
+                        elapsedNanos = clock.getMonotonicNanos() - startNanos;
+                        gate.requireLease(
+                            decision.getContext().namespaceId(), id.getFailoverVersion());
+                        return outcome;
+                      });
+            });
+  }
+
+  /**
+   * Gives a decision without records a transition, if its result depends on an unconfirmed tip of
+   * an earlier version. Only a descendant can confirm such a tip.
+   */
+  static void claimUnconfirmedTip(Decision decision, WriteGate gate) {
+    if (MultiSiteSteps.coversEveryWrite(decision.getContext().settings())
+        && !decision.hasRecords()
+        && !gate.isConfirmed(
+            decision.getContext().namespaceId(), decision.getParentState().getTipId())) {
+      decision.claimVersion();
+    }
+  }
+
+  private static TransitionId selectAwaitedId(Decision decision, @Nullable Throwable failure) {
+    if (failure != null && ApiException.fromFailure(failure).getCode() == Code.UNAVAILABLE) {
+      return TransitionIds.NONE;
+    }
+    return failure == null && decision.hasRecords()
+        ? decision.getContext().transitionId()
+        : decision.getParentState().getTipId();
+  }
+}

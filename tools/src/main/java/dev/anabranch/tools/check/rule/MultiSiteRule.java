@@ -1,0 +1,106 @@
+package dev.anabranch.tools.check.rule;
+
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.protobuf.util.Timestamps;
+import dev.anabranch.protocol.namespace.Durability;
+import dev.anabranch.protocol.namespace.NamespaceSettings;
+import dev.anabranch.protocol.reconciliation.InputOutcome;
+import dev.anabranch.protocol.reconciliation.RolledBackInput;
+import dev.anabranch.tools.check.record.CheckRecord;
+import dev.anabranch.tools.check.record.FinalRun;
+import dev.anabranch.tools.check.record.Observation.SavedStep;
+import dev.anabranch.tools.check.record.Observation.StepDispatch;
+import dev.anabranch.tools.check.record.Observation.Write;
+import dev.anabranch.tools.check.record.PublishedReports.SiteRollback;
+import dev.anabranch.tools.check.record.SdkPayloads;
+import dev.anabranch.tools.check.record.StepText;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * A multi-site step starts only on the winning branch, and once acknowledged it neither rolls back
+ * nor runs again, at any site. In a multi-site namespace no acknowledged write rolls back either.
+ */
+final class MultiSiteRule implements Rule {
+  private record ScheduledStep(String runId, String input, long scheduledMillis) {}
+
+  @Override
+  public List<String> findViolations(CheckRecord record) {
+    NamespaceSettings settings = record.reports().namespace().getNamespace().getSettings();
+    boolean coversEveryWrite = settings.getDurability() == Durability.DURABILITY_MULTI_SITE;
+    List<String> violations = new ArrayList<>();
+    if (coversEveryWrite
+        || settings.getMultiSiteActivityTypesList().contains(StepText.ACTIVITY_TYPE)) {
+      SavedStepsRule.findLostSteps(record).forEach(step -> violations.add(step + " rolled back"));
+      violations.addAll(findWrongDispatches(record));
+    }
+    if (coversEveryWrite) {
+      record.getObservations(Write.class).stream()
+          .filter(write -> isRolledBack(record, write))
+          .forEach(write -> violations.add(write + " rolled back"));
+    }
+    return violations;
+  }
+
+  private static List<String> findWrongDispatches(CheckRecord record) {
+    Set<ScheduledStep> winningSteps = listWinningSteps(record);
+    ImmutableListMultimap<String, SavedStep> savedSteps =
+        Multimaps.index(
+            record.getObservations(SavedStep.class),
+            saved -> SavedStepsRule.getStepKey(saved.dispatch()));
+    List<String> violations = new ArrayList<>();
+    for (StepDispatch dispatch : record.getObservations(StepDispatch.class)) {
+      if (!winningSteps.contains(
+          new ScheduledStep(dispatch.runId(), dispatch.input(), dispatch.scheduledMillis()))) {
+        violations.add(dispatch + " started on a branch that lost");
+      }
+      savedSteps.get(SavedStepsRule.getStepKey(dispatch)).stream()
+          .filter(saved -> SavedStepsRule.isRepetition(saved, dispatch))
+          .forEach(saved -> violations.add(saved + " ran again as " + dispatch));
+    }
+    return violations;
+  }
+
+  private static Set<ScheduledStep> listWinningSteps(CheckRecord record) {
+    Set<ScheduledStep> steps = new HashSet<>();
+    for (FinalRun run : record.getFinalRuns()) {
+      for (HistoryEvent event : run.events()) {
+        if (event.hasActivityTaskScheduledEventAttributes()) {
+          String input =
+              SdkPayloads.decodeText(event.getActivityTaskScheduledEventAttributes().getInput());
+          steps.add(
+              new ScheduledStep(run.runId(), input, Timestamps.toMillis(event.getEventTime())));
+        }
+      }
+    }
+    return steps;
+  }
+
+  /**
+   * An attempt that was never acknowledged can roll back. Its retry is then accepted by the winning
+   * branch itself, or is acknowledged as a duplicate after a site has recorded that rollback.
+   */
+  private static boolean isRolledBack(CheckRecord record, Write write) {
+    if (write.inputId().isEmpty()) {
+      return Rollbacks.isRunRolledBack(record, write.workflowId(), write.runId());
+    }
+    Predicate<RolledBackInput> isLostInput =
+        input ->
+            input.getInputId().endsWith("/" + write.inputId())
+                && input.getOutcome() != InputOutcome.INPUT_OUTCOME_ACCEPTED;
+    OptionalLong firstRecordMillis =
+        record.getRollbacks(write.workflowId()).stream()
+            .map(SiteRollback::rollback)
+            .filter(rollback -> rollback.getInputsList().stream().anyMatch(isLostInput))
+            .mapToLong(rollback -> Timestamps.toMillis(rollback.getRecordTime()))
+            .min();
+    return firstRecordMillis.orElse(0)
+        > write.call().endMillis() + record.clockTolerance().toMillis();
+  }
+}
