@@ -1,46 +1,46 @@
 package dev.anabranch.cluster.storage;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import java.util.function.Consumer;
+import static com.google.common.base.Preconditions.checkArgument;
 /**
- * Collects batches in memory, and writes them to another store as one sorted batch, before a read
- * or when they reach a size. A commit then costs its loop no native call, and a row that each
- * commit replaces is inserted once. See journal/step-cost.md.
+ * Collects batches in memory, and writes them to another store as one sorted batch when they reach a
+ * size. A commit then costs its loop no native call, a row that each commit replaces is inserted
+ * once, and a read waits for no write. See journal/cold-steps.md.
  *
- * <p>Whole batches are passed on in order, so a crash still keeps a prefix of them. A read first
- * waits for a write that another thread is passing on, so it sees every earlier batch. Batches stay
- * buffered if that write fails, and every later read then repeats it.
+ * <p>Whole batches are passed on in order, so a crash still keeps a prefix of them. They stay
+ * buffered and readable if that write fails, and the next drain repeats it.
  */
 public final class BufferedStore implements KeyValueStore {
-  private static final Logger LOGGER = LoggerFactory.getLogger(BufferedStore.class);
-  private static final int MAX_BUFFERED_BYTES = 256 << 10;
+  public static final int DEFAULT_BUFFER_BYTES = 256 << 10;
 
-  /** A writer that finds this much waits for the target. */
-  private static final int STALL_BYTES = 16 << 20;
+  private static final Logger LOGGER = LoggerFactory.getLogger(BufferedStore.class);
+
+  /** A writer that finds this many times the buffer size waits for the target. */
+  private static final int STALL_FACTOR = 64;
 
   private final KeyValueStore target;
-  private volatile Executor drainExecutor = Runnable::run;
+  private final int bufferBytes;
 
-  private final Object bufferLock = new Object();
-  private final List<RecordedBatch> bufferedBatches = new ArrayList<>();
-  private long bufferedBytes;
-
-  /** Taken before {@code bufferLock}, and held while the target is written. */
+  /** Taken before {@code writeLock}, and held while the target is written. */
   private final Object drainLock = new Object();
 
-  private final List<RecordedBatch> drainingBatches = new ArrayList<>();
+  private final Object writeLock = new Object();
+  private volatile Buffers buffers = new Buffers(new WriteBuffer(), null);
+  private volatile Executor drainExecutor = Runnable::run;
+  private long activeBytes;
 
-  public BufferedStore(KeyValueStore target) {
+  private record Buffers(WriteBuffer active, @Nullable WriteBuffer draining) {}
+
+  public BufferedStore(KeyValueStore target, int bufferBytes) {
     this.target = target;
+    this.bufferBytes = bufferBytes;
   }
 
   /** Passes a full buffer on in a task of {@code executor}, and no longer in the writing thread. */
@@ -53,46 +53,37 @@ public final class BufferedStore implements KeyValueStore {
     var recorded = new RecordedBatch();
     batch.accept(recorded);
     long previousBytes;
-    synchronized (bufferLock) {
-      bufferedBatches.add(recorded);
-      previousBytes = bufferedBytes;
-      bufferedBytes += recorded.byteCount;
+    synchronized (writeLock) {
+      WriteBuffer active = buffers.active;
+      recorded.operations.forEach(operation -> operation.accept(active));
+      active.finishBatch();
+      previousBytes = activeBytes;
+      activeBytes += recorded.byteCount;
     }
-    if (previousBytes >= STALL_BYTES) {
-      drainBuffer();
-    } else if (previousBytes < MAX_BUFFERED_BYTES
-        && previousBytes + recorded.byteCount >= MAX_BUFFERED_BYTES) {
-      drainExecutor.execute(this::drainBuffer);
+    if (previousBytes >= (long) STALL_FACTOR * bufferBytes) {
+      drainBuffers();
+    } else if (previousBytes < bufferBytes && previousBytes + recorded.byteCount >= bufferBytes) {
+      drainExecutor.execute(this::drainBuffers);
     }
   }
 
-  @Override
-  public byte @Nullable [] get(byte[] key) {
-    drainBuffer();
-    return target.get(key);
-  }
-
-  @Override
-  public void scan(byte[] startKey, byte[] endKey, RowVisitor visitor) {
-    drainBuffer();
-    target.scan(startKey, endKey, visitor);
-  }
-
-  @Override
-  public void scanReverse(byte[] startKey, byte[] endKey, RowVisitor visitor) {
-    drainBuffer();
-    target.scanReverse(startKey, endKey, visitor);
-  }
-
+  /** Repeats if a drain begins or ends meanwhile: the target could then be newer than the buffers. */
   @Override
   public Snapshot openSnapshot() {
-    drainBuffer();
-    return target.openSnapshot();
+    while (true) {
+      Buffers current = buffers;
+      Snapshot base = target.openSnapshot();
+      if (current.equals(buffers)) {
+        KeyValueReader older = current.draining == null ? base : current.draining.createView(base);
+        return new ReaderSnapshot(base, current.active.createView(older));
+      }
+      base.close();
+    }
   }
 
   @Override
   public void flush() {
-    drainBuffer();
+    drainBuffers();
     target.flush();
   }
 
@@ -100,33 +91,30 @@ public final class BufferedStore implements KeyValueStore {
   @Override
   public void close() {
     try {
-      drainBuffer();
+      drainBuffers();
     } catch (RuntimeException exception) {
       LOGGER.warn("Closing the store without its buffered batches: {}", exception.toString());
     }
     target.close();
   }
 
-  private void drainBuffer() {
+  private void drainBuffers() {
     synchronized (drainLock) {
-      synchronized (bufferLock) {
-        drainingBatches.addAll(bufferedBatches);
-        bufferedBatches.clear();
-        bufferedBytes = 0;
+      writeDrainingBuffer();
+      synchronized (writeLock) {
+        buffers = new Buffers(new WriteBuffer(), buffers.active);
+        activeBytes = 0;
       }
-      if (!drainingBatches.isEmpty()) {
-        target.write(this::mergeBatches);
-        drainingBatches.clear();
-      }
+      writeDrainingBuffer();
     }
   }
 
-  private void mergeBatches(KeyValueWriter writer) {
-    var merger = new MergingWriter(writer);
-    for (RecordedBatch batch : drainingBatches) {
-      batch.operations.forEach(operation -> operation.accept(merger));
+  private void writeDrainingBuffer() {
+    Buffers current = buffers;
+    if (current.draining != null) {
+      target.write(current.draining::replayWrites);
+      buffers = new Buffers(current.active, null);
     }
-    merger.flushWrites();
   }
 
   private static final class RecordedBatch implements KeyValueWriter {

@@ -22,11 +22,7 @@ final class ExtentBatch implements KeyValueWriter {
   private final NavigableMap<byte[], Change> changes = new TreeMap<>(Arrays::compareUnsigned);
   private final List<KeyRange> deletedRanges = new ArrayList<>();
 
-  private record KeyRange(byte[] startKey, byte[] endKey) {
-    boolean contains(byte[] key) {
-      return Arrays.compareUnsigned(startKey, key) <= 0 && Arrays.compareUnsigned(key, endKey) < 0;
-    }
-  }
+  
 
   /** Records to append, either to the stored extent or to {@code rewritten}. */
   private static final class Change {

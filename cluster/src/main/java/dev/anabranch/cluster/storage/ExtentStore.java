@@ -54,31 +54,12 @@ public final class ExtentStore implements KeyValueStore {
     }
   }
 
-  @Override
-  public byte @Nullable [] get(byte[] key) {
-    try (Snapshot snapshot = openSnapshot()) {
-      return snapshot.get(key);
-    }
-  }
-
-  @Override
-  public void scan(byte[] startKey, byte[] endKey, RowVisitor visitor) {
-    try (Snapshot snapshot = openSnapshot()) {
-      snapshot.scan(startKey, endKey, visitor);
-    }
-  }
-
-  @Override
-  public void scanReverse(byte[] startKey, byte[] endKey, RowVisitor visitor) {
-    try (Snapshot snapshot = openSnapshot()) {
-      snapshot.scanReverse(startKey, endKey, visitor);
-    }
-  }
+  
 
   @Override
   public Snapshot openSnapshot() {
     Snapshot snapshot = base.openSnapshot();
-    return new ExtentSnapshot(snapshot, new ExtentReader(snapshot, layout));
+    return new ReaderSnapshot(snapshot, new ExtentReader(snapshot, layout));
   }
 
   @Override
@@ -131,25 +112,5 @@ public final class ExtentStore implements KeyValueStore {
     return extentKeys;
   }
 
-  private record ExtentSnapshot(Snapshot base, ExtentReader reader) implements Snapshot {
-    @Override
-    public byte @Nullable [] get(byte[] key) {
-      return reader.get(key);
-    }
-
-    @Override
-    public void scan(byte[] startKey, byte[] endKey, RowVisitor visitor) {
-      reader.scan(startKey, endKey, visitor);
-    }
-
-    @Override
-    public void scanReverse(byte[] startKey, byte[] endKey, RowVisitor visitor) {
-      reader.scanReverse(startKey, endKey, visitor);
-    }
-
-    @Override
-    public void close() {
-      base.close();
-    }
-  }
+  
 }

@@ -2,7 +2,7 @@ package dev.anabranch.cluster.storage;
 
 import org.jspecify.annotations.Nullable;
 
-/** Blocking reads of keys in unsigned lexicographic order. */
+/** Blocking reads of keys in unsigned lexicographic order. The caller must not modify a result. */
 public interface KeyValueReader {
   byte @Nullable [] get(byte[] key);
 

@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.storage;
 
+import org.jspecify.annotations.Nullable;
 import java.util.function.Consumer;
 
 /**
@@ -14,6 +15,12 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
   void flush();
 
   Snapshot openSnapshot();
+
+@Override default byte @Nullable [] get(byte[] key) { try (Snapshot snapshot = openSnapshot()) { return snapshot.get(key); } }
+
+@Override default void scan(byte[] startKey, byte[] endKey, RowVisitor visitor) { try (Snapshot snapshot = openSnapshot()) { snapshot.scan(startKey, endKey, visitor); } }
+
+@Override default void scanReverse(byte[] startKey, byte[] endKey, RowVisitor visitor) { try (Snapshot snapshot = openSnapshot()) { snapshot.scanReverse(startKey, endKey, visitor); } }
 
   @Override
   void close();

@@ -31,7 +31,7 @@ class BufferedStoreTest {
   @BeforeEach
   void openStore() throws IOException {
     target = RocksStore.open(directory, 8 << 20);
-    store = new BufferedStore(target);
+    store = new BufferedStore(target, 256);
   }
 
   @AfterEach
@@ -56,21 +56,20 @@ class BufferedStoreTest {
   }
 
   @Test
-  void failsReadsUntilTargetAcceptsBufferedBatches() {
+  void keepsBatchesUntilTargetAcceptsThem() {
     var failingTarget = new FailingStore(target);
-    store = new BufferedStore(failingTarget);
+    store = new BufferedStore(failingTarget, 256);
     store.write(writer -> writer.put(KEY, VALUE));
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertThatThrownBy(() -> store.get(KEY)).isInstanceOf(StorageCorruptionException.class);
+      assertThatThrownBy(store::flush).isInstanceOf(StorageCorruptionException.class); assertThat(store.get(KEY)).isEqualTo(VALUE);
     }
 
-    failingTarget.isFailing = false;
-    assertThat(store.get(KEY)).isEqualTo(VALUE);
+    failingTarget.isFailing = false; store.flush(); assertThat(target.get(KEY)).isEqualTo(VALUE);
   }
 
   @Test
   void closesTargetThatRefusesWrites() {
-    store = new BufferedStore(new FailingStore(target));
+    store = new BufferedStore(new FailingStore(target), 256);
     store.write(writer -> writer.put(KEY, VALUE));
     store.close();
     assertThatIllegalStateException().isThrownBy(target::flush).withMessageContaining("closed");

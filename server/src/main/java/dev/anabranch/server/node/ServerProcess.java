@@ -77,14 +77,14 @@ public final class ServerProcess implements Closeable {
         RocksStore.open(
             config.dataDirectory().resolve("store"), config.resources().storeMemory().bytes());
     resources.register(rocksStore::close);
-    BufferedStore store = new BufferedStore(ExtentStore.open(rocksStore, HistoryExtents.LAYOUT));
+    BufferedStore store = new BufferedStore(ExtentStore.open(rocksStore, HistoryExtents.LAYOUT), BufferedStore.DEFAULT_BUFFER_BYTES);
     resources.register(store::close);
     rocksStore.bindTo(registry);
     Closer nodeFiles = resources.register(Closer.create());
     runtime =
         ThreadedRuntime.start(createRuntimeSettings(config.resources()), registry, haltHandler);
     resources.register(runtime::close);
-    store.setDrainExecutor(runtime.getBackgroundExecutor());
+    store.setDrainExecutor(runtime.createSerialExecutor("store-writer"));
     network =
         new TcpPeerNetwork(
             createTcpOptions(config, security),

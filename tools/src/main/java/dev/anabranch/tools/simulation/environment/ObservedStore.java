@@ -22,20 +22,7 @@ record ObservedStore(
     putListener.accept(puts);
   }
 
-  @Override
-  public byte @Nullable [] get(byte[] key) {
-    return target.get(key);
-  }
-
-  @Override
-  public void scan(byte[] startKey, byte[] endKey, RowVisitor visitor) {
-    target.scan(startKey, endKey, visitor);
-  }
-
-  @Override
-  public void scanReverse(byte[] startKey, byte[] endKey, RowVisitor visitor) {
-    target.scanReverse(startKey, endKey, visitor);
-  }
+  
 
   @Override
   public void flush() {

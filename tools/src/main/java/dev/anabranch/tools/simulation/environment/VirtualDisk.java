@@ -1,5 +1,7 @@
 package dev.anabranch.tools.simulation.environment;
 
+import java.util.Optional;
+import java.util.function.Supplier;
 import dev.anabranch.cluster.storage.BufferedStore;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.ExtentLayout;
@@ -28,7 +30,9 @@ public final class VirtualDisk {
   private static final ExtentLayout EXTENT_LAYOUT =
       new ExtentLayout(HistoryExtents.LAYOUT.prefixLength(), 1 << 10, 6 << 10);
 
-  private final Scheduler scheduler;
+  private static final int BUFFER_BYTES = 4 << 10;
+
+private final Scheduler scheduler;
   private final SplittableRandom random;
   private final Runnable cutPower;
 
@@ -42,7 +46,7 @@ public final class VirtualDisk {
   private boolean isFull;
   private boolean isSyncFailing;
   private Runnable replacementListener = () -> {};
-  private Runnable bufferDrain = () -> {};
+  private Supplier<Optional<KeyValueReader>> runningRows = Optional::empty;
   private boolean isStoreCorrupt;
   private boolean isCorruptionReported;
 
@@ -104,8 +108,7 @@ public final class VirtualDisk {
 
   /** Returns the current rows, for inspection by a test. Later writes do not change them. */
   public KeyValueReader getRows() {
-    bufferDrain.run();
-    return new ExtentReader(rowVersions.getLast(), EXTENT_LAYOUT);
+    return runningRows.get().orElseGet(() -> new ExtentReader(rowVersions.getLast(), EXTENT_LAYOUT));
   }
 
   /** Calls {@code listener} with the keys and values that each batch puts, once it is applied. */
@@ -143,14 +146,9 @@ public final class VirtualDisk {
 
   KeyValueStore openStore(VirtualProcess process) {
     BufferedStore store =
-        new BufferedStore(ExtentStore.open(new VirtualStore(this, process), EXTENT_LAYOUT));
-    store.setDrainExecutor(process.getBackgroundExecutor());
-    bufferDrain =
-        () -> {
-          if (process.isAlive() && !isStoreCorrupt) {
-            store.openSnapshot().close();
-          }
-        };
+        new BufferedStore(ExtentStore.open(new VirtualStore(this, process), EXTENT_LAYOUT), BUFFER_BYTES);
+    store.setDrainExecutor(process.createSerialExecutor("store-writer"));
+    runningRows = () -> process.isAlive() && !isStoreCorrupt ? Optional.of(store.openSnapshot()) : Optional.empty();
     return new ObservedStore(store, process, puts -> putListener.accept(puts));
   }
 

@@ -20,20 +20,7 @@ final class VirtualStore implements AppendableStore {
     this.process = process;
   }
 
-  @Override
-  public byte @Nullable [] get(byte[] key) {
-    return disk.readRows(process).get(key);
-  }
-
-  @Override
-  public void scan(byte[] startKey, byte[] endKey, RowVisitor visitor) {
-    disk.readRows(process).scan(startKey, endKey, visitor);
-  }
-
-  @Override
-  public void scanReverse(byte[] startKey, byte[] endKey, RowVisitor visitor) {
-    disk.readRows(process).scanReverse(startKey, endKey, visitor);
-  }
+  
 
   @Override
   public void writeWithAppends(Consumer<? super AppendingWriter> batch) {

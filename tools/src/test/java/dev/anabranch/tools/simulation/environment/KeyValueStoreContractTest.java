@@ -63,7 +63,7 @@ final class KeyValueStoreContractTest {
     store =
         switch (kind) {
           case ROCKS -> RocksStore.open(directory, 8 << 20);
-          case BUFFERED -> new BufferedStore(RocksStore.open(directory, 8 << 20));
+          case BUFFERED -> new BufferedStore(RocksStore.open(directory, 8 << 20), 4 << 10);
           case EXTENTS -> ExtentStore.open(RocksStore.open(directory, 8 << 20), EXTENT_LAYOUT);
           case VIRTUAL -> process.getStore();
         };
