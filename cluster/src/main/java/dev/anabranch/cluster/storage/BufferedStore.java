@@ -1,17 +1,19 @@
 package dev.anabranch.cluster.storage;
 
-import org.slf4j.LoggerFactory;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import java.util.concurrent.Executor;
-import org.slf4j.Logger;
-import java.util.function.Consumer;
 import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
- * Collects batches in memory, and writes them to another store as one sorted batch when they reach a
- * size. A commit then costs its loop no native call, a row that each commit replaces is inserted
+ * Collects batches in memory, and writes them to another store as one sorted batch when they reach
+ * a size. A commit then costs its loop no native call, a row that each commit replaces is inserted
  * once, and a read waits for no write. See journal/cold-steps.md.
  *
  * <p>Whole batches are passed on in order, so a crash still keeps a prefix of them. They stay
@@ -67,7 +69,9 @@ public final class BufferedStore implements KeyValueStore {
     }
   }
 
-  /** Repeats if a drain begins or ends meanwhile: the target could then be newer than the buffers. */
+  /**
+   * Repeats if a drain begins or ends meanwhile: the target could then be newer than the buffers.
+   */
   @Override
   public Snapshot openSnapshot() {
     while (true) {

@@ -22,8 +22,6 @@ final class ExtentBatch implements KeyValueWriter {
   private final NavigableMap<byte[], Change> changes = new TreeMap<>(Arrays::compareUnsigned);
   private final List<KeyRange> deletedRanges = new ArrayList<>();
 
-  
-
   /** Records to append, either to the stored extent or to {@code rewritten}. */
   private static final class Change {
     final List<byte[]> records = new ArrayList<>();

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the rows that share a key prefix as one value, an {@link Extent}, to which new rows are
@@ -53,8 +52,6 @@ public final class ExtentStore implements KeyValueStore {
       base.write(writer -> emptiedKeys.forEach(writer::delete));
     }
   }
-
-  
 
   @Override
   public Snapshot openSnapshot() {
@@ -111,6 +108,4 @@ public final class ExtentStore implements KeyValueStore {
         });
     return extentKeys;
   }
-
-  
 }

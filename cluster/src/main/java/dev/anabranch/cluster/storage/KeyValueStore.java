@@ -1,7 +1,7 @@
 package dev.anabranch.cluster.storage;
 
-import org.jspecify.annotations.Nullable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of all replicas on a node. Thread-safe. It has no log of its own: a crash keeps a
@@ -16,11 +16,26 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
 
   Snapshot openSnapshot();
 
-@Override default byte @Nullable [] get(byte[] key) { try (Snapshot snapshot = openSnapshot()) { return snapshot.get(key); } }
+  @Override
+  default byte @Nullable [] get(byte[] key) {
+    try (Snapshot snapshot = openSnapshot()) {
+      return snapshot.get(key);
+    }
+  }
 
-@Override default void scan(byte[] startKey, byte[] endKey, RowVisitor visitor) { try (Snapshot snapshot = openSnapshot()) { snapshot.scan(startKey, endKey, visitor); } }
+  @Override
+  default void scan(byte[] startKey, byte[] endKey, RowVisitor visitor) {
+    try (Snapshot snapshot = openSnapshot()) {
+      snapshot.scan(startKey, endKey, visitor);
+    }
+  }
 
-@Override default void scanReverse(byte[] startKey, byte[] endKey, RowVisitor visitor) { try (Snapshot snapshot = openSnapshot()) { snapshot.scanReverse(startKey, endKey, visitor); } }
+  @Override
+  default void scanReverse(byte[] startKey, byte[] endKey, RowVisitor visitor) {
+    try (Snapshot snapshot = openSnapshot()) {
+      snapshot.scanReverse(startKey, endKey, visitor);
+    }
+  }
 
   @Override
   void close();

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -17,6 +18,9 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.MergeOperator;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RateLimiterMode;
 import org.rocksdb.StringAppendOperator;
 import org.rocksdb.TablePropertiesCollectorFactory;
 
@@ -43,7 +47,13 @@ final class RocksTuning implements AutoCloseable {
 
   private static final int BLOCK_BYTES = 16 * 1024;
   private static final int BLOOM_BITS_PER_KEY = 10;
-  private static final int LEVEL_0_COMPACTION_FILE_COUNT = 12;
+  private static final int MIN_LEVEL_0_FILE_COUNT = 10;
+  private static final int MAX_LEVEL_0_FILE_COUNT = 14;
+
+  /** About ten rewrites of what a saturated processor adds to the store. */
+  private static final long MAX_WRITE_RATE_PER_PROCESSOR = 32 * MEBIBYTE;
+
+  private static final long RATE_REFILL_MICROS = 20_000;
   private static final int BASE_LEVEL_MEMTABLE_COUNT = 8;
   private static final int LEVEL_SIZE_MULTIPLIER = 4;
   private static final int LEVEL_COUNT = 7;
@@ -58,6 +68,13 @@ final class RocksTuning implements AutoCloseable {
       TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(0, 0, 0.5);
 
   private final MergeOperator appendOperator = new StringAppendOperator("");
+  private final RateLimiter rateLimiter =
+      new RateLimiter(
+          MAX_WRITE_RATE_PER_PROCESSOR * Math.max(4, Runtime.getRuntime().availableProcessors()),
+          RATE_REFILL_MICROS,
+          RateLimiter.DEFAULT_FAIRNESS,
+          RateLimiterMode.WRITES_ONLY,
+          /* autoTune= */ true);
   private final Options options = createOptionsWithInsertHints();
 
   RocksTuning(long memoryBudgetBytes) {
@@ -93,6 +110,7 @@ final class RocksTuning implements AutoCloseable {
     options.close();
     deletionCollector.close();
     appendOperator.close();
+    rateLimiter.close();
     bloomFilter.close();
 
     blockCache.close();
@@ -142,11 +160,16 @@ final class RocksTuning implements AutoCloseable {
 
   /** Histories are written once, so these favor few rewrites. See journal/compaction.md. */
   private void configureCompaction(long memtableBytes) {
+    // Compactions use the processor time that requests leave.
+    options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
     options
+        .setRateLimiter(rateLimiter)
         .setNumLevels(LEVEL_COUNT)
         .setCompressionPerLevel(listCompressionTypes())
         .setLevelCompactionDynamicLevelBytes(true)
-        .setLevel0FileNumCompactionTrigger(LEVEL_0_COMPACTION_FILE_COUNT)
+        // Replicas get the same writes, so with equal triggers they would compact together.
+        .setLevel0FileNumCompactionTrigger(
+            ThreadLocalRandom.current().nextInt(MIN_LEVEL_0_FILE_COUNT, MAX_LEVEL_0_FILE_COUNT + 1))
         // A write stall blocks an event loop, so it is the last resort.
         .setLevel0SlowdownWritesTrigger(48)
         .setLevel0StopWritesTrigger(96)

@@ -1,15 +1,16 @@
 package dev.anabranch.cluster.storage;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.Arrays;
 import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
-import org.jspecify.annotations.Nullable;
+import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.NavigableMap;
-import java.util.Arrays;
-import com.google.common.collect.PeekingIterator;
-import com.google.common.collect.Iterators;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The writes of consecutive batches, in key order. One thread writes at a time, and any may read.
  *
@@ -17,7 +18,8 @@ import com.google.common.collect.Iterators;
  * deletion turns the buffered rows in it into deletions, and beyond that hides only older layers.
  */
 final class WriteBuffer implements KeyValueWriter {
-  private final NavigableMap<byte[], Version> rows = new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+  private final NavigableMap<byte[], Version> rows =
+      new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
   private final Queue<RangeDeletion> rangeDeletions = new ConcurrentLinkedQueue<>();
   private volatile long batchCount;
 
@@ -50,7 +52,8 @@ final class WriteBuffer implements KeyValueWriter {
 
   /** Makes the last write of each key on {@code writer}. No batch may be in progress. */
   void replayWrites(KeyValueWriter writer) {
-    rangeDeletions.forEach(deletion -> writer.deleteRange(deletion.range.startKey(), deletion.range.endKey()));
+    rangeDeletions.forEach(
+        deletion -> writer.deleteRange(deletion.range.startKey(), deletion.range.endKey()));
     rows.forEach(
         (key, version) -> {
           if (version.value == null) {
@@ -68,7 +71,10 @@ final class WriteBuffer implements KeyValueWriter {
   }
 
   private void addVersion(byte[] key, byte @Nullable [] value) {
-    Version previous = rows.putIfAbsent(key, new Version(batchCount, value, null)); if (previous != null) { rows.put(key, new Version(batchCount, value, previous)); }
+    Version previous = rows.putIfAbsent(key, new Version(batchCount, value, null));
+    if (previous != null) {
+      rows.put(key, new Version(batchCount, value, previous));
+    }
   }
 
   private final class View implements KeyValueReader {
@@ -101,7 +107,8 @@ final class WriteBuffer implements KeyValueWriter {
     @Override
     public void scanReverse(byte[] startKey, byte[] endKey, RowVisitor visitor) {
       if (Arrays.compareUnsigned(startKey, endKey) < 0) {
-        Merge merge = new Merge(rows.subMap(startKey, true, endKey, false).descendingMap(), -1, visitor);
+        Merge merge =
+            new Merge(rows.subMap(startKey, true, endKey, false).descendingMap(), -1, visitor);
         base.scanReverse(startKey, endKey, merge);
         merge.visitBufferedRows(null);
       }
@@ -116,7 +123,10 @@ final class WriteBuffer implements KeyValueWriter {
     }
 
     private boolean isInDeletedRange(byte[] key) {
-      return !rangeDeletions.isEmpty() && rangeDeletions.stream().anyMatch(deletion -> deletion.sequence < visibleCount && deletion.range.contains(key));
+      return !rangeDeletions.isEmpty()
+          && rangeDeletions.stream()
+              .anyMatch(
+                  deletion -> deletion.sequence < visibleCount && deletion.range.contains(key));
     }
 
     /** Receives the rows of the base, and inserts the buffered rows among them. */
@@ -149,7 +159,8 @@ final class WriteBuffer implements KeyValueWriter {
             return false;
           }
           Version version = findVisibleVersion(bufferedRows.next().getValue());
-          isStopped = version != null && version.value != null && !visitor.visit(key, version.value);
+          isStopped =
+              version != null && version.value != null && !visitor.visit(key, version.value);
           if (order == 0) {
             return version != null;
           }

@@ -61,10 +61,13 @@ class BufferedStoreTest {
     store = new BufferedStore(failingTarget, 256);
     store.write(writer -> writer.put(KEY, VALUE));
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertThatThrownBy(store::flush).isInstanceOf(StorageCorruptionException.class); assertThat(store.get(KEY)).isEqualTo(VALUE);
+      assertThatThrownBy(store::flush).isInstanceOf(StorageCorruptionException.class);
+      assertThat(store.get(KEY)).isEqualTo(VALUE);
     }
 
-    failingTarget.isFailing = false; store.flush(); assertThat(target.get(KEY)).isEqualTo(VALUE);
+    failingTarget.isFailing = false;
+    store.flush();
+    assertThat(target.get(KEY)).isEqualTo(VALUE);
   }
 
   @Test

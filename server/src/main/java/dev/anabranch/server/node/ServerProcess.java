@@ -77,7 +77,10 @@ public final class ServerProcess implements Closeable {
         RocksStore.open(
             config.dataDirectory().resolve("store"), config.resources().storeMemory().bytes());
     resources.register(rocksStore::close);
-    BufferedStore store = new BufferedStore(ExtentStore.open(rocksStore, HistoryExtents.LAYOUT), BufferedStore.DEFAULT_BUFFER_BYTES);
+    BufferedStore store =
+        new BufferedStore(
+            ExtentStore.open(rocksStore, HistoryExtents.LAYOUT),
+            BufferedStore.DEFAULT_BUFFER_BYTES);
     resources.register(store::close);
     rocksStore.bindTo(registry);
     Closer nodeFiles = resources.register(Closer.create());

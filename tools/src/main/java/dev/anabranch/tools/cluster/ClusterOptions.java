@@ -56,7 +56,14 @@ public record ClusterOptions(
           "-XX:Tier0InvokeNotifyFreqLog=2",
           "-XX:Tier3InvocationThreshold=4",
           "-XX:Tier3MinInvocationThreshold=4",
-          "-XX:Tier3CompileThreshold=100");
+          "-XX:Tier3CompileThreshold=100",
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:G1NewSizePercent=25",
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0",
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=1000",
+          "-XX:MaxInlineLevel=9");
 
   public ClusterOptions {
     checkArgument(

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Reports the rows that a node writes, before its store has buffered or rearranged them. */
 record ObservedStore(
@@ -21,8 +20,6 @@ record ObservedStore(
     target.write(writer -> batch.accept(new RecordingWriter(writer, puts)));
     putListener.accept(puts);
   }
-
-  
 
   @Override
   public void flush() {

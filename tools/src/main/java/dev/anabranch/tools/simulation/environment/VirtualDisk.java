@@ -1,7 +1,5 @@
 package dev.anabranch.tools.simulation.environment;
 
-import java.util.Optional;
-import java.util.function.Supplier;
 import dev.anabranch.cluster.storage.BufferedStore;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.ExtentLayout;
@@ -18,8 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The files and key-value rows of a machine, and their faults. */
 public final class VirtualDisk {
@@ -32,7 +32,7 @@ public final class VirtualDisk {
 
   private static final int BUFFER_BYTES = 4 << 10;
 
-private final Scheduler scheduler;
+  private final Scheduler scheduler;
   private final SplittableRandom random;
   private final Runnable cutPower;
 
@@ -108,7 +108,9 @@ private final Scheduler scheduler;
 
   /** Returns the current rows, for inspection by a test. Later writes do not change them. */
   public KeyValueReader getRows() {
-    return runningRows.get().orElseGet(() -> new ExtentReader(rowVersions.getLast(), EXTENT_LAYOUT));
+    return runningRows
+        .get()
+        .orElseGet(() -> new ExtentReader(rowVersions.getLast(), EXTENT_LAYOUT));
   }
 
   /** Calls {@code listener} with the keys and values that each batch puts, once it is applied. */
@@ -146,9 +148,14 @@ private final Scheduler scheduler;
 
   KeyValueStore openStore(VirtualProcess process) {
     BufferedStore store =
-        new BufferedStore(ExtentStore.open(new VirtualStore(this, process), EXTENT_LAYOUT), BUFFER_BYTES);
+        new BufferedStore(
+            ExtentStore.open(new VirtualStore(this, process), EXTENT_LAYOUT), BUFFER_BYTES);
     store.setDrainExecutor(process.createSerialExecutor("store-writer"));
-    runningRows = () -> process.isAlive() && !isStoreCorrupt ? Optional.of(store.openSnapshot()) : Optional.empty();
+    runningRows =
+        () ->
+            process.isAlive() && !isStoreCorrupt
+                ? Optional.of(store.openSnapshot())
+                : Optional.empty();
     return new ObservedStore(store, process, puts -> putListener.accept(puts));
   }
 

@@ -20,8 +20,6 @@ final class VirtualStore implements AppendableStore {
     this.process = process;
   }
 
-  
-
   @Override
   public void writeWithAppends(Consumer<? super AppendingWriter> batch) {
     Batch writer = new Batch(disk.readRows(process));
