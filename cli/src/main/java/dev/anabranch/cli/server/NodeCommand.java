@@ -8,6 +8,7 @@ import dev.anabranch.protocol.membership.Member;
 import dev.anabranch.protocol.membership.MemberState;
 import dev.anabranch.protocol.membership.MemberStatus;
 import dev.anabranch.protocol.membership.SiteStatus;
+import dev.anabranch.protocol.membership.SlowResource;
 import dev.anabranch.protocol.node.ListNodesRequest;
 import dev.anabranch.protocol.node.NodeRequest;
 import dev.anabranch.protocol.node.NodeServiceGrpc;
@@ -85,7 +86,7 @@ public final class NodeCommand {
           member.getZone(),
           member.getPeerAddress(),
           member.getState().name().replace("MEMBER_STATE_", "").toLowerCase(Locale.ROOT),
-          node.getLive() ? "yes" : "no",
+          formatLiveness(node),
           node.getReplicaCount(),
           node.getLaggingReplicaCount(),
           node.getLeaderCount());
@@ -97,6 +98,16 @@ public final class NodeCommand {
         status.getPartitionsCount(),
         status.getMovingGroupCount(),
         status.getLeaderlessGroupCount());
+  }
+
+  private static String formatLiveness(MemberStatus node) {
+    if (!node.getLive()) {
+      return "no";
+    }
+    String resource = node.getSlowResource().name().replace("SLOW_RESOURCE_", "");
+    return node.getSlowResource() == SlowResource.SLOW_RESOURCE_NONE
+        ? "yes"
+        : "slow " + resource.toLowerCase(Locale.ROOT);
   }
 
   /** The arguments and the flow of the subcommands that change a node's state. */

@@ -4,10 +4,12 @@ import dev.anabranch.cli.OutputOptions;
 import dev.anabranch.cli.TextTable;
 import dev.anabranch.tools.cluster.ClusterStatus;
 import dev.anabranch.tools.cluster.LocalCluster;
+import dev.anabranch.tools.cluster.Slowdown;
 import dev.anabranch.tools.link.LinkFault;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -136,7 +138,33 @@ public final class ClusterCommand {
         cluster -> cluster.addFaults(new LinkFault(LinkFault.Kind.HELD_REPLICATION, from, to)));
   }
 
-  @Command(name = "heal", description = "End all cuts and held replication.")
+  @Command(
+      name = "slow",
+      description = {
+        "Slow down the target's network, CPU or disk until heal.",
+        "network delays what it sends, and needs 'up --relay-node-links'.",
+        "cpu stops its process for the delay after each 20 ms.",
+        "disk delays each sync, and needs 'up --emulate-disks'."
+      })
+  void slowDownTarget(
+      @Mixin TargetSelection selection,
+      @Option(
+              names = "--resource",
+              paramLabel = "NAME",
+              defaultValue = "cpu",
+              description = "${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+          Slowdown.Resource resource,
+      @Option(
+              names = "--delay",
+              paramLabel = "DURATION",
+              defaultValue = "100ms",
+              description = "Default: ${DEFAULT-VALUE}.")
+          Duration delay)
+      throws IOException {
+    selection.applyAction(cluster -> cluster.slowDown(selection.target, resource, delay));
+  }
+
+  @Command(name = "heal", description = "End all cuts, held replication and slowdowns.")
   void healLinks(@Mixin ClusterSelection selection) throws IOException {
     selection.applyAction(LocalCluster::heal);
   }
@@ -167,6 +195,10 @@ public final class ClusterCommand {
       }
     }
     table.print(writer);
+    for (Slowdown slowdown : status.slowdowns()) {
+      writer.printf(
+          "SLOW %s of %s: %d ms%n", slowdown.resource(), slowdown.node(), slowdown.delayMillis());
+    }
     for (LinkFault fault : status.faults()) {
       writer.printf("%s from %s to %s%n", fault.kind(), fault.from(), fault.to());
     }

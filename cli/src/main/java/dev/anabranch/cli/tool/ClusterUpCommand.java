@@ -90,6 +90,11 @@ final class ClusterUpCommand implements Callable<Integer> {
       description = "Relay traffic inside a site too, so that single nodes can be cut off.")
   private boolean relayNodeLinks;
 
+  @Option(
+      names = "--emulate-disks",
+      description = "Let disks be slowed down. Needs Linux and a C compiler.")
+  private boolean emulateDisks;
+
   @Mixin private NodeOptions nodeOptions;
   @Mixin private OutputOptions output;
 
@@ -121,6 +126,7 @@ final class ClusterUpCommand implements Callable<Integer> {
         .setRoundTrips(delay.min(), delay.max())
         .setLinkQuality(jitter, lossRate, megabitsPerSecond * 1_000_000)
         .setRelayNodeLinks(relayNodeLinks)
+        .setEmulateDisks(emulateDisks)
         .build();
   }
 

@@ -2,6 +2,8 @@ package dev.anabranch.tools.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.Lists;
 import dev.anabranch.tools.link.Endpoint;
 import dev.anabranch.tools.link.LinkFault;
@@ -33,6 +35,7 @@ record ClusterState(
     int activePort,
     List<LocalNode> nodes,
     List<LinkFault> faults,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Slowdown> slowdowns,
     Set<String> pausedNodes) {
   private static final int CONTROL_PORT_OFFSET = 3;
 
@@ -49,7 +52,13 @@ record ClusterState(
   private static ClusterState createAtPort(ClusterOptions options, int basePort) {
     ClusterState state =
         new ClusterState(
-            options, basePort, 0, new ArrayList<>(), new ArrayList<>(), new TreeSet<>());
+            options,
+            basePort,
+            0,
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new TreeSet<>());
     int[] lastPort = {state.getControlPort()};
     for (String site : state.getSites()) {
       for (int index = 0; index < options.nodesPerSite(); index++) {
@@ -57,7 +66,13 @@ record ClusterState(
       }
     }
     return new ClusterState(
-        options, basePort, lastPort[0] + 1, state.nodes, state.faults, state.pausedNodes);
+        options,
+        basePort,
+        lastPort[0] + 1,
+        state.nodes,
+        state.faults,
+        state.slowdowns,
+        state.pausedNodes);
   }
 
   /** Adds a node, and the emulator ports for its connections in both directions. */
@@ -80,6 +95,12 @@ record ClusterState(
     }
     nodes.add(added);
     return added;
+  }
+
+  void removeSlowdowns(List<LocalNode> targets, Slowdown.Resource resource) {
+    List<String> names = Lists.transform(targets, LocalNode::name);
+    slowdowns.removeIf(
+        slowdown -> slowdown.resource() == resource && names.contains(slowdown.node()));
   }
 
   List<String> getSites() {
@@ -132,7 +153,7 @@ record ClusterState(
     return lastPort;
   }
 
-  NetworkConfig toNetworkConfig(List<Integer> activeClientPorts) {
+  NetworkConfig toNetworkConfig(List<Integer> activeClientPorts, List<Integer> readyClientPorts) {
     List<Route> routes = new ArrayList<>();
     for (LocalNode node : nodes) {
       Endpoint destination = new Endpoint(node.site(), node.name());
@@ -147,7 +168,25 @@ record ClusterState(
     if (activePort != 0) {
       balancers.add(new Balancer(activePort, activeClientPorts));
     }
-    return new NetworkConfig(routes, balancers, createSiteLinks(), List.copyOf(faults));
+    return new NetworkConfig(
+        routes,
+        balancers,
+        createSiteLinks(),
+        List.copyOf(faults),
+        createSendDelays(),
+        readyClientPorts);
+  }
+
+  private List<NetworkConfig.SendDelay> createSendDelays() {
+    return slowdowns.stream()
+        .filter(slowdown -> slowdown.resource() == Slowdown.Resource.NETWORK)
+        .map(
+            slowdown ->
+                new NetworkConfig.SendDelay(
+                    slowdown.node(),
+                    resolveTarget(slowdown.node()).getFirst().clientPort(),
+                    slowdown.delayMillis()))
+        .toList();
   }
 
   /** Omits the nodes whose health check a real balancer would see fail. */

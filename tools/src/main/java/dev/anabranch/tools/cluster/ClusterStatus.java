@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  *     directory that release 0.1.0 created
  */
 public record ClusterStatus(
-    List<Site> sites, List<LinkFault> faults, @Nullable String activeAddress) {
+    List<Site> sites,
+    List<LinkFault> faults,
+    List<Slowdown> slowdowns,
+    @Nullable String activeAddress) {
   /** A site. Its {@code address} balances over its nodes. */
   public record Site(String name, String address, List<Node> nodes) {
     @JsonIgnore

@@ -87,10 +87,12 @@ public final class LocalCluster implements AutoCloseable {
         !directory.getNetworkProcess().isRunning(),
         "the cluster in %s is already running",
         directory.getRoot());
+    removeDiskDelays();
     ClusterState state =
         directory.updateState(
             stored -> {
               stored.faults().clear();
+              stored.slowdowns().clear();
               stored.pausedNodes().clear();
             });
     checkPortsFree(state);
@@ -192,6 +194,9 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public void pause(String target) throws IOException {
+    // A CPU throttle would resume the process.
+    updateNetwork(
+        state -> state.removeSlowdowns(state.resolveTarget(target), Slowdown.Resource.CPU));
     setPaused(signalNodes(target, "STOP"), true);
   }
 
@@ -235,9 +240,42 @@ public final class LocalCluster implements AutoCloseable {
         });
   }
 
-  /** Removes all link faults. Delay and loss remain. */
+  /** Makes {@code resource} slow on the nodes of {@code target}, until {@link #heal}. */
+  public void slowDown(String target, Slowdown.Resource resource, Duration delay)
+      throws IOException {
+    ClusterState initialState = directory.readState();
+    checkArgument(
+        resource != Slowdown.Resource.NETWORK || initialState.options().relayNodeLinks(),
+        "a slow network needs a cluster that was created with --relay-node-links");
+    for (LocalNode node : initialState.resolveTarget(target)) {
+      Slowdown slowdown = new Slowdown(node.name(), resource, delay.toMillis());
+      if (resource == Slowdown.Resource.DISK) {
+        getDiskEmulator(node.name()).setSyncDelay(delay);
+      }
+      updateNetwork(
+          state -> {
+            state.removeSlowdowns(List.of(node), resource);
+            state.slowdowns().add(slowdown);
+          });
+    }
+  }
+
+  /** Removes all link faults and slowdowns. Delay and loss between sites remain. */
   public void heal() throws IOException {
-    updateNetwork(state -> state.faults().clear());
+    removeDiskDelays();
+    updateNetwork(
+        state -> {
+          state.faults().clear();
+          state.slowdowns().clear();
+        });
+  }
+
+  private void removeDiskDelays() throws IOException {
+    for (Slowdown slowdown : directory.readState().slowdowns()) {
+      if (slowdown.resource() == Slowdown.Resource.DISK) {
+        getDiskEmulator(slowdown.node()).removeFaults();
+      }
+    }
   }
 
   /** Starts a new node at {@code site} and returns its name, without waiting for it. */
@@ -274,6 +312,7 @@ public final class LocalCluster implements AutoCloseable {
     return new ClusterStatus(
         sites,
         state.faults(),
+        state.slowdowns(),
         state.activePort() == 0 ? null : Ports.formatAddress(state.activePort()));
   }
 
@@ -288,7 +327,9 @@ public final class LocalCluster implements AutoCloseable {
 
   public DiskEmulator getDiskEmulator(String node) throws IOException {
     ClusterState state = directory.readState();
-    checkArgument(state.options().emulateDisks(), "the cluster was created without emulateDisks");
+    checkArgument(
+        state.options().emulateDisks(),
+        "disk faults need a cluster that was created with --emulate-disks");
     return directory.getDiskEmulator(state.resolveTarget(node).getFirst());
   }
 
@@ -364,6 +405,7 @@ public final class LocalCluster implements AutoCloseable {
             .toList();
     updateNetwork(
         state -> {
+          state.removeSlowdowns(nodes, Slowdown.Resource.CPU);
           if (paused) {
             state.pausedNodes().addAll(names);
           } else {

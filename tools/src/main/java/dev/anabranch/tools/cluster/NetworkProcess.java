@@ -1,5 +1,6 @@
 package dev.anabranch.tools.cluster;
 
+import com.google.common.collect.Maps;
 import dev.anabranch.tools.link.LinkEmulator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,7 +10,10 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -29,6 +33,8 @@ public final class NetworkProcess {
   private final ClusterDirectory directory;
   private final LinkEmulator emulator = new LinkEmulator(THREAD_COUNT);
   private volatile List<Integer> activeClientPorts = List.of();
+  private volatile List<Integer> readyClientPorts = List.of();
+  private final Map<Slowdown, CpuThrottle> throttles = new HashMap<>();
 
   private NetworkProcess(ClusterDirectory directory) {
     this.directory = directory;
@@ -43,7 +49,7 @@ public final class NetworkProcess {
         stopClusterOnExit(ownerPid, LocalCluster.open(directory.getRoot()));
       }
       NetworkProcess process = new NetworkProcess(directory);
-      Thread.startVirtualThread(process::followActiveSite);
+      Thread.startVirtualThread(process::runHealthChecks);
       process.serveControlPort();
     } catch (IOException | RuntimeException exception) {
       System.err.println(exception);
@@ -77,14 +83,19 @@ public final class NetworkProcess {
         });
   }
 
-  private void followActiveSite() {
-    ActiveNodeProbe probe = new ActiveNodeProbe();
+  private void runHealthChecks() {
+    HttpHealthCheck check = new HttpHealthCheck();
     try {
       while (true) {
         List<LocalNode> nodes = directory.readState().nodes();
-        List<Integer> ports = probe.listClientPorts(nodes);
-        if (!ports.equals(activeClientPorts)) {
-          activeClientPorts = ports;
+        List<Integer> readyPorts = check.listClientPorts(nodes, "/ready");
+        List<LocalNode> readyNodes =
+            nodes.stream().filter(node -> readyPorts.contains(node.clientPort())).toList();
+        List<Integer> activePorts =
+            check.listClientPorts(readyNodes, "/active/" + LocalCluster.NAMESPACE);
+        if (!activePorts.equals(activeClientPorts) || !readyPorts.equals(readyClientPorts)) {
+          activeClientPorts = activePorts;
+          readyClientPorts = readyPorts;
           applyState();
         }
         Polling.sleepFor(PROBE_INTERVAL_PER_NODE.multipliedBy(nodes.size()));
@@ -95,7 +106,25 @@ public final class NetworkProcess {
   }
 
   private synchronized void applyState() throws IOException {
-    emulator.applyConfig(directory.readState().toNetworkConfig(activeClientPorts));
+    ClusterState state = directory.readState();
+    emulator.applyConfig(state.toNetworkConfig(activeClientPorts, readyClientPorts));
+    updateThrottles(state);
+  }
+
+  private void updateThrottles(ClusterState state) throws IOException {
+    Map<Slowdown, CpuThrottle> ended =
+        Maps.filterKeys(throttles, slowdown -> !state.slowdowns().contains(slowdown));
+    ended.values().forEach(CpuThrottle::close);
+    ended.clear();
+    for (Slowdown slowdown : state.slowdowns()) {
+      Optional<ProcessHandle> process =
+          directory.getNodeProcess(state.resolveTarget(slowdown.node()).getFirst()).findHandle();
+      if (slowdown.resource() == Slowdown.Resource.CPU
+          && process.isPresent()
+          && !throttles.containsKey(slowdown)) {
+        throttles.put(slowdown, new CpuThrottle(process.get(), slowdown.delayMillis()));
+      }
+    }
   }
 
   private void serveControlPort() throws IOException {

@@ -26,10 +26,16 @@ final class ClientRelay extends Relay {
       }
     }
     if (targetPort == 0) {
+      List<Integer> candidates = new ArrayList<>(ports);
+      candidates.retainAll(config.readyPorts());
+      ports.removeAll(candidates);
+      Collections.rotate(candidates, -connectionIndex);
       Collections.rotate(ports, -connectionIndex);
-      connectTarget(ports);
+      candidates.addAll(ports);
+      connectTarget(candidates);
     } else if (!ports.contains(targetPort)) {
       client.close();
     }
+    responsePipe.setConditions(config.getResponseProfile(targetPort), false);
   }
 }

@@ -38,7 +38,7 @@ public final class LinkEmulator implements AutoCloseable {
   private final Map<List<String>, SharedBandwidth> bandwidthBySites = new ConcurrentHashMap<>();
   private final Set<Integer> boundPorts = new HashSet<>();
   private volatile NetworkConfig config =
-      new NetworkConfig(List.of(), List.of(), List.of(), List.of());
+      new NetworkConfig(List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
 
   public LinkEmulator(int threadCount) {
     loops = new MultiThreadIoEventLoopGroup(threadCount, NioIoHandler.newFactory());

@@ -37,10 +37,12 @@ final class PeerRelay extends Relay {
     }
     Endpoint source = route.source();
     Endpoint destination = route.destination();
-    LinkProfile profile = config.getProfile(source, destination);
+
     boolean requestsBlocked = config.isBlocked(source, destination, isReplication);
-    requestPipe.setConditions(profile, requestsBlocked);
-    responsePipe.setConditions(profile, config.isBlocked(destination, source, isReplication));
+    requestPipe.setConditions(config.getProfile(source, destination), requestsBlocked);
+    responsePipe.setConditions(
+        config.getProfile(destination, source),
+        config.isBlocked(destination, source, isReplication));
     if (targetPort == 0 && !requestsBlocked && client.isActive()) {
       connectTarget(List.of(route.targetPort()));
     }

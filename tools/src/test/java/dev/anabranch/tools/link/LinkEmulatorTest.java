@@ -110,7 +110,9 @@ class LinkEmulatorTest {
             List.of(new Route(routePort, target.getLocalPort(), source, destination)),
             List.of(new Balancer(balancerPort, List.of(closedPort, target.getLocalPort()))),
             List.of(new SiteLink("east", "west", new LinkProfile(20_000, 5_000, 0, 0))),
-            List.of(faults)));
+            List.of(faults),
+            List.of(),
+            List.of()));
   }
 
   private Connection connectPeer(byte[] preamble) throws IOException {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.cluster.consensus.GroupKind;
-import dev.anabranch.server.node.Node;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.scenario.Scenario;
@@ -196,7 +195,7 @@ class SlowNodeTest {
 
   private List<SimulatedNode> listUnreadyNodes() {
     return nodes.stream()
-        .filter(node -> node.findNode() instanceof Node running && !running.isReady())
+        .filter(node -> node.findNode() != null && !node.findNode().isReady())
         .toList();
   }
 

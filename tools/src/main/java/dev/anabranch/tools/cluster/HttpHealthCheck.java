@@ -9,25 +9,25 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** Finds the nodes at which the default namespace is active, as a load balancer would. */
-final class ActiveNodeProbe {
+/** Finds the nodes that pass a health check, as a load balancer would. */
+final class HttpHealthCheck {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  List<Integer> listClientPorts(List<LocalNode> nodes) {
-    List<CompletableFuture<Boolean>> results = nodes.stream().map(this::probeNode).toList();
+  /** Returns the client ports of the {@code nodes} that answer {@code path} with 200. */
+  List<Integer> listClientPorts(List<LocalNode> nodes, String path) {
+    List<CompletableFuture<Boolean>> results =
+        nodes.stream().map(node -> probeNode(node, path)).toList();
     return IntStream.range(0, nodes.size())
         .filter(index -> results.get(index).join())
         .mapToObj(index -> nodes.get(index).clientPort())
         .toList();
   }
 
-  private CompletableFuture<Boolean> probeNode(LocalNode node) {
-    URI uri =
-        URI.create(
-            "http://" + Ports.formatAddress(node.httpPort()) + "/active/" + LocalCluster.NAMESPACE);
+  private CompletableFuture<Boolean> probeNode(LocalNode node, String path) {
+    URI uri = URI.create("http://" + Ports.formatAddress(node.httpPort()) + path);
     return client
         .sendAsync(
             HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(),
