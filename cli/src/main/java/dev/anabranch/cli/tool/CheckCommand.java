@@ -21,6 +21,7 @@ import dev.anabranch.tools.check.scenario.SalvageScenario;
 import dev.anabranch.tools.check.scenario.SoakScenario;
 import dev.anabranch.tools.check.scenario.StrandedStormScenario;
 import dev.anabranch.tools.check.scenario.UpgradeScenario;
+import dev.anabranch.tools.check.scenario.VersioningScenario;
 import dev.anabranch.tools.check.workload.Deployment;
 import dev.anabranch.tools.client.ProgressLog;
 import dev.anabranch.tools.cluster.ClusterOptions;
@@ -62,6 +63,7 @@ public final class CheckCommand implements Callable<Integer> {
     STRANDED_STORM,
     PAYMENTS,
     SALVAGE,
+    VERSIONING,
     MULTI_SITE_STEPS,
     MULTI_SITE_WRITES,
     NODE_FAULTS,
@@ -110,7 +112,7 @@ public final class CheckCommand implements Callable<Integer> {
       names = "--nodes",
       paramLabel = "N",
       description =
-          "failover, upgrade, stranded-storm, payments, salvage, multi-site-*: nodes per site. Default: ${DEFAULT-VALUE}.")
+          "failover, versioning, upgrade, stranded-storm, payments, salvage, multi-site-*: nodes per site. Default: ${DEFAULT-VALUE}.")
   private int nodesPerSite = DEFAULT_NODES_PER_SITE;
 
   @Mixin private NodeOptions nodeOptions;
@@ -183,10 +185,11 @@ public final class CheckCommand implements Callable<Integer> {
             || scenario == ScenarioName.UPGRADE
             || scenario == ScenarioName.PAYMENTS
             || scenario == ScenarioName.SALVAGE
+            || scenario == ScenarioName.VERSIONING
             || scenario == ScenarioName.MULTI_SITE_STEPS
             || scenario == ScenarioName.MULTI_SITE_WRITES
             || scenario == ScenarioName.STRANDED_STORM,
-        "--nodes applies only to the scenarios failover, upgrade, stranded-storm, payments, salvage and multi-site-*");
+        "--nodes applies only to the scenarios failover, versioning, upgrade, stranded-storm, payments, salvage and multi-site-*");
     checkArgument(
         (previousRelease != null) == (scenario == ScenarioName.UPGRADE),
         "--previous-release is required for the scenario upgrade, and not allowed for the others");
@@ -213,6 +216,7 @@ public final class CheckCommand implements Callable<Integer> {
       case SALVAGE -> checkLocally(checker, new SalvageScenario(checker.directory()));
       case MULTI_SITE_STEPS -> checkDurability(checker, Durability.DURABILITY_SINGLE_SITE);
       case MULTI_SITE_WRITES -> checkDurability(checker, Durability.DURABILITY_MULTI_SITE);
+      case VERSIONING -> checkLocally(checker, new VersioningScenario());
       case NODE_FAULTS -> checkLocally(checker, new NodeFaultScenario(3, faults));
       case SINGLE_SITE -> checkLocally(checker, new NodeFaultScenario(1, faults));
       case RESIZE -> checkLocally(checker, new ResizeScenario());

@@ -23,6 +23,8 @@ import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.task.CommandContext;
 import dev.anabranch.engine.task.CommandException;
+import dev.anabranch.engine.versioning.VersionInheritance;
+import dev.anabranch.engine.versioning.VersioningOverrides;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.ChildStart;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -93,6 +95,7 @@ public final class ChildCommandHandler {
             run.getStart().hasRootWorkflowExecution()
                 ? run.getStart().getRootWorkflowExecution()
                 : decision.getExecution());
+    VersionInheritance.passToChild(decision, run, start);
     Outbox.enqueueMessage(
         decision,
         WorkflowMessage.newBuilder()
@@ -130,6 +133,11 @@ public final class ChildCommandHandler {
     }
     if (command.getWorkflowIdReusePolicy() == WORKFLOW_ID_REUSE_POLICY_UNSPECIFIED) {
       attributes.setWorkflowIdReusePolicy(WORKFLOW_ID_REUSE_POLICY_ALLOW_DUPLICATE);
+    }
+    if (command.hasVersioningOverride()) {
+      VersioningOverrides.checkOverride(
+          decision, command.getVersioningOverride(), attributes.getTaskQueue().getName());
+      attributes.setVersioningOverride(command.getVersioningOverride());
     }
     if (command.hasRetryPolicy()) {
       attributes.setRetryPolicy(RetryPolicies.normalizePolicy(command.getRetryPolicy()));
@@ -171,6 +179,7 @@ public final class ChildCommandHandler {
         request::setWorkflowExecutionTimeout);
     Fields.copyIfPresent(child.hasInput(), child.getInput(), request::setInput);
     Fields.copyIfPresent(child.hasHeader(), child.getHeader(), request::setHeader);
+    Fields.copyIfSet(child.getVersioningOverride(), request::setVersioningOverride);
     if (child.hasRetryPolicy()) {
       request.setRetryPolicy(child.getRetryPolicy());
     }

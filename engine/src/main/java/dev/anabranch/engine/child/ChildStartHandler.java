@@ -5,6 +5,7 @@ import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_SUSPENDED;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StartRequests;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Fields;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.protocol.state.RunState;
@@ -52,6 +53,9 @@ public final class ChildStartHandler {
         .setParentWorkflowExecution(message.getSender())
         .setParentInitiatedEventId(message.getInitiatedEventId())
         .setRootWorkflowExecution(message.getChildStart().getRootExecution());
+    Fields.copyIfSet(
+        message.getChildStart().getInheritedPinnedVersion(),
+        event.getWorkflowExecutionStartedEventAttributesBuilder()::setInheritedPinnedVersion);
     StartHandler.beginChain(
         decision,
         request,

@@ -16,6 +16,7 @@ import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
 import dev.anabranch.engine.update.UpdateHandler;
 import dev.anabranch.engine.update.Updates;
+import dev.anabranch.engine.versioning.OverrideHandler;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.InputDisposition;
@@ -125,6 +126,9 @@ public final class ReinjectionHandler {
     if (event.hasWorkflowExecutionTerminatedEventAttributes()) {
       TerminateHandler.deliverTermination(decision, copyEvent(decision, input), receipt);
       return true;
+    }
+    if (OverrideHandler.isOverrideChange(event)) {
+      return OverrideHandler.reinjectChange(decision, copyEvent(decision, input), receipt);
     }
     if (!CancelHandler.isCancelable(run)) {
       return false;

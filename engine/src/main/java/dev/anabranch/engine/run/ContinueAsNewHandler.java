@@ -36,6 +36,7 @@ public final class ContinueAsNewHandler {
             .setWorkflowRunTimeout(start.getWorkflowRunTimeout())
             .setWorkflowTaskTimeout(start.getWorkflowTaskTimeout())
             .setWorkflowTaskCompletedEventId(context.completedEventId())
+            .setInitialVersioningBehaviorValue(command.getInitialVersioningBehaviorValue())
             .setInitiatorValue(command.getInitiatorValue());
     Fields.copyIfSet(command.getBackoffStartInterval(), attributes::setBackoffStartInterval);
     Fields.copyIfPresent(command.hasInput(), command.getInput(), attributes::setInput);

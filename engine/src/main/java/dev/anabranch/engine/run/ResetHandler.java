@@ -23,6 +23,7 @@ import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.engine.update.UpdateHandler;
 import dev.anabranch.engine.update.Updates;
+import dev.anabranch.engine.versioning.OverrideHandler;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.state.RunState;
@@ -32,6 +33,7 @@ import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.failure.v1.ResetWorkflowFailureInfo;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflow.v1.PostResetOperation;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,8 +62,10 @@ public final class ResetHandler {
         return knownRun.getOrigin().getLineage().getOriginRunId();
       }
     }
-    if (request.getPostResetOperationsCount() > 0) {
-      throw Errors.createInvalidArgument("PostResetOperations is not supported.");
+    if (!request.getPostResetOperationsList().stream()
+        .allMatch(PostResetOperation::hasUpdateWorkflowOptions)) {
+      throw Errors.createInvalidArgument(
+          "PostResetOperations supports only update_workflow_options.");
     }
     long finishEventId = request.getWorkflowTaskFinishEventId();
     if (finishEventId <= 1 || finishEventId > base.events().size()) {
@@ -86,6 +90,14 @@ public final class ResetHandler {
         request.getRequestId(),
         request.getReason());
     reapplyEvents(decision, request, skippedEvents);
+    for (PostResetOperation operation : request.getPostResetOperationsList()) {
+      var update = operation.getUpdateWorkflowOptions();
+      OverrideHandler.changeOptions(
+          decision,
+          update.getWorkflowExecutionOptions(),
+          update.getUpdateMask(),
+          request.getIdentity());
+    }
     WorkflowTaskScheduler.scheduleTask(decision);
     if (Runs.isOpen(previous)) {
       if (base.reachesCurrentRun() && includesUpdates(request)) {
@@ -100,6 +112,7 @@ public final class ResetHandler {
   /** Returns whether a reset can carry {@code event} over to the new run. */
   public static boolean isReapplicable(HistoryEvent event) {
     return event.hasWorkflowExecutionSignaledEventAttributes()
+        || OverrideHandler.isOverrideChange(event)
         || Updates.findRequest(event) != null;
   }
 
@@ -254,7 +267,8 @@ public final class ResetHandler {
   private static void reapplyEvents(
       Decision decision, ResetWorkflowExecutionRequest request, List<HistoryEvent> events) {
     for (HistoryEvent event : events) {
-      if (includesSignals(request) && event.hasWorkflowExecutionSignaledEventAttributes()) {
+      if (OverrideHandler.isOverrideChange(event)
+          || (includesSignals(request) && event.hasWorkflowExecutionSignaledEventAttributes())) {
         decision.appendEvent(decision.stampEvent(event.toBuilder()));
       } else if (includesUpdates(request)) {
         UpdateHandler.reapplyEvent(decision, event);

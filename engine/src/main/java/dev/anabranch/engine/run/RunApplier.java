@@ -15,6 +15,7 @@ import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
+import dev.anabranch.engine.versioning.VersioningApplier;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunStateOrBuilder;
@@ -135,6 +136,7 @@ public final class RunApplier {
       run.setOriginalStartTimeMillis(Times.toMillis(event.getEventTime()));
     }
     run.setStart(retained);
+    VersioningApplier.applyRunStarted(run, attributes);
     if (Runs.getExecutionTimeMillis(run) > run.getStartTimeMillis()) {
       run.setFirstTaskTimeMillis(Runs.getExecutionTimeMillis(run));
     }
@@ -158,8 +160,9 @@ public final class RunApplier {
   }
 
   private static void applyOptionsUpdated(RunState.Builder run, HistoryEvent event) {
-    String requestId =
-        event.getWorkflowExecutionOptionsUpdatedEventAttributes().getAttachedRequestId();
+    var attributes = event.getWorkflowExecutionOptionsUpdatedEventAttributes();
+    VersioningApplier.applyOptionsUpdated(run, attributes);
+    String requestId = attributes.getAttachedRequestId();
     if (requestId.isEmpty() || run.getAttachedRequestIdsList().contains(requestId)) {
       return;
     }

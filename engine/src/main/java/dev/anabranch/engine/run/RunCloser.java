@@ -8,6 +8,7 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Fields;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.engine.update.UpdateHandler;
+import dev.anabranch.engine.versioning.VersionInheritance;
 import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.RunStarted;
@@ -65,6 +66,7 @@ public final class RunCloser {
     RunState previous = decision.getRun();
     closeRun(decision, closeEvent);
     String runId = CloseEvents.getNextRunId(decision.getRun().getCloseEvent());
+    VersionInheritance.passToNextRun(decision, decision.getRun(), nextStart);
     RunStarted.Builder origin =
         previous.getOrigin().toBuilder().setRunId(runId).clearBaseRunId().clearBaseEventId();
     origin.getLineageBuilder().setRunIndex(previous.getOrigin().getLineage().getRunIndex() + 1);

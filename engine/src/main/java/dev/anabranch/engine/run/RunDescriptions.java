@@ -10,6 +10,7 @@ import dev.anabranch.engine.state.Deadlines;
 import dev.anabranch.engine.state.Fields;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
+import dev.anabranch.engine.versioning.VersioningDescriptions;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.state.PendingWorkflowTask;
@@ -91,6 +92,7 @@ public final class RunDescriptions {
     Fields.copyIfSet(run.getSearchAttributes(), info::setSearchAttributes);
     Fields.copyIfSet(start.getParentWorkflowExecution(), info::setParentExecution);
     Fields.copyIfSet(start.getPriority(), info::setPriority);
+    VersioningDescriptions.describeRun(run, info);
     if (run.hasCloseEvent()) {
       Timestamp closeTime = run.getCloseEvent().getEventTime();
       long durationMillis = Times.toMillis(closeTime) - Runs.getExecutionTimeMillis(run);

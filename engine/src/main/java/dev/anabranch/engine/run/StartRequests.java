@@ -16,6 +16,7 @@ import dev.anabranch.engine.state.RetryPolicies;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.state.WorkflowLimits;
+import dev.anabranch.engine.versioning.VersioningOverrides;
 import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import io.temporal.api.enums.v1.WorkflowIdReusePolicy;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -33,6 +34,10 @@ public final class StartRequests {
   public static StartWorkflowExecutionRequest validateRequest(
       Decision decision, StartWorkflowExecutionRequest request) {
     checkRequest(request, decision.getLimits());
+    if (request.hasVersioningOverride()) {
+      VersioningOverrides.checkOverride(
+          decision, request.getVersioningOverride(), request.getTaskQueue().getName());
+    }
     if (!request.hasSearchAttributes()) {
       return request;
     }
@@ -69,10 +74,11 @@ public final class StartRequests {
       CronSchedules.checkSchedule(request.getCronSchedule());
     }
     checkPolicies(request);
-    if (request.getCompletionCallbacksCount() > 0 || request.hasVersioningOverride()) {
-      throw Errors.createInvalidArgument(
-          "%s is not supported.",
-          request.hasVersioningOverride() ? "VersioningOverride" : "CompletionCallbacks");
+    if (request.hasVersioningOverride()) {
+      VersioningOverrides.normalizeOverride(request.getVersioningOverride());
+    }
+    if (request.getCompletionCallbacksCount() > 0) {
+      throw Errors.createInvalidArgument("CompletionCallbacks is not supported.");
     }
   }
 
@@ -107,6 +113,11 @@ public final class StartRequests {
     }
     if (request.hasRetryPolicy()) {
       attributes.setRetryPolicy(RetryPolicies.normalizePolicy(request.getRetryPolicy()));
+    }
+    if (request.hasVersioningOverride()) {
+      Fields.copyIfSet(
+          VersioningOverrides.normalizeOverride(request.getVersioningOverride()),
+          attributes::setVersioningOverride);
     }
     Fields.copyIfPresent(request.hasInput(), request.getInput(), attributes::setInput);
     Fields.copyIfPresent(request.hasHeader(), request.getHeader(), attributes::setHeader);

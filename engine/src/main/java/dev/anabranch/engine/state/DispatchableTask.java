@@ -8,6 +8,7 @@ import io.temporal.api.enums.v1.TaskQueueType;
  *
  * @param taskQueue the normal queue
  * @param stickyQueue the queue to try first, or an empty string
+ * @param versionDirective what the run requires of the worker's version; see {@code VersionRouter}
  * @param scheduledTimeMillis when the task became dispatchable
  */
 public record DispatchableTask(
@@ -16,5 +17,6 @@ public record DispatchableTask(
     int attempt,
     String taskQueue,
     String stickyQueue,
+    String versionDirective,
     Priority priority,
     long scheduledTimeMillis) {}

@@ -5,6 +5,7 @@ import static io.temporal.api.enums.v1.TaskQueueType.TASK_QUEUE_TYPE_WORKFLOW;
 
 import dev.anabranch.engine.activity.Activities;
 import dev.anabranch.engine.child.Suspensions;
+import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.PendingWorkflowTask;
 import dev.anabranch.protocol.state.RunState;
@@ -26,6 +27,7 @@ public final class DispatchableTasks {
       return List.of();
     }
     RunState run = state.getRun();
+    String versionDirective = VersionRouter.getDirective(run);
     List<DispatchableTask> tasks = new ArrayList<>();
     if (run.hasWorkflowTask() && !Runs.hasStartedTask(run)) {
       PendingWorkflowTask task = run.getWorkflowTask();
@@ -36,6 +38,7 @@ public final class DispatchableTasks {
               task.getAttempt(),
               run.getStart().getTaskQueue().getName(),
               task.getSticky() ? getStickyQueue(state, failoverVersion) : "",
+              versionDirective,
               run.getStart().getPriority(),
               task.getScheduledTimeMillis()));
     }
@@ -48,6 +51,7 @@ public final class DispatchableTasks {
                 activity.getAttempt(),
                 activity.getAttributes().getTaskQueue().getName(),
                 "",
+                versionDirective,
                 Priorities.inheritPriority(
                     run.getStart().getPriority(), activity.getAttributes().getPriority()),
                 activity.getAttemptTimeMillis()));

@@ -21,6 +21,12 @@ public final class Errors {
     return new ApiException(Code.INVALID_ARGUMENT, String.format(format, arguments));
   }
 
+  @FormatMethod
+  public static ApiException createFailedPrecondition(
+      String format, @Nullable Object... arguments) {
+    return new ApiException(Code.FAILED_PRECONDITION, String.format(format, arguments));
+  }
+
   public static ApiException createNotFound(String message) {
     return new ApiException(Code.NOT_FOUND, message, NotFoundFailure.getDefaultInstance());
   }

@@ -9,12 +9,16 @@ public final class InputIds {
   private static final String CANCEL_PREFIX = "cancel/";
   private static final String TERMINATION_PREFIX = "terminate/";
   private static final String UPDATE_PREFIX = "update/";
+  private static final String OVERRIDE_PREFIX = "override/";
 
   private InputIds() {}
 
-  /** Returns whether {@code inputId} names a client's update, cancellation or termination. */
+  /**
+   * Returns whether {@code inputId} names a client's update, cancellation, termination or
+   * versioning override.
+   */
   public static boolean isChainRequest(String inputId) {
-    return Stream.of(UPDATE_PREFIX, CANCEL_PREFIX, TERMINATION_PREFIX)
+    return Stream.of(UPDATE_PREFIX, CANCEL_PREFIX, TERMINATION_PREFIX, OVERRIDE_PREFIX)
         .anyMatch(inputId::startsWith);
   }
 
@@ -34,6 +38,15 @@ public final class InputIds {
   /** Update IDs are unique within a chain of runs, which {@code originRunId} identifies. */
   public static String forUpdate(String originRunId, String updateId) {
     return UPDATE_PREFIX + originRunId + "/" + updateId;
+  }
+
+  /** The ID of a change of the versioning override, whose request has no ID of its own. */
+  public static String forOverride(String uuid) {
+    return OVERRIDE_PREFIX + uuid;
+  }
+
+  public static boolean isOverride(String inputId) {
+    return inputId.startsWith(OVERRIDE_PREFIX);
   }
 
   /** The ID of a message between workflows, at its target. */

@@ -10,6 +10,7 @@ import dev.anabranch.engine.run.RunApplier;
 import dev.anabranch.engine.task.WorkflowTaskApplier;
 import dev.anabranch.engine.timer.TimerApplier;
 import dev.anabranch.engine.update.UpdateApplier;
+import dev.anabranch.engine.versioning.VersioningApplier;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -101,6 +102,9 @@ public final class TransitionApplier {
     long timeMillis = state.getTimestampMillis();
     if (record.getStep().hasInputKey()) {
       CompletedInputs.addInput(state, record.getStep().getInputKey());
+    }
+    if (record.hasInput()) {
+      VersioningApplier.applyReceipt(state, record.getInput());
     }
     switch (record.getKindCase()) {
       case EVENT -> appendEvent(record.getEvent());

@@ -7,6 +7,7 @@ import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAI
 
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.update.UpdateApplier;
+import dev.anabranch.engine.versioning.VersioningApplier;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.PendingWorkflowTask;
 import dev.anabranch.protocol.state.RunState;
@@ -43,6 +44,7 @@ public final class WorkflowTaskApplier {
             .setStartTransitionId(transitionId)
             .setRequestId(event.getWorkflowTaskStartedEventAttributes().getRequestId()));
     UpdateApplier.markDelivered(run);
+    VersioningApplier.applyTaskStarted(run, event.getWorkflowTaskStartedEventAttributes());
   }
 
   public static void applyTransientEvent(
@@ -65,6 +67,7 @@ public final class WorkflowTaskApplier {
         .setPreviousStartedEventId(
             event.getWorkflowTaskCompletedEventAttributes().getStartedEventId())
         .setPreviousCompletionTransitionId(transitionId);
+    VersioningApplier.applyTaskCompleted(run, event.getWorkflowTaskCompletedEventAttributes());
   }
 
   /** Applies a Failed or a TimedOut event. */

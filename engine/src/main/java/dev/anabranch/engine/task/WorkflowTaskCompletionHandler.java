@@ -11,6 +11,7 @@ import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.update.UpdateMessageHandler;
 import dev.anabranch.engine.update.Updates;
+import dev.anabranch.engine.versioning.VersioningDescriptions;
 import dev.anabranch.protocol.state.PendingWorkflowTask;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.TaskToken;
@@ -165,6 +166,7 @@ public final class WorkflowTaskCompletionHandler {
     if (request.hasWorkerVersionStamp()) {
       attributes.setWorkerVersion(request.getWorkerVersionStamp());
     }
+    VersioningDescriptions.describeWorker(decision, request, attributes);
     if (request.hasSdkMetadata()) {
       attributes.setSdkMetadata(request.getSdkMetadata());
     }

@@ -12,6 +12,7 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.update.Updates;
+import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.state.PendingWorkflowTask;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.TaskToken;
@@ -108,6 +109,7 @@ public final class WorkflowTaskHandler {
             .setScheduledEventId(run.getWorkflowTask().getScheduledEventId())
             .setIdentity(identity)
             .setRequestId(requestId)
+            .setTargetWorkerDeploymentVersionChanged(VersionRouter.hasTargetChanged(decision, run))
             .setHistorySizeBytes(run.getHistorySizeBytes());
     if (run.getHistorySizeBytes() >= SUGGESTED_MAX_HISTORY_BYTES) {
       attributes.addSuggestContinueAsNewReasons(

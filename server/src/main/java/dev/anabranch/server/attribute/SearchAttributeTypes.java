@@ -50,6 +50,7 @@ public final class SearchAttributeTypes {
           .put("TemporalSchedulePaused", INDEXED_VALUE_TYPE_BOOL)
           .put("TemporalScheduledById", INDEXED_VALUE_TYPE_KEYWORD)
           .put("TemporalScheduledStartTime", INDEXED_VALUE_TYPE_DATETIME)
+          .put("TemporalUsedWorkerDeploymentVersions", INDEXED_VALUE_TYPE_KEYWORD_LIST)
           .put("TemporalWorkerDeployment", INDEXED_VALUE_TYPE_KEYWORD)
           .put("TemporalWorkerDeploymentVersion", INDEXED_VALUE_TYPE_KEYWORD)
           .put("TemporalWorkflowVersioningBehavior", INDEXED_VALUE_TYPE_KEYWORD)

@@ -15,6 +15,7 @@ import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UnpauseActivityRequest;
 import io.temporal.api.workflowservice.v1.UpdateActivityOptionsRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionOptionsRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.util.concurrent.CompletableFuture;
 
@@ -33,6 +34,8 @@ record BatchOperations(ServerCalls calls, StartBatchOperationRequest batch) {
       case RESET_ACTIVITIES_OPERATION -> BatchOperationType.BATCH_OPERATION_TYPE_RESET_ACTIVITY;
       case UPDATE_ACTIVITY_OPTIONS_OPERATION ->
           BatchOperationType.BATCH_OPERATION_TYPE_UPDATE_ACTIVITY_OPTIONS;
+      case UPDATE_WORKFLOW_OPTIONS_OPERATION ->
+          BatchOperationType.BATCH_OPERATION_TYPE_UPDATE_EXECUTION_OPTIONS;
       case OPERATION_NOT_SET ->
           throw Errors.createInvalidArgument("Batch operation is not set on request.");
       default -> throw createUnsupportedError(batch);
@@ -49,6 +52,8 @@ record BatchOperations(ServerCalls calls, StartBatchOperationRequest batch) {
       case RESET_OPERATION -> batch.getResetOperation().getIdentity();
       case UNPAUSE_ACTIVITIES_OPERATION -> batch.getUnpauseActivitiesOperation().getIdentity();
       case RESET_ACTIVITIES_OPERATION -> batch.getResetActivitiesOperation().getIdentity();
+      case UPDATE_WORKFLOW_OPTIONS_OPERATION ->
+          batch.getUpdateWorkflowOptionsOperation().getIdentity();
       default -> batch.getUpdateActivityOptionsOperation().getIdentity();
     };
   }
@@ -64,6 +69,7 @@ record BatchOperations(ServerCalls calls, StartBatchOperationRequest batch) {
       case UNPAUSE_ACTIVITIES_OPERATION -> unpauseActivities(run);
       case RESET_ACTIVITIES_OPERATION -> resetActivities(run);
       case UPDATE_ACTIVITY_OPTIONS_OPERATION -> updateActivityOptions(run);
+      case UPDATE_WORKFLOW_OPTIONS_OPERATION -> updateWorkflowOptions(run);
       default -> CompletableFuture.failedFuture(createUnsupportedError(batch));
     };
   }
@@ -125,7 +131,6 @@ record BatchOperations(ServerCalls calls, StartBatchOperationRequest batch) {
     ResetWorkflowExecutionRequest.Builder request =
         ResetWorkflowExecutionRequest.newBuilder()
             .setNamespace(batch.getNamespace())
-            .setWorkflowExecution(run)
             .setReason(batch.getReason())
             .setRequestId(requestId)
             .setIdentity(getIdentity(batch))
@@ -137,12 +142,28 @@ record BatchOperations(ServerCalls calls, StartBatchOperationRequest batch) {
                 operation.getOptions().getResetReapplyExcludeTypesValueList())
             .addAllPostResetOperations(operation.getPostResetOperationsList());
     return new ResetPoints(calls, batch.getNamespace(), run)
-        .findEventId(operation)
+        .findResetPoint(operation)
         .thenCompose(
-            eventId ->
+            point ->
                 calls.callMethod(
                     WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
-                    request.setWorkflowTaskFinishEventId(eventId).build()));
+                    request
+                        .setWorkflowExecution(point.run())
+                        .setWorkflowTaskFinishEventId(point.eventId())
+                        .build()));
+  }
+
+  private CompletableFuture<?> updateWorkflowOptions(WorkflowExecution run) {
+    var operation = batch.getUpdateWorkflowOptionsOperation();
+    return calls.callMethod(
+        WorkflowServiceGrpc.getUpdateWorkflowExecutionOptionsMethod(),
+        UpdateWorkflowExecutionOptionsRequest.newBuilder()
+            .setNamespace(batch.getNamespace())
+            .setWorkflowExecution(run)
+            .setIdentity(getIdentity(batch))
+            .setWorkflowExecutionOptions(operation.getWorkflowExecutionOptions())
+            .setUpdateMask(operation.getUpdateMask())
+            .build());
   }
 
   private CompletableFuture<?> unpauseActivities(WorkflowExecution run) {

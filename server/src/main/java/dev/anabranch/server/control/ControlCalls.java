@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import dev.anabranch.engine.activity.ActivityControlHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.WorkflowLimits;
+import dev.anabranch.engine.versioning.OverrideHandler;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.store.WorkflowKey;
@@ -17,7 +18,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
-/** Registers reset, and the calls that pause, unpause, reset and reconfigure activities. */
+/**
+ * Registers reset, versioning overrides, and the calls that pause, unpause, reset and reconfigure
+ * activities.
+ */
 public final class ControlCalls {
   private final WorkflowApi workflowApi;
   private final ApiDispatcher dispatcher;
@@ -49,6 +53,10 @@ public final class ControlCalls {
         WorkflowServiceGrpc.getUpdateActivityOptionsMethod(),
         request -> resolveKey(request.getNamespace(), request.getExecution()),
         ActivityControlHandler::updateOptions);
+    registerDecision(
+        WorkflowServiceGrpc.getUpdateWorkflowExecutionOptionsMethod(),
+        request -> resolveKey(request.getNamespace(), request.getWorkflowExecution()),
+        OverrideHandler::updateOptions);
   }
 
   private WorkflowKey resolveKey(String namespace, WorkflowExecution execution) {

@@ -84,7 +84,12 @@ final class WorkflowReset {
   private static boolean hasSameInputs(RunState first, RunState second) {
     return first.getSignalCount() == second.getSignalCount()
         && first.getCompletedUpdatesCount() == second.getCompletedUpdatesCount()
-        && first.getUpdatesList().equals(second.getUpdatesList());
+        && first.getUpdatesList().equals(second.getUpdatesList())
+        && first
+            .getVersioning()
+            .getInfo()
+            .getVersioningOverride()
+            .equals(second.getVersioning().getInfo().getVersioningOverride());
   }
 
   private CompletableFuture<RunHistory> readRun(String runId) {

@@ -16,6 +16,7 @@ import dev.anabranch.server.namespace.DirectoryChange;
 import dev.anabranch.server.namespace.DirectoryClient;
 import dev.anabranch.server.namespace.DirectoryStore;
 import dev.anabranch.server.namespace.NamespaceEditor;
+import dev.anabranch.server.namespace.WorkerDeploymentEditor;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -136,6 +137,13 @@ final class GlobalMetadataLeader implements GroupLeader {
           stageChange(change -> siteEditor.registerSite(change, command.getRegisterSite()));
       case RETIRE_SITE ->
           stageChange(change -> siteEditor.retireSite(change, command.getRetireSite().getSite()));
+      case CHANGE_WORKER_DEPLOYMENT ->
+          stageChange(
+              change ->
+                  WorkerDeploymentEditor.applyCommand(
+                      change,
+                      command.getChangeWorkerDeployment(),
+                      context.runtime().getClock().getWallClockMillis()));
       case KIND_NOT_SET -> {
         UnknownKinds.checkKindAbsent(command);
         yield CompletableFuture.completedFuture(true);

@@ -1,5 +1,6 @@
 package dev.anabranch.server.frontend;
 
+import static io.temporal.api.enums.v1.TaskQueueKind.TASK_QUEUE_KIND_STICKY;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -7,9 +8,12 @@ import com.google.protobuf.Message;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.versioning.VersionIds;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskKind;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.versioning.TaskRouting;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.Poll;
 import dev.anabranch.server.matching.PollRequest;
@@ -18,7 +22,6 @@ import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import io.temporal.api.common.v1.WorkerVersionCapabilities;
 import io.temporal.api.deployment.v1.WorkerDeploymentOptions;
-import io.temporal.api.enums.v1.WorkerVersioningMode;
 import io.temporal.api.taskqueue.v1.PollerScalingDecision;
 import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.taskqueue.v1.TaskQueueMetadata;
@@ -67,11 +70,13 @@ final class PollCalls {
     this.clock = clock;
   }
 
-  void registerHandlers(ApiDispatcher dispatcher) {
+  void registerHandlers(ApiDispatcher dispatcher, PollRegistrar registrar) {
     dispatcher.registerSerialized(
-        WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(), this::pollWorkflowTask);
+        WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(),
+        (request, context) -> pollWorkflowTask(request, context, registrar));
     dispatcher.registerSerialized(
-        WorkflowServiceGrpc.getPollActivityTaskQueueMethod(), this::pollActivity);
+        WorkflowServiceGrpc.getPollActivityTaskQueueMethod(),
+        (request, context) -> pollActivity(request, context, registrar));
     dispatcher.register(WorkflowServiceGrpc.getShutdownWorkerMethod(), this::shutDownWorker);
     dispatcher.register(WorkflowServiceGrpc.getDescribeTaskQueueMethod(), this::describeQueue);
     dispatcher.register(
@@ -83,30 +88,53 @@ final class PollCalls {
   }
 
   private CompletableFuture<ByteString> pollWorkflowTask(
-      PollWorkflowTaskQueueRequest request, CallContext context) {
-    requireUnversioned(request.getDeploymentOptions(), request.getWorkerVersionCapabilities());
+      PollWorkflowTaskQueueRequest request, CallContext context, PollRegistrar registrar) {
+    String versionId =
+        getVersionId(request.getDeploymentOptions(), request.getWorkerVersionCapabilities());
     WorkflowRouter.requireIdLength("WorkerInstanceKey", request.getWorkerInstanceKey());
+    QueueKey queue = resolveQueue(request.getNamespace(), request.getTaskQueue(), false);
+    boolean isSticky = request.getTaskQueue().getKind() == TASK_QUEUE_KIND_STICKY;
     PollRequest poll =
         new PollRequest(
-            resolveQueue(request.getNamespace(), request.getTaskQueue(), false),
+            isSticky ? queue : queue.withVersion(versionId),
+            versionId,
             request.getIdentity(),
             getCacheKey(request, context),
             OptionalDouble.empty(),
             context.limitWaitTime(MAX_POLL_TIME));
-    return awaitTask(poll, context);
+    return registerPoll(request.getNamespace(), poll, context, registrar);
   }
 
   private CompletableFuture<ByteString> pollActivity(
-      PollActivityTaskQueueRequest request, CallContext context) {
-    requireUnversioned(request.getDeploymentOptions(), request.getWorkerVersionCapabilities());
+      PollActivityTaskQueueRequest request, CallContext context, PollRegistrar registrar) {
+    String versionId =
+        getVersionId(request.getDeploymentOptions(), request.getWorkerVersionCapabilities());
     PollRequest poll =
         new PollRequest(
-            resolveQueue(request.getNamespace(), request.getTaskQueue(), true),
+            resolveQueue(request.getNamespace(), request.getTaskQueue(), true)
+                .withVersion(versionId),
+            versionId,
             request.getIdentity(),
             "",
             parseRateLimit(request.getTaskQueueMetadata()),
             context.limitWaitTime(MAX_POLL_TIME));
-    return awaitTask(poll, context);
+    return registerPoll(request.getNamespace(), poll, context, registrar);
+  }
+
+  /**
+   * A poll that has waited for the registration of its version ends empty, and its worker polls
+   * again.
+   */
+  private CompletableFuture<ByteString> registerPoll(
+      String namespace, PollRequest request, CallContext context, PollRegistrar registrar) {
+    if (request.queue().versionId().isEmpty()) {
+      return awaitTask(request, context);
+    }
+    CompletableFuture<NamespaceRecord> registration =
+        registrar.registerQueue(directory.getByName(namespace), request.queue(), context);
+    return registration.isDone()
+        ? registration.thenCompose(_ -> awaitTask(request, context))
+        : registration.thenApply(_ -> StartedTasks.NONE.getResponse());
   }
 
   private CompletableFuture<ByteString> awaitTask(PollRequest request, CallContext context) {
@@ -180,7 +208,9 @@ final class PollCalls {
   private CompletableFuture<DescribeTaskQueueResponse> describeQueue(
       DescribeTaskQueueRequest request, CallContext context) {
     QueueKey queue = resolveQueue(request.getNamespace(), request.getTaskQueue(), false);
-    return new QueueDescriber(matcher, clock).describeQueue(queue, request);
+    TaskRouting routing =
+        directory.getByName(request.getNamespace()).getSettings().getTaskRouting();
+    return new QueueDescriber(matcher, clock).describeQueue(queue, routing, request);
   }
 
   private CompletableFuture<ListTaskQueuePartitionsResponse> listQueuePartitions(
@@ -238,14 +268,14 @@ final class PollCalls {
         : OptionalDouble.of(rate);
   }
 
-  private static void requireUnversioned(
+  private static String getVersionId(
       WorkerDeploymentOptions deployment, WorkerVersionCapabilities capabilities) {
-    if (deployment.getWorkerVersioningMode()
-            == WorkerVersioningMode.WORKER_VERSIONING_MODE_VERSIONED
-        || capabilities.getUseVersioning()) {
+    String versionId = VersionIds.fromOptions(deployment);
+    if (versionId.isEmpty() && capabilities.getUseVersioning()) {
       throw new ApiException(
           Code.UNIMPLEMENTED,
-          "Anabranch does not implement worker versioning; turn it off in the worker's options");
+          "Anabranch does not implement the deprecated build ID versioning; set the worker's deployment options instead");
     }
+    return versionId;
   }
 }

@@ -4,40 +4,54 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.engine.state.Fields;
+import dev.anabranch.engine.versioning.VersionIds;
+import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.matching.QueueDescription;
+import dev.anabranch.protocol.versioning.QueueRouting;
+import dev.anabranch.protocol.versioning.TaskRouting;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.QueueKey;
+import io.temporal.api.deployment.v1.WorkerDeploymentVersion;
 import io.temporal.api.enums.v1.DescribeTaskQueueMode;
 import io.temporal.api.enums.v1.TaskQueueType;
 import io.temporal.api.taskqueue.v1.PollerInfo;
 import io.temporal.api.taskqueue.v1.TaskQueueStats;
 import io.temporal.api.taskqueue.v1.TaskQueueTypeInfo;
 import io.temporal.api.taskqueue.v1.TaskQueueVersionInfo;
+import io.temporal.api.taskqueue.v1.TaskQueueVersioningInfo;
 import io.temporal.api.workflowservice.v1.DescribeTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.DescribeTaskQueueResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Merges what the nodes of a site know of a task queue into Temporal's description. */
-record QueueDescriber(Matcher matcher, NodeClock clock) {
+public record QueueDescriber(Matcher matcher, NodeClock clock) {
   private static final List<TaskQueueType> DEFAULT_TYPES =
       List.of(TaskQueueType.TASK_QUEUE_TYPE_WORKFLOW, TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY);
 
   /** The type of {@code queue} is ignored: the request names the types. */
   CompletableFuture<DescribeTaskQueueResponse> describeQueue(
-      QueueKey queue, DescribeTaskQueueRequest request) {
+      QueueKey queue, TaskRouting routing, DescribeTaskQueueRequest request) {
     if (request.getApiMode() == DescribeTaskQueueMode.DESCRIBE_TASK_QUEUE_MODE_ENHANCED) {
       List<TaskQueueType> types = request.getTaskQueueTypesList();
-      return describeTypes(queue, types.isEmpty() ? DEFAULT_TYPES : types);
+      return describeTypes(queue, routing, types.isEmpty() ? DEFAULT_TYPES : types);
     }
-    return describeType(queue, request.getTaskQueueType())
+    return describeType(queue, routing, request.getTaskQueueType())
         .thenApply(
             info -> {
               var response =
                   DescribeTaskQueueResponse.newBuilder().addAllPollers(info.getPollersList());
+              QueueRouting queueRouting =
+                  VersionRouter.getQueueRouting(routing, request.getTaskQueueType(), queue.name());
+              if (queueRouting.getVersionIdsCount() > 0) {
+                response.setVersioningInfo(describeRouting(queueRouting));
+              }
               if (request.getReportStats()) {
                 response.setStats(info.getStats());
               }
@@ -50,13 +64,13 @@ record QueueDescriber(Matcher matcher, NodeClock clock) {
   }
 
   private CompletableFuture<DescribeTaskQueueResponse> describeTypes(
-      QueueKey queue, List<TaskQueueType> types) {
+      QueueKey queue, TaskRouting routing, List<TaskQueueType> types) {
     var versionInfo = completedFuture(TaskQueueVersionInfo.newBuilder());
     for (TaskQueueType type : types.stream().distinct().toList()) {
       if (type != TaskQueueType.UNRECOGNIZED) {
         versionInfo =
             versionInfo.thenCombine(
-                describeType(queue, type),
+                describeType(queue, routing, type),
                 (builder, info) -> builder.putTypesInfo(type.getNumber(), info));
       }
     }
@@ -65,14 +79,42 @@ record QueueDescriber(Matcher matcher, NodeClock clock) {
         info -> DescribeTaskQueueResponse.newBuilder().putVersionsInfo("", info.build()).build());
   }
 
-  private CompletableFuture<TaskQueueTypeInfo> describeType(QueueKey queue, TaskQueueType type) {
+  private CompletableFuture<TaskQueueTypeInfo> describeType(
+      QueueKey queue, TaskRouting routing, TaskQueueType type) {
     if (type == TaskQueueType.TASK_QUEUE_TYPE_NEXUS) {
       return completedFuture(mergeDescriptions(List.of()));
     }
     boolean isActivityQueue = type == TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY;
-    return matcher
-        .describeQueue(new QueueKey(queue.namespaceId(), queue.name(), isActivityQueue))
-        .thenApply(this::mergeDescriptions);
+    QueueKey unversionedQueue = new QueueKey(queue.namespaceId(), queue.name(), isActivityQueue);
+    List<QueueKey> queues = new ArrayList<>(List.of(unversionedQueue));
+    for (String versionId :
+        VersionRouter.getQueueRouting(routing, type, queue.name()).getVersionIdsList()) {
+      queues.add(unversionedQueue.withVersion(versionId));
+    }
+    return describeQueues(queues);
+  }
+
+  /** Returns the pollers and the total backlog of {@code queues}. */
+  public CompletableFuture<TaskQueueTypeInfo> describeQueues(List<QueueKey> queues) {
+    return Futures.collectAll(queues.stream().map(matcher::describeQueue).toList())
+        .thenApply(
+            descriptions ->
+                mergeDescriptions(descriptions.stream().flatMap(List::stream).toList()));
+  }
+
+  private static TaskQueueVersioningInfo describeRouting(QueueRouting routing) {
+    WorkerDeploymentVersion current = VersionIds.toVersion(routing.getCurrentVersionId());
+    WorkerDeploymentVersion ramping = VersionIds.toVersion(routing.getRampingVersionId());
+    var info =
+        TaskQueueVersioningInfo.newBuilder()
+            .setCurrentVersion(VersionIds.formatLegacyVersion(current))
+            .setRampingVersionPercentage(routing.getRampPercentage());
+    Fields.copyIfSet(current, info::setCurrentDeploymentVersion);
+    Fields.copyIfSet(ramping, info::setRampingDeploymentVersion);
+    if (info.hasRampingDeploymentVersion() || routing.getRampPercentage() > 0) {
+      info.setRampingVersion(VersionIds.formatLegacyVersion(ramping));
+    }
+    return info.build();
   }
 
   private TaskQueueTypeInfo mergeDescriptions(List<QueueDescription> descriptions) {
@@ -82,7 +124,9 @@ record QueueDescriber(Matcher matcher, NodeClock clock) {
     long oldestMillis = nowMillis;
     for (QueueDescription description : descriptions) {
       for (PollerInfo poller : description.getPollersList()) {
-        pollers.merge(poller.getIdentity(), poller, QueueDescriber::getLaterPoll);
+        String pollerKey =
+            poller.getIdentity() + "/" + VersionIds.fromOptions(poller.getDeploymentOptions());
+        pollers.merge(pollerKey, poller, QueueDescriber::getLaterPoll);
       }
       if (description.getWaitingTaskCount() > 0) {
         backlogCount += description.getWaitingTaskCount();

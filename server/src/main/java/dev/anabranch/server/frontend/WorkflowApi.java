@@ -45,7 +45,7 @@ public final class WorkflowApi {
     pollCalls =
         new PollCalls(
             directory, topology.getLocalNode().site(), matcher, workers, runtime.getClock());
-    pollCalls.registerHandlers(dispatcher);
+
     ReplicaReader reader = new ReplicaReader(router, runtime.getDataLoops().getFirst());
     new ExecutionCalls(router, reader, matcher.getEvictions()).registerHandlers(dispatcher);
     new WorkflowTaskCalls(router, matcher).registerHandlers(dispatcher);
@@ -53,6 +53,15 @@ public final class WorkflowApi {
     dispatcher.register(
         WorkflowServiceGrpc.getGetSystemInfoMethod(),
         (request, context) -> completedFuture(SystemInfo.RESPONSE));
+  }
+
+  /** Registers the polls and the other calls on task queues. Call it before the node starts. */
+  public void registerPollCalls(ApiDispatcher dispatcher, PollRegistrar registrar) {
+    pollCalls.registerHandlers(dispatcher, registrar);
+  }
+
+  public Matcher getMatcher() {
+    return matcher;
   }
 
   /** Returns the client side of partition calls, for other areas' handlers. */

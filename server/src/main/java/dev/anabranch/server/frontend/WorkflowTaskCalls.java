@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.state.TaskTokens;
+import dev.anabranch.engine.versioning.VersionIds;
 import dev.anabranch.protocol.frontend.QueryToken;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.matching.CacheEvictions;
@@ -95,6 +96,7 @@ final class WorkflowTaskCalls {
 
   private static List<QueueKey> listActivityQueues(
       WorkflowKey key, RespondWorkflowTaskCompletedRequest request) {
+    String versionId = VersionIds.fromOptions(request.getDeploymentOptions());
     return request.getCommandsList().stream()
         .filter(Command::hasScheduleActivityTaskCommandAttributes)
         .map(Command::getScheduleActivityTaskCommandAttributes)
@@ -102,7 +104,8 @@ final class WorkflowTaskCalls {
         .limit(MAX_RESERVED_POLL_COUNT)
         .map(
             activity ->
-                QueueKey.forActivities(key.namespaceId(), activity.getTaskQueue().getName()))
+                QueueKey.forActivities(key.namespaceId(), activity.getTaskQueue().getName())
+                    .withVersion(versionId))
         .toList();
   }
 

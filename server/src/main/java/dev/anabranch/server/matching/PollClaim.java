@@ -27,6 +27,7 @@ public final class PollClaim {
             .setClaimId(claimId)
             .setQueue(queue.getQueueId())
             .setIdentity(poll.getRequest().identity())
+            .setVersionId(poll.getRequest().versionId())
             .setCacheKey(poll.getRequest().cacheKey())
             .build();
   }

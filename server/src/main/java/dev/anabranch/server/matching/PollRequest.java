@@ -6,12 +6,14 @@ import java.util.OptionalDouble;
 /**
  * A worker's request for one task.
  *
+ * @param versionId the worker's deployment version, which the key of a sticky queue lacks
  * @param cacheKey identifies the worker's workflow cache; empty if a full history replaces it
  * @param maxTasksPerSecond the rate limit that the worker declares for the whole queue
  * @param timeout the latest time at which the poll ends empty
  */
 public record PollRequest(
     QueueKey queue,
+    String versionId,
     String identity,
     String cacheKey,
     OptionalDouble maxTasksPerSecond,
@@ -20,6 +22,8 @@ public record PollRequest(
   public static final double UNLIMITED_TASKS_PER_SECOND = 100_000;
 
   boolean isFromSameWorker(PollRequest other) {
-    return identity.equals(other.identity) && cacheKey.equals(other.cacheKey);
+    return identity.equals(other.identity)
+        && versionId.equals(other.versionId)
+        && cacheKey.equals(other.cacheKey);
   }
 }

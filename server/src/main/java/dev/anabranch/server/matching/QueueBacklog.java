@@ -5,6 +5,7 @@ import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.matching.TaskHint;
+import dev.anabranch.protocol.versioning.TaskRouting;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,20 +17,25 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first waiting tasks of one queue in one partition, which the leader keeps on offer. The rest
+ * The first waiting tasks of one route in one partition, which the leader keeps on offer. The rest
  * stays on disk until these have started. Confined to the partition's loop.
  *
- * <p>Invariant: every row with a key below {@code unloadedKey} is in the window. Loading starts at
- * that key, so it does not scan the rows that were deleted before it.
+ * <p>Invariant: every row of the route with a key below {@code unloadedKey} is in the window.
+ * Loading starts at that key, so it does not scan the rows that were deleted before it.
  */
 final class QueueBacklog {
   static final int WINDOW_SIZE = 64;
+
+  /** Bounds a read that skips the rows of the queue's other routes. */
+  private static final int MAX_SCANNED_ROW_COUNT = 2_048;
 
   private static final long MIN_OFFER_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MAX_OFFER_INTERVAL_NANOS = Duration.ofSeconds(8).toNanos();
 
   private final MatchingContext context;
   private final LeaderSession session;
+  private final TaskRouting routing;
+  private final BacklogRoute route;
   private final QueueKey queue;
   private final NavigableMap<byte[], Offer> window = new TreeMap<>(Arrays::compareUnsigned);
 
@@ -39,10 +45,13 @@ final class QueueBacklog {
   private @Nullable PageLoad pageLoad;
   private NodeId primaryNode;
 
-  QueueBacklog(MatchingContext context, LeaderSession session, QueueKey queue) {
+  QueueBacklog(
+      MatchingContext context, LeaderSession session, TaskRouting routing, BacklogRoute route) {
     this.context = context;
     this.session = session;
-    this.queue = queue;
+    this.routing = routing;
+    this.route = route;
+    this.queue = route.target();
     this.primaryNode = context.selector().getPrimaryNode(queue);
   }
 
@@ -107,7 +116,7 @@ final class QueueBacklog {
   }
 
   private void addToWindow(BacklogRow row) {
-    window.putIfAbsent(row.key(), new Offer(row.hint(), context.getNowNanos()));
+    window.putIfAbsent(row.key(), new Offer(row.createRoutedHint(routing), context.getNowNanos()));
     if (window.size() > WINDOW_SIZE) {
       markUnloaded(window.pollLastEntry().getKey());
     }
@@ -116,38 +125,32 @@ final class QueueBacklog {
   private void loadPage(byte[] startKey) {
     PageLoad load = new PageLoad();
     pageLoad = load;
-    byte[] endKey = BacklogRow.startQueueKey(queue).buildPrefixEnd();
+    byte[] endKey = BacklogRow.startQueueKey(route.source()).buildPrefixEnd();
     session
         .awaitCommit()
         .thenCompose(committed -> session.read(reader -> readPage(reader, startKey, endKey)))
         .whenComplete(
-            (rows, failure) -> {
+            (page, failure) -> {
               // After a failure the rows are still marked as unloaded, so the next sweep retries.
               pageLoad = null;
               if (failure == null) {
-                addPage(load, rows);
+                addPage(load, page);
               }
             });
   }
 
-  private static List<BacklogRow> readPage(KeyValueReader reader, byte[] startKey, byte[] endKey) {
-    List<BacklogRow> rows = new ArrayList<>();
-    reader.scan(
-        startKey,
-        endKey,
-        (key, value) -> {
-          rows.add(BacklogRow.parseRow(key, value));
-          return rows.size() < WINDOW_SIZE;
-        });
-    return rows;
+  private Page readPage(KeyValueReader reader, byte[] startKey, byte[] endKey) {
+    Page page = new Page();
+    reader.scan(startKey, endKey, (key, value) -> page.visitRow(BacklogRow.parseRow(key, value)));
+    return page;
   }
 
-  private void addPage(PageLoad load, List<BacklogRow> rows) {
+  private void addPage(PageLoad load, Page page) {
     unloadedKey = load.skippedKey;
-    if (rows.size() == WINDOW_SIZE) {
-      markUnloaded(KeyBuilder.getSuccessor(rows.getLast().key()));
+    if (page.nextKey != null) {
+      markUnloaded(page.nextKey);
     }
-    for (BacklogRow row : rows) {
+    for (BacklogRow row : page.rows) {
       if (!load.removedKeys.contains(row.key())) {
         addToWindow(row);
       }
@@ -167,6 +170,27 @@ final class QueueBacklog {
     Offer(TaskHint hint, long nowNanos) {
       this.hint = hint;
       this.offerNanos = nowNanos;
+    }
+  }
+
+  /** The route's rows that one read has found. It is filled off the loop. */
+  private final class Page {
+    private final List<BacklogRow> rows = new ArrayList<>();
+    private int scannedCount;
+
+    /** Null if the read reached the end of the queue. */
+    private byte @Nullable [] nextKey;
+
+    /** Returns whether the read continues. */
+    boolean visitRow(BacklogRow row) {
+      if (BacklogRoute.forRow(routing, row).equals(route)) {
+        rows.add(row);
+      }
+      scannedCount++;
+      if (rows.size() == WINDOW_SIZE || scannedCount == MAX_SCANNED_ROW_COUNT) {
+        nextKey = KeyBuilder.getSuccessor(row.key());
+      }
+      return nextKey == null;
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.anabranch.server.matching;
 
 import com.google.protobuf.util.Timestamps;
+import dev.anabranch.engine.versioning.VersionIds;
 import io.temporal.api.taskqueue.v1.PollerInfo;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,7 +15,8 @@ final class RecentPollers {
 
   void recordPoll(PollRequest request, long wallClockMillis) {
     double rate = request.maxTasksPerSecond().orElse(PollRequest.UNLIMITED_TASKS_PER_SECOND);
-    pollsByIdentity.putLast(request.identity(), new LastPoll(wallClockMillis, rate));
+    pollsByIdentity.putLast(
+        request.identity(), new LastPoll(wallClockMillis, rate, request.versionId()));
     if (pollsByIdentity.size() > MAX_POLLER_COUNT) {
       pollsByIdentity.pollFirstEntry();
     }
@@ -23,15 +25,21 @@ final class RecentPollers {
   List<PollerInfo> listPollersSince(long wallClockMillis) {
     return pollsByIdentity.entrySet().stream()
         .filter(entry -> entry.getValue().timeMillis() >= wallClockMillis)
-        .map(
-            entry ->
-                PollerInfo.newBuilder()
-                    .setIdentity(entry.getKey())
-                    .setLastAccessTime(Timestamps.fromMillis(entry.getValue().timeMillis()))
-                    .setRatePerSecond(entry.getValue().tasksPerSecond())
-                    .build())
+        .map(entry -> describePoller(entry.getKey(), entry.getValue()))
         .toList();
   }
 
-  private record LastPoll(long timeMillis, double tasksPerSecond) {}
+  private static PollerInfo describePoller(String identity, LastPoll poll) {
+    PollerInfo.Builder poller =
+        PollerInfo.newBuilder()
+            .setIdentity(identity)
+            .setLastAccessTime(Timestamps.fromMillis(poll.timeMillis()))
+            .setRatePerSecond(poll.tasksPerSecond());
+    if (!poll.versionId().isEmpty()) {
+      poller.setDeploymentOptions(VersionIds.toOptions(poll.versionId()));
+    }
+    return poller.build();
+  }
+
+  private record LastPoll(long timeMillis, double tasksPerSecond, String versionId) {}
 }

@@ -229,7 +229,9 @@ final class RendezvousQueue {
             .toList();
     for (TaskHint hint : stickyHints) {
       offerNanosByHint.remove(hint);
-      QueueKey normalQueue = QueueKey.forWorkflowTasks(key.namespaceId(), hint.getNormalQueue());
+      QueueKey normalQueue =
+          QueueKey.forWorkflowTasks(key.namespaceId(), hint.getNormalQueue())
+              .withVersion(hint.getTargetVersionId());
       context.selector().offerTasks(normalQueue, List.of(hint), 0);
     }
   }

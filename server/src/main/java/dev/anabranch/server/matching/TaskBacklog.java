@@ -8,12 +8,16 @@ import dev.anabranch.engine.state.DispatchableTask;
 import dev.anabranch.engine.state.DispatchableTasks;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.versioning.TaskRouting;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.namespace.Subscription;
 import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.partition.StateListener;
 import dev.anabranch.server.replication.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -42,22 +46,33 @@ public final class TaskBacklog implements StateListener {
   private final MatchingContext context;
   private final LeaderSession session;
   private final WriteGate writeGate;
+  private final NamespaceDirectory directory;
+  private final Subscription directorySubscription;
+
+  /** The routing from which the routes of each active namespace derive. */
+  private final Map<String, TaskRouting> routingByNamespace = new HashMap<>();
+
   private final Map<String, QueueScan> scansByActiveNamespace = new LinkedHashMap<>();
 
   /** Ordered by last change. */
-  private final SequencedMap<QueueKey, QueueBacklog> queues = new LinkedHashMap<>();
+  private final SequencedMap<BacklogRoute, QueueBacklog> queues = new LinkedHashMap<>();
 
   private final Counter indexedTasks;
   private final AtomicInteger nodeOfferedCount;
   private int reportedCount;
   private boolean isSweepScheduled;
 
-  public TaskBacklog(Matcher matcher, LeaderSession session, WriteGate writeGate) {
+  public TaskBacklog(
+      Matcher matcher, LeaderSession session, WriteGate writeGate, NamespaceDirectory directory) {
     this.context = matcher.getContext();
     this.nodeOfferedCount = matcher.getOfferedTaskCount();
     this.session = session;
     this.writeGate = writeGate;
     this.indexedTasks = context.runtime().getMeterRegistry().counter("anabranch.matching.indexed");
+    this.directory = directory;
+    this.directorySubscription =
+        directory.addListener(
+            namespace -> session.getLoop().execute(() -> updateRouting(namespace.getId())));
     writeGate.addWritableListener(this::activateNamespace);
   }
 
@@ -68,15 +83,15 @@ public final class TaskBacklog implements StateListener {
     if (oldTasks.equals(newTasks)) {
       return;
     }
-    Set<QueueKey> changedQueues = new LinkedHashSet<>();
+    Set<BacklogRoute> changedQueues = new LinkedHashSet<>();
     for (BacklogRow row : subtractTasks(change.key(), oldTasks, newTasks)) {
       writer.delete(row.key());
-      changeWindow(row.queue(), changedQueues, queue -> queue.removeRow(row.key()));
+      changeWindow(row, changedQueues, queue -> queue.removeRow(row.key()));
     }
     for (BacklogRow row : subtractTasks(change.key(), newTasks, oldTasks)) {
       writer.put(row.key(), row.encodeValue());
       indexedTasks.increment();
-      changeWindow(row.queue(), changedQueues, queue -> queue.addRow(row));
+      changeWindow(row, changedQueues, queue -> queue.addRow(row));
     }
     changedQueues.forEach(this::offerDueTasks);
   }
@@ -84,10 +99,11 @@ public final class TaskBacklog implements StateListener {
   /** Stops offering a task that cannot start, so that it does not hold up its queue. */
   public void skipTask(QueueKey polledQueue, TaskHint hint) {
     BacklogRow row = BacklogRow.forHint(polledQueue, hint);
-    QueueBacklog queue = queues.get(row.queue());
+    BacklogRoute route = getRoute(row);
+    QueueBacklog queue = queues.get(route);
     if (queue != null) {
       queue.removeRow(row.key());
-      offerDueTasks(row.queue());
+      offerDueTasks(route);
     }
   }
 
@@ -100,6 +116,7 @@ public final class TaskBacklog implements StateListener {
 
   /** Call it when the session has closed. */
   public void close() {
+    directorySubscription.cancel();
     reportOfferedCount(0);
   }
 
@@ -124,31 +141,48 @@ public final class TaskBacklog implements StateListener {
   }
 
   private void changeWindow(
-      QueueKey key, Set<QueueKey> changedQueues, Consumer<QueueBacklog> change) {
-    if (scansByActiveNamespace.containsKey(key.namespaceId())) {
-      change.accept(getQueue(key));
-      changedQueues.add(key);
+      BacklogRow row, Set<BacklogRoute> changedQueues, Consumer<QueueBacklog> change) {
+    if (scansByActiveNamespace.containsKey(row.queue().namespaceId())) {
+      BacklogRoute route = getRoute(row);
+      change.accept(getQueue(route));
+      changedQueues.add(route);
     }
   }
 
-  private QueueBacklog getQueue(QueueKey key) {
-    QueueBacklog queue = queues.remove(key);
+  private BacklogRoute getRoute(BacklogRow row) {
+    return BacklogRoute.forRow(getRouting(row.queue().namespaceId()), row);
+  }
+
+  private TaskRouting getRouting(String namespaceId) {
+    return routingByNamespace.getOrDefault(namespaceId, TaskRouting.getDefaultInstance());
+  }
+
+  private void updateRouting(String namespaceId) {
+    if (scansByActiveNamespace.containsKey(namespaceId)
+        && !getRouting(namespaceId).equals(directory.getTaskRouting(namespaceId))) {
+      activateNamespace(namespaceId);
+    }
+  }
+
+  private QueueBacklog getQueue(BacklogRoute route) {
+    QueueKey key = route.source();
+    QueueBacklog queue = queues.remove(route);
     if (queue == null) {
-      queue = new QueueBacklog(context, session, key);
+      queue = new QueueBacklog(context, session, getRouting(key.namespaceId()), route);
       // Until a scan has finished, a queue that is not in memory can still have rows.
       if (!requireNonNull(scansByActiveNamespace.get(key.namespaceId())).isFinished()) {
         queue.markUnloaded(BacklogRow.startQueueKey(key).build());
       }
     }
-    queues.put(key, queue);
+    queues.put(route, queue);
     return queue;
   }
 
-  private void offerDueTasks(QueueKey key) {
-    QueueBacklog queue = requireNonNull(queues.get(key));
+  private void offerDueTasks(BacklogRoute route) {
+    QueueBacklog queue = requireNonNull(queues.get(route));
     queue.offerDueTasks();
     if (queue.isEmpty()) {
-      queues.remove(key);
+      queues.remove(route);
     } else {
       scheduleSweep();
     }
@@ -164,9 +198,12 @@ public final class TaskBacklog implements StateListener {
   private void sweepQueues() {
     isSweepScheduled = false;
     scansByActiveNamespace.keySet().removeIf(namespaceId -> !writeGate.isWritable(namespaceId));
-    queues.keySet().removeIf(key -> !scansByActiveNamespace.containsKey(key.namespaceId()));
+    queues
+        .keySet()
+        .removeIf(route -> !scansByActiveNamespace.containsKey(route.source().namespaceId()));
+    routingByNamespace.keySet().retainAll(scansByActiveNamespace.keySet());
     while (queues.size() > MAX_QUEUE_COUNT) {
-      String namespaceId = queues.pollFirstEntry().getKey().namespaceId();
+      String namespaceId = queues.pollFirstEntry().getKey().source().namespaceId();
       requireNonNull(scansByActiveNamespace.get(namespaceId)).requestPass();
     }
     queues.values().forEach(QueueBacklog::checkRendezvousNode);
@@ -183,8 +220,9 @@ public final class TaskBacklog implements StateListener {
   private void activateNamespace(String namespaceId) {
     QueueScan scan = new QueueScan(session, namespaceId);
     scansByActiveNamespace.put(namespaceId, scan);
+    routingByNamespace.put(namespaceId, directory.getTaskRouting(namespaceId));
     // Rendezvous nodes have used up the earlier offers on starts that were refused.
-    queues.keySet().removeIf(key -> key.namespaceId().equals(namespaceId));
+    queues.keySet().removeIf(route -> route.source().namespaceId().equals(namespaceId));
     continueScan(scan);
   }
 
@@ -203,10 +241,12 @@ public final class TaskBacklog implements StateListener {
   }
 
   private void loadQueue(BacklogRow firstRow) {
-    QueueKey key = firstRow.queue();
-    if (scansByActiveNamespace.containsKey(key.namespaceId()) && !queues.containsKey(key)) {
-      getQueue(key).markUnloaded(firstRow.key());
-      offerDueTasks(key);
+    String namespaceId = firstRow.queue().namespaceId();
+    for (BacklogRoute route : BacklogRoute.listRoutes(getRouting(namespaceId), firstRow)) {
+      if (scansByActiveNamespace.containsKey(namespaceId) && !queues.containsKey(route)) {
+        getQueue(route).markUnloaded(firstRow.key());
+        offerDueTasks(route);
+      }
     }
   }
 }

@@ -4,6 +4,7 @@ import com.google.rpc.Code;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.versioning.TaskRouting;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import io.temporal.api.errordetails.v1.NamespaceNotFoundFailure;
 import java.util.List;
@@ -61,6 +62,14 @@ public interface NamespaceDirectory {
       throw new ApiException(Code.UNAVAILABLE, "This node has not loaded the namespaces yet.");
     }
     throw createNotFoundError(name);
+  }
+
+  /** Returns the worker versions of the namespace's task queues. It is empty for an unknown ID. */
+  default TaskRouting getTaskRouting(String namespaceId) {
+    NamespaceRecord namespace = findById(namespaceId);
+    return namespace == null
+        ? TaskRouting.getDefaultInstance()
+        : namespace.getSettings().getTaskRouting();
   }
 
   /** Like {@link #getByName}, and throws {@code FAILED_PRECONDITION} if {@code site} lacks it. */

@@ -36,6 +36,8 @@ import dev.anabranch.server.schedule.ScheduleCalls;
 import dev.anabranch.server.schedule.ScheduleStep;
 import dev.anabranch.server.standalone.StandaloneActivityCalls;
 import dev.anabranch.server.update.UpdateCalls;
+import dev.anabranch.server.versioning.VersioningModule;
+import dev.anabranch.server.visibility.PinnedRunFinder;
 import dev.anabranch.server.visibility.VisibilityCalls;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -110,6 +112,13 @@ public final class Node implements AutoCloseable {
         .registerCalls(api);
     UpdateCalls.registerCalls(workflowApi, api, runtime.getClock());
     new ControlCalls(workflowApi, api).registerCalls();
+    new VersioningModule(
+            runtime.getClock(),
+            transport,
+            topology,
+            failover,
+            new PinnedRunFinder(topology, router))
+        .registerCalls(workflowApi, api);
     OutboxModule.attachTo(partitionHost, runtime, topology, router);
     wireJobs(runtime.getClock(), partitionHost);
     new AdminModule(runtime, router, topology, failover, config.deployment()).registerCalls(api);

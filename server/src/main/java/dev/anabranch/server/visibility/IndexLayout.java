@@ -2,6 +2,7 @@ package dev.anabranch.server.visibility;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
+import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.server.attribute.AttributeValues;
 import dev.anabranch.server.attribute.RunField;
 import dev.anabranch.server.attribute.SearchAttributeTypes;
@@ -22,9 +23,12 @@ import java.util.TreeSet;
  * (namespace ID, division, "StartTime", run key)      -> WorkflowExecutionInfo
  * (namespace ID, division, attribute, term, run key)  -> empty; a posting
  * (namespace ID, division, "", status, session epoch) -> a part of the count of runs
+ * (namespace ID, "", "#pinned", version term, run key) -> empty; an open run that is pinned
  * </pre>
  */
 record IndexLayout(String namespaceId, String division) {
+  private static final String PINNED_RUNS = "#pinned";
+
   static IndexLayout forRun(String namespaceId, WorkflowExecutionInfo info) {
     List<JsonNode> values = AttributeValues.listElements(info, SearchAttributeTypes.DIVISION);
     return new IndexLayout(namespaceId, values.isEmpty() ? "" : values.getFirst().asText());
@@ -59,6 +63,15 @@ record IndexLayout(String namespaceId, String division) {
     return getPrefix("");
   }
 
+  /**
+   * Returns the prefix of the open runs, of all divisions, that are pinned to {@code versionId}.
+   */
+  static ByteString getPinnedRunPrefix(String namespaceId, String versionId) {
+    return new IndexLayout(namespaceId, "")
+        .getPrefix(PINNED_RUNS)
+        .concat(Terms.encodeString(versionId));
+  }
+
   NavigableSet<ByteString> listPostingKeys(WorkflowExecutionInfo info) {
     List<String> attributes =
         new ArrayList<>(info.getSearchAttributes().getIndexedFieldsMap().keySet());
@@ -68,6 +81,10 @@ record IndexLayout(String namespaceId, String division) {
     ByteString runKey = getRunKey(info);
     NavigableSet<ByteString> keys = new TreeSet<>(Terms.ORDER);
     keys.add(getPrefix(RunField.CLOSE_TIME.getAttributeName()).concat(getCloseTimeKey(info)));
+    String pinnedVersionId = VersionRouter.getPinnedVersionId(info.getVersioningInfo());
+    if (!pinnedVersionId.isEmpty() && !info.hasCloseTime()) {
+      keys.add(getPinnedRunPrefix(namespaceId, pinnedVersionId).concat(runKey));
+    }
     for (String attribute : attributes) {
       if (RunField.hasIndex(attribute)
           && !attribute.isEmpty()

@@ -4,12 +4,15 @@ import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.engine.run.RunDescriptions;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.versioning.UnusedVersionsRequest;
+import dev.anabranch.protocol.versioning.UnusedVersionsResponse;
 import dev.anabranch.protocol.visibility.RunCounts;
 import dev.anabranch.protocol.visibility.RunList;
 import dev.anabranch.protocol.visibility.ScanRequest;
@@ -18,6 +21,8 @@ import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.partition.StateChange.RunChange;
 import dev.anabranch.server.replication.WriteGate;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -79,9 +84,36 @@ final class PartitionVisibility implements GroupLeader {
         .thenApply(_ -> RunCounts.newBuilder().putAllCountsByStatus(counts).build());
   }
 
+  /** Returns no version unless this partition is active and awaits no stranded transitions. */
+  CompletableFuture<UnusedVersionsResponse> listUnusedVersions(UnusedVersionsRequest request) {
+    String namespaceId = request.getNamespaceId();
+    if (!gate.isWritable(namespaceId) || gate.hasOpenLagWindow(namespaceId)) {
+      return CompletableFuture.completedFuture(UnusedVersionsResponse.getDefaultInstance());
+    }
+    return gate.runRead(namespaceId, session::confirmLeadership)
+        .thenCompose(_ -> session.readScan(reader -> readUnusedVersions(reader, request)));
+  }
+
   @Override
   public void close() {
     // A query waits only for the session's futures, which fail when it closes.
+  }
+
+  private static UnusedVersionsResponse readUnusedVersions(
+      KeyValueReader reader, UnusedVersionsRequest request) {
+    List<String> unusedIds = new ArrayList<>(request.getVersionIdsList());
+    for (String versionId : request.getVersionIdsList()) {
+      byte[] prefix =
+          IndexLayout.getPinnedRunPrefix(request.getNamespaceId(), versionId).toByteArray();
+      reader.scan(
+          prefix,
+          KeyBuilder.getPrefixEnd(prefix),
+          (_, _) -> {
+            unusedIds.remove(versionId);
+            return false;
+          });
+    }
+    return UnusedVersionsResponse.newBuilder().addAllVersionIds(unusedIds).build();
   }
 
   private static RunCounts readCounters(KeyValueReader reader, ScanRequest request) {
@@ -138,7 +170,10 @@ final class PartitionVisibility implements GroupLeader {
     }
   }
 
-  /** The path of every step: an open run's row changes only with its memo and search attributes. */
+  /**
+   * The path of every step: an open run's row changes only with its memo, search attributes and
+   * versioning.
+   */
   private static boolean isUnindexedChange(RunChange run) {
     RunState before = run.before();
     RunState after = run.after();
@@ -147,6 +182,7 @@ final class PartitionVisibility implements GroupLeader {
         && Runs.isOpen(before)
         && Runs.isOpen(after)
         && before.getMemo().equals(after.getMemo())
+        && before.getVersioning().equals(after.getVersioning())
         && before.getSearchAttributes().equals(after.getSearchAttributes());
   }
 

@@ -69,6 +69,8 @@ final class VisibilityClient {
         host.attachService(partition -> new PartitionVisibility(partition, runtime.getClock()));
     endpoint.register(LIST, PartitionVisibility::listRuns);
     endpoint.register(COUNT, PartitionVisibility::countRuns);
+    endpoint.register(
+        PinnedRunFinder.LIST_UNUSED_VERSIONS, PartitionVisibility::listUnusedVersions);
   }
 
   /** Parses {@code text} off the network thread. */

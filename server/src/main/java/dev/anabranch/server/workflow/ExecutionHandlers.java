@@ -12,6 +12,8 @@ import dev.anabranch.engine.signal.SignalHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.versioning.VersionIds;
+import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.Partition;
@@ -65,6 +67,7 @@ final class ExecutionHandlers {
   private static CompletableFuture<StartWorkflowExecutionResponse> decideStart(
       LeaderCall call, WorkflowTransaction update, StartWorkflowExecutionRequest request) {
     Decision decision = update.getDecision();
+    String eagerVersionId = VersionIds.fromOptions(request.getEagerWorkerDeploymentOptions());
     StartResult result = StartHandler.startWorkflow(decision, request);
     var response =
         StartWorkflowExecutionResponse.newBuilder()
@@ -76,7 +79,7 @@ final class ExecutionHandlers {
     }
     TaskStarter starter = call.getTaskStarter();
     var firstTask =
-        decision.hasRecords()
+        decision.hasRecords() && VersionRouter.selectWorkflowTarget(decision).equals(eagerVersionId)
             ? starter.startWorkflowTask(
                 update, request.getIdentity(), request.getRequestId(), /* isSticky= */ false)
             : starter.findWorkflowTask(update, request.getRequestId());

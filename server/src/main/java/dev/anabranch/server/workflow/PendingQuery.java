@@ -8,6 +8,7 @@ import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
+import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.QueryToken;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -18,6 +19,7 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.matching.StartedTasks;
+import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowTransaction;
@@ -61,6 +63,7 @@ final class PendingQuery {
   private final QueryWorkflowRequest request;
   private final Partition partition;
   private final Matcher matcher;
+  private final NamespaceDirectory directory;
   private final NodeClock clock;
   private final Duration timeout;
   private final CompletableFuture<QueryWorkflowResponse> result = new CompletableFuture<>();
@@ -73,12 +76,18 @@ final class PendingQuery {
   private @Nullable ScheduledTask offerTimer;
 
   PendingQuery(
-      String id, LeaderCall call, QueryWorkflowRequest request, Matcher matcher, NodeClock clock) {
+      String id,
+      LeaderCall call,
+      QueryWorkflowRequest request,
+      Matcher matcher,
+      NamespaceDirectory directory,
+      NodeClock clock) {
     this.id = id;
     this.key = call.getKey();
     this.request = request;
     this.partition = call.getPartition();
     this.matcher = matcher;
+    this.directory = directory;
     this.clock = clock;
     this.timeout = call.getWaitTime();
   }
@@ -198,6 +207,10 @@ final class PendingQuery {
     if (!QueryTasks.isRunUnchanged(update, run)) {
       phase = Phase.READING;
       continueAfter(update.getCommit(), committed -> readRun());
+      return completedFuture(StartedTasks.NONE);
+    }
+    if (!selectTargetVersion().equals(poller.getVersionId())) {
+      continueAfter(update.getCommit(), _ -> offerTask(""));
       return completedFuture(StartedTasks.NONE);
     }
     WriteGate gate = partition.getWriteGate();
@@ -324,15 +337,25 @@ final class PendingQuery {
               .setQueryId(id)
               .setNormalQueue(normalQueue)
               .setStickyQueue(stickyQueue)
+              .setTargetVersionId(selectTargetVersion())
               .build();
-      String queueName = stickyQueue.isEmpty() ? normalQueue : stickyQueue;
-      matcher.offerTask(QueueKey.forWorkflowTasks(key.namespaceId(), queueName), hint);
+      QueueKey queue =
+          stickyQueue.isEmpty()
+              ? QueueKey.forWorkflowTasks(key.namespaceId(), normalQueue)
+                  .withVersion(hint.getTargetVersionId())
+              : QueueKey.forWorkflowTasks(key.namespaceId(), stickyQueue);
+      matcher.offerTask(queue, hint);
     }
     if (offerTimer != null) {
       offerTimer.cancel();
     }
     offerTimer =
         partition.getSession().getLoop().schedule(OFFER_INTERVAL, () -> repeatOffer(stickyQueue));
+  }
+
+  private String selectTargetVersion() {
+    return VersionRouter.selectWorkflowTarget(
+        directory.getTaskRouting(key.namespaceId()), key.workflowId(), run);
   }
 
   private void repeatOffer(String stickyQueue) {
@@ -348,11 +371,13 @@ final class PendingQuery {
   }
 
   private void expireQuery() {
+    String versionId = selectTargetVersion();
+    String versionSuffix = versionId.isEmpty() ? "" : " of version '" + versionId + "'";
     String cause =
         phase == Phase.AWAITING_CONFIRMATION
             ? "No second site confirmed the history of the queried run"
-            : "No worker on task queue '%s' answered the query"
-                .formatted(run.getStart().getTaskQueue().getName());
+            : "No worker%s on task queue '%s' answered the query"
+                .formatted(versionSuffix, run.getStart().getTaskQueue().getName());
     phase = Phase.ANSWERED;
     failQuery(
         new ApiException(

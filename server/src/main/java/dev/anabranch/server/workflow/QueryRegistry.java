@@ -10,6 +10,7 @@ import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.StartedTasks;
+import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.WorkflowKey;
@@ -34,12 +35,18 @@ final class QueryRegistry {
 
   private final Matcher matcher;
   private final WorkerCachePolicy cachePolicy;
+  private final NamespaceDirectory directory;
   private final NodeClock clock;
   private final Map<WorkflowKey, Map<String, PendingQuery>> queriesByWorkflow =
       new LinkedHashMap<>();
   private int queryCount;
 
-  QueryRegistry(Matcher matcher, WorkerCachePolicy cachePolicy, NodeClock clock) {
+  QueryRegistry(
+      Matcher matcher,
+      WorkerCachePolicy cachePolicy,
+      NamespaceDirectory directory,
+      NodeClock clock) {
+    this.directory = directory;
     this.matcher = matcher;
     this.cachePolicy = cachePolicy;
     this.clock = clock;
@@ -55,7 +62,7 @@ final class QueryRegistry {
     Errors.requireBelowLimit(
         "unanswered queries in this partition", queryCount, MAX_QUERIES_PER_PARTITION);
     String id = matcher.createClaimId();
-    PendingQuery query = new PendingQuery(id, call, request, matcher, clock);
+    PendingQuery query = new PendingQuery(id, call, request, matcher, directory, clock);
     queriesByWorkflow.computeIfAbsent(key, absent -> new LinkedHashMap<>()).put(id, query);
     queryCount++;
     return query.startQuery().whenComplete((response, failure) -> removeQuery(key, id));

@@ -12,6 +12,7 @@ import dev.anabranch.engine.state.DispatchableTasks;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.StartedWorkflowTask;
 import dev.anabranch.engine.task.WorkflowTaskHandler;
+import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.matching.QueueId;
@@ -82,7 +83,7 @@ final class TaskStarter {
       if (multiSiteDispatcher.mustWait(update, task)) {
         continue;
       }
-      QueueKey queue = QueueKey.forTask(key.namespaceId(), task);
+      QueueKey queue = selectQueue(update, task);
       PollClaim claim = queue.equals(exhaustedQueue) ? null : reservePoll(update, task, queue);
       if (claim == null) {
         exhaustedQueue = queue;
@@ -108,7 +109,7 @@ final class TaskStarter {
     if (!task.stickyQueue().isEmpty()) {
       QueueKey normalQueue = QueueKey.forWorkflowTasks(queue.namespaceId(), task.taskQueue());
       if (missPredictor.predictMiss(update.getKey(), normalQueue, update.getIdleMillis())) {
-        claim = matcher.reservePoll(normalQueue);
+        claim = matcher.reservePoll(normalQueue.withVersion(selectVersion(update, task)));
       }
     }
     return claim != null ? claim : matcher.reservePoll(queue);
@@ -124,8 +125,7 @@ final class TaskStarter {
     tasks.removeIf(task -> MultiSiteDispatcher.isMultiSite(update, task));
     for (Poller poller : pollers) {
       QueueKey queue = QueueKey.fromProto(poller.getQueue());
-      int index =
-          Runs.findIndex(tasks, task -> QueueKey.forTask(queue.namespaceId(), task).equals(queue));
+      int index = Runs.findIndex(tasks, task -> selectQueue(update, task).equals(queue));
       if (index >= 0) {
         matcher.getBacklogWaits().recordImmediateStart(queue.namespaceId());
         startedTasks.add(startTask(update, tasks.remove(index), poller));
@@ -231,8 +231,31 @@ final class TaskStarter {
     return tasks;
   }
 
+  /** Returns the queue to which {@code task} goes first. */
+  private static QueueKey selectQueue(WorkflowTransaction update, DispatchableTask task) {
+    QueueKey queue = QueueKey.forTask(update.getKey().namespaceId(), task);
+    return task.stickyQueue().isEmpty() ? queue.withVersion(selectVersion(update, task)) : queue;
+  }
+
+  private static String selectVersion(WorkflowTransaction update, DispatchableTask task) {
+    return VersionRouter.selectTarget(
+        update.getDecision(), task.type(), task.taskQueue(), task.versionDirective());
+  }
+
+  /** Starts nothing for a poller of another version. A sticky task moves to its normal queue. */
+  private static CompletableFuture<StartedTask> refusePoller(
+      WorkflowTransaction update, DispatchableTask task) {
+    if (!task.stickyQueue().isEmpty()) {
+      WorkflowTaskHandler.resetStickyQueue(update.getDecision(), "");
+    }
+    return update.getCommit().thenApply(_ -> StartedTasks.NONE);
+  }
+
   private CompletableFuture<StartedTask> startTask(
       WorkflowTransaction update, DispatchableTask task, Poller poller) {
+    if (!selectVersion(update, task).equals(poller.getVersionId())) {
+      return refusePoller(update, task);
+    }
     Decision decision = update.getDecision();
     String claimId = poller.getClaimId();
     if (task.type() == TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY) {

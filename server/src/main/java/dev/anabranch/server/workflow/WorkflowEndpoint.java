@@ -50,7 +50,7 @@ public final class WorkflowEndpoint {
         partitionHost.attachService(
             partition ->
                 WorkflowLeader.attachTo(
-                    partition, matcher, cachePolicy, runtime, waitingPartitionCount));
+                    partition, matcher, cachePolicy, directory, runtime, waitingPartitionCount));
     endpoint.register(MatchingMethods.START_TASK, MatchingHandlers::startTask);
     endpoint.register(MatchingMethods.FIND_TASK, MatchingHandlers::findTask);
     endpoint.register(MatchingMethods.RELEASE_TASK, MatchingHandlers::releaseTask);

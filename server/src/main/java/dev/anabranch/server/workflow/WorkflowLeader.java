@@ -4,6 +4,7 @@ import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.TaskBacklog;
+import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.Partition;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -21,11 +22,12 @@ record WorkflowLeader(
       Partition partition,
       Matcher matcher,
       WorkerCachePolicy cachePolicy,
+      NamespaceDirectory directory,
       NodeRuntime runtime,
       AtomicInteger waitingPartitionCount) {
     TaskBacklog backlog =
-        new TaskBacklog(matcher, partition.getSession(), partition.getWriteGate());
-    QueryRegistry queries = new QueryRegistry(matcher, cachePolicy, runtime.getClock());
+        new TaskBacklog(matcher, partition.getSession(), partition.getWriteGate(), directory);
+    QueryRegistry queries = new QueryRegistry(matcher, cachePolicy, directory, runtime.getClock());
     MultiSiteDispatcher dispatcher =
         new MultiSiteDispatcher(partition, backlog, waitingPartitionCount);
     TaskStarter taskStarter = new TaskStarter(partition, matcher, queries, cachePolicy, dispatcher);

@@ -1,7 +1,9 @@
 package dev.anabranch.server.workflow;
 
+import static io.temporal.api.enums.v1.TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.anabranch.engine.activity.Activities;
 import dev.anabranch.engine.activity.ActivityTaskHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
@@ -9,7 +11,11 @@ import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.engine.task.WorkflowTaskCompletion;
 import dev.anabranch.engine.task.WorkflowTaskCompletionHandler;
 import dev.anabranch.engine.task.WorkflowTaskHandler;
+import dev.anabranch.engine.versioning.VersionIds;
+import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.state.PendingActivity;
+import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
@@ -77,21 +83,51 @@ final class WorkflowTaskHandlers {
     var response =
         RespondWorkflowTaskCompletedResponse.newBuilder()
             .setResetHistoryEventId(completion.resetHistoryEventId());
+    String versionId = VersionIds.fromOptions(request.getDeploymentOptions());
     if (!call.isRelayed() && request.getSerializedSize() <= MAX_EAGER_ACTIVITY_BYTES) {
       update.salvageSteps();
       for (long eventId : completion.eagerActivityEventIds()) {
-        ActivityTaskHandler.startAttempt(
-                update.getDecision(), eventId, request.getIdentity(), call.getCallId())
-            .ifPresent(response::addActivityTasks);
+        if (isActivityRoutedTo(update.getDecision(), eventId, versionId)) {
+          ActivityTaskHandler.startAttempt(
+                  update.getDecision(), eventId, request.getIdentity(), call.getCallId())
+              .ifPresent(response::addActivityTasks);
+        }
       }
     }
     boolean isSameRun = update.getDecision().getRun().getRunId().equals(token.getRunId());
-    if (!keepsRun || !isSameRun || !request.getReturnNewWorkflowTask()) {
+    if (!keepsRun
+        || !isSameRun
+        || !request.getReturnNewWorkflowTask()
+        || !isNextTaskRoutedTo(update.getDecision(), request, versionId)) {
       return completedFuture(response.build());
     }
     return call.getTaskStarter()
         .startWorkflowTask(update, request.getIdentity(), call.getCallId(), /* isSticky= */ true)
         .thenApply(task -> addWorkflowTask(response, task));
+  }
+
+  private static boolean isActivityRoutedTo(
+      Decision decision, long scheduledEventId, String versionId) {
+    RunState run = decision.getRun();
+    PendingActivity activity = Activities.findActivity(run, scheduledEventId);
+    if (activity == null) {
+      return false;
+    }
+    String queueName = activity.getAttributes().getTaskQueue().getName();
+    return versionId.equals(
+        VersionRouter.selectTarget(
+            decision, TASK_QUEUE_TYPE_ACTIVITY, queueName, VersionRouter.getDirective(run)));
+  }
+
+  /**
+   * An unpinned run stays with a worker that is running a local activity, which a move would
+   * repeat.
+   */
+  private static boolean isNextTaskRoutedTo(
+      Decision decision, RespondWorkflowTaskCompletedRequest request, String versionId) {
+    return versionId.equals(VersionRouter.selectWorkflowTarget(decision))
+        || (request.getForceCreateNewWorkflowTask()
+            && VersionRouter.getDirective(decision.getRun()).equals(VersionRouter.UNPINNED));
   }
 
   /** Fails the task, so that it runs again with the full history. */

@@ -14,7 +14,6 @@ import dev.anabranch.tools.simulation.scenario.ScenarioClient;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.QueryResultType;
-import io.temporal.api.enums.v1.WorkerVersioningMode;
 import io.temporal.api.errordetails.v1.WorkflowNotReadyFailure;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.query.v1.WorkflowQueryResult;
@@ -118,11 +117,10 @@ class ExecutionCallsTest {
   @Test
   void versionedPollIsRefused() {
     var poll = worker.createActivityPoll();
-    poll.getDeploymentOptionsBuilder()
-        .setWorkerVersioningMode(WorkerVersioningMode.WORKER_VERSIONING_MODE_VERSIONED);
+    poll.getWorkerVersionCapabilitiesBuilder().setUseVersioning(true);
 
     assertThatThrownBy(
             () -> client.call(WorkflowServiceGrpc.getPollActivityTaskQueueMethod(), poll.build()))
-        .hasMessageContaining("does not implement worker versioning");
+        .hasMessageContaining("does not implement the deprecated build ID versioning");
   }
 }

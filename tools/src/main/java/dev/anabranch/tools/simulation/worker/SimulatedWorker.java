@@ -87,6 +87,7 @@ public final class SimulatedWorker {
         PollActivityTaskQueueRequest.newBuilder()
             .setNamespace(context.getNamespace())
             .setTaskQueue(RequestFactory.TASK_QUEUE)
+            .setDeploymentOptions(options.getDeploymentOptions())
             .setIdentity(identity)
             .build();
     for (int index = 0; index < options.pollerCount(); index++) {
@@ -111,6 +112,7 @@ public final class SimulatedWorker {
         PollWorkflowTaskQueueRequest.newBuilder()
             .setNamespace(context.getNamespace())
             .setTaskQueue(queue)
+            .setDeploymentOptions(options.getDeploymentOptions())
             .setIdentity(identity)
             .setWorkerInstanceKey(identity)
             .build(),

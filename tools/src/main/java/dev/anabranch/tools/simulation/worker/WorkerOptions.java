@@ -1,6 +1,11 @@
 package dev.anabranch.tools.simulation.worker;
 
+import static io.temporal.api.enums.v1.VersioningBehavior.VERSIONING_BEHAVIOR_UNSPECIFIED;
+
+import dev.anabranch.engine.versioning.VersionIds;
 import dev.anabranch.server.frontend.CallHeaders;
+import io.temporal.api.deployment.v1.WorkerDeploymentOptions;
+import io.temporal.api.enums.v1.VersioningBehavior;
 
 /**
  * The behaviour of a simulated worker.
@@ -8,10 +13,38 @@ import dev.anabranch.server.frontend.CallHeaders;
  * @param pollerCount the number of concurrent polls of each queue
  * @param cacheSize the number of cached runs. Zero disables sticky queues.
  * @param isEager whether completions ask for activity tasks and the next workflow task
+ * @param versionId the worker deployment version, or an empty string
+ * @param behavior the versioning behavior of every workflow that the worker runs
  */
-public record WorkerOptions(Sdk sdk, int pollerCount, int cacheSize, boolean isEager) {
+public record WorkerOptions(
+    Sdk sdk,
+    int pollerCount,
+    int cacheSize,
+    boolean isEager,
+    String versionId,
+    VersioningBehavior behavior) {
   public static final WorkerOptions JAVA = new WorkerOptions(Sdk.JAVA, 2, 100, false);
   public static final WorkerOptions CORE = new WorkerOptions(Sdk.CORE, 2, 100, true);
+
+  public WorkerOptions(Sdk sdk, int pollerCount, int cacheSize, boolean isEager) {
+    this(
+        sdk,
+        pollerCount,
+        cacheSize,
+        isEager,
+        VersionIds.UNVERSIONED,
+        VERSIONING_BEHAVIOR_UNSPECIFIED);
+  }
+
+  public WorkerOptions withVersion(String versionId, VersioningBehavior behavior) {
+    return new WorkerOptions(sdk, pollerCount, cacheSize, isEager, versionId, behavior);
+  }
+
+  WorkerDeploymentOptions getDeploymentOptions() {
+    return versionId.isEmpty()
+        ? WorkerDeploymentOptions.getDefaultInstance()
+        : VersionIds.toOptions(versionId);
+  }
 
   /** SDKs differ in how they treat a cached run. */
   public enum Sdk {

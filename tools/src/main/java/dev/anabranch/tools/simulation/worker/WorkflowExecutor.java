@@ -216,6 +216,8 @@ final class WorkflowExecutor {
             .setNamespace(context.getNamespace())
             .setTaskToken(task.getTaskToken())
             .setIdentity(identity)
+            .setDeploymentOptions(options.getDeploymentOptions())
+            .setVersioningBehavior(options.behavior())
             .setReturnNewWorkflowTask(options.isEager());
     task.getMessagesList().forEach(message -> Commands.addUpdateReply(message, request));
     request.addAllCommands(commands);

@@ -1,0 +1,96 @@
+package dev.anabranch.engine.versioning;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_OPTIONS_UPDATED;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.protobuf.FieldMask;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Fields;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.Times;
+import dev.anabranch.engine.task.EventBuffer;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.history.v1.WorkflowExecutionOptionsUpdatedEventAttributes;
+import io.temporal.api.workflow.v1.VersioningOverride;
+import io.temporal.api.workflow.v1.WorkflowExecutionOptions;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionOptionsRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionOptionsResponse;
+
+/**
+ * Changes the versioning override of an open run. A change is an input, so it survives a rollback
+ * (R7).
+ */
+public final class OverrideHandler {
+  private static final ImmutableSet<String> OVERRIDE_PATHS =
+      ImmutableSet.of("versioning_override", "versioningOverride");
+
+  private OverrideHandler() {}
+
+  public static UpdateWorkflowExecutionOptionsResponse updateOptions(
+      Decision decision, UpdateWorkflowExecutionOptionsRequest request) {
+    decision.requireOpenRun(request.getWorkflowExecution().getRunId());
+    changeOptions(
+        decision,
+        request.getWorkflowExecutionOptions(),
+        request.getUpdateMask(),
+        request.getIdentity());
+    var response =
+        UpdateWorkflowExecutionOptionsResponse.newBuilder()
+            .setUpdateTime(Times.toTimestamp(decision.getTimeMillis()));
+    Fields.copyIfSet(
+        decision.getRun().getVersioning().getInfo().getVersioningOverride(),
+        response.getWorkflowExecutionOptionsBuilder()::setVersioningOverride);
+    return response.build();
+  }
+
+  /**
+   * Records the override even if the run already has it, so that it supersedes a change that is
+   * stranded on a losing branch.
+   */
+  public static void changeOptions(
+      Decision decision, WorkflowExecutionOptions options, FieldMask mask, String identity) {
+    decision.getLimits().checkIdLength("Identity", identity);
+    if (mask.getPathsCount() == 0 || !OVERRIDE_PATHS.containsAll(mask.getPathsList())) {
+      throw Errors.createInvalidArgument(
+          "UpdateMask must name versioning_override and no other option: %s.", mask.getPathsList());
+    }
+    RunState run = decision.getRun();
+    VersioningOverride override =
+        VersioningOverrides.normalizeOverride(options.getVersioningOverride());
+    VersioningOverrides.checkOverride(decision, override, run.getStart().getTaskQueue().getName());
+    var attributes =
+        WorkflowExecutionOptionsUpdatedEventAttributes.newBuilder().setIdentity(identity);
+    Fields.copyIfSet(override, attributes::setVersioningOverride);
+    attributes.setUnsetVersioningOverride(!attributes.hasVersioningOverride());
+    HistoryEvent.Builder event =
+        decision
+            .createEvent(EVENT_TYPE_WORKFLOW_EXECUTION_OPTIONS_UPDATED)
+            .setWorkerMayIgnore(true)
+            .setWorkflowExecutionOptionsUpdatedEventAttributes(attributes);
+    InputReceipt receipt =
+        InputIds.createChainReceipt(InputIds.forOverride(decision.generateUuid()), run);
+    EventBuffer.addEvent(decision, event, TransitionRecord.newBuilder().setInput(receipt));
+  }
+
+  /** Applies a change from a losing branch. Returns false if a later change supersedes it. */
+  public static boolean reinjectChange(
+      Decision decision, HistoryEvent.Builder event, InputReceipt receipt) {
+    if (TransitionIds.ORDER.compare(
+            receipt.getOriginId(), decision.getState().getOverrideOriginId())
+        < 0) {
+      return false;
+    }
+    EventBuffer.addEvent(decision, event, TransitionRecord.newBuilder().setInput(receipt));
+    return true;
+  }
+
+  public static boolean isOverrideChange(HistoryEvent event) {
+    var attributes = event.getWorkflowExecutionOptionsUpdatedEventAttributes();
+    return attributes.hasVersioningOverride() || attributes.getUnsetVersioningOverride();
+  }
+}

@@ -1,0 +1,105 @@
+package dev.anabranch.engine.versioning;
+
+import static io.temporal.api.enums.v1.VersioningBehavior.VERSIONING_BEHAVIOR_AUTO_UPGRADE;
+import static io.temporal.api.enums.v1.VersioningBehavior.VERSIONING_BEHAVIOR_PINNED;
+
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.RunVersioning;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.InputReceipt;
+import io.temporal.api.deployment.v1.InheritedAutoUpgradeInfo;
+import io.temporal.api.deployment.v1.WorkerDeploymentVersion;
+import io.temporal.api.history.v1.WorkflowExecutionOptionsUpdatedEventAttributes;
+import io.temporal.api.history.v1.WorkflowExecutionStartedEventAttributes;
+import io.temporal.api.history.v1.WorkflowTaskCompletedEventAttributes;
+import io.temporal.api.history.v1.WorkflowTaskStartedEventAttributes;
+import io.temporal.api.workflow.v1.WorkflowExecutionVersioningInfo;
+import java.util.List;
+
+/** Applies the versioning fields of events. A run that has none gets no versioning state. */
+public final class VersioningApplier {
+  private static final int MAX_USED_VERSION_COUNT = 20;
+
+  private VersioningApplier() {}
+
+  public static void applyRunStarted(
+      RunState.Builder run, WorkflowExecutionStartedEventAttributes start) {
+    if (start.hasVersioningOverride()) {
+      getInfoBuilder(run).setVersioningOverride(start.getVersioningOverride());
+    }
+    if (start.hasInheritedPinnedVersion()) {
+      getInfoBuilder(run)
+          .setBehavior(VERSIONING_BEHAVIOR_PINNED)
+          .setDeploymentVersion(start.getInheritedPinnedVersion());
+    } else if (start.hasInheritedAutoUpgradeInfo()) {
+      InheritedAutoUpgradeInfo inherited = start.getInheritedAutoUpgradeInfo();
+      getInfoBuilder(run)
+          .setBehavior(VERSIONING_BEHAVIOR_AUTO_UPGRADE)
+          .setDeploymentVersion(inherited.getSourceDeploymentVersion())
+          .setContinueAsNewInitialVersioningBehaviorValue(
+              inherited.getContinueAsNewInitialVersioningBehaviorValue());
+    }
+  }
+
+  public static void applyTaskStarted(
+      RunState.Builder run, WorkflowTaskStartedEventAttributes started) {
+    if (run.hasVersioning()) {
+      run.getVersioningBuilder()
+          .setTargetChangeReported(started.getTargetWorkerDeploymentVersionChanged());
+    }
+  }
+
+  public static void applyTaskCompleted(
+      RunState.Builder run, WorkflowTaskCompletedEventAttributes completed) {
+    if (!completed.hasDeploymentVersion() && !run.hasVersioning()) {
+      return;
+    }
+    WorkflowExecutionVersioningInfo.Builder info =
+        getInfoBuilder(run)
+            .setBehaviorValue(completed.getVersioningBehaviorValue())
+            .clearDeploymentVersion()
+            .clearContinueAsNewInitialVersioningBehavior();
+    if (!completed.hasDeploymentVersion()) {
+      return;
+    }
+    WorkerDeploymentVersion version = completed.getDeploymentVersion();
+    info.setDeploymentVersion(version);
+    if (info.getVersioningOverride().getOneTime().getTargetDeploymentVersion().equals(version)) {
+      info.clearVersioningOverride();
+    }
+    addUsedVersion(run.getVersioningBuilder(), VersionIds.fromVersion(version));
+  }
+
+  public static void applyOptionsUpdated(
+      RunState.Builder run, WorkflowExecutionOptionsUpdatedEventAttributes updated) {
+    if (updated.hasVersioningOverride()) {
+      getInfoBuilder(run).setVersioningOverride(updated.getVersioningOverride());
+    } else if (updated.getUnsetVersioningOverride() && run.hasVersioning()) {
+      getInfoBuilder(run).clearVersioningOverride();
+    }
+  }
+
+  public static void applyReceipt(WorkflowState.Builder state, InputReceipt receipt) {
+    if (InputIds.isOverride(receipt.getInputId())
+        && receipt.getDisposition() == InputDisposition.INPUT_DISPOSITION_DELIVERED) {
+      state.setOverrideOriginId(receipt.hasOriginId() ? receipt.getOriginId() : state.getTipId());
+    }
+  }
+
+  private static void addUsedVersion(RunVersioning.Builder versioning, String versionId) {
+    List<String> usedIds = versioning.getUsedVersionIdsList();
+    if (!usedIds.contains(versionId)) {
+      int firstIndex = Math.max(0, usedIds.size() + 1 - MAX_USED_VERSION_COUNT);
+      versioning
+          .clearUsedVersionIds()
+          .addAllUsedVersionIds(usedIds.subList(firstIndex, usedIds.size()))
+          .addUsedVersionIds(versionId);
+    }
+  }
+
+  private static WorkflowExecutionVersioningInfo.Builder getInfoBuilder(RunState.Builder run) {
+    return run.getVersioningBuilder().getInfoBuilder();
+  }
+}

@@ -1,0 +1,210 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_OPTIONS_UPDATED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_FAILED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_TIMED_OUT;
+import static io.temporal.api.enums.v1.VersioningBehavior.VERSIONING_BEHAVIOR_AUTO_UPGRADE;
+import static io.temporal.api.enums.v1.VersioningBehavior.VERSIONING_BEHAVIOR_PINNED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.protocol.reconciliation.InputOutcome;
+import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import dev.anabranch.tools.simulation.worker.SimulatedWorker;
+import dev.anabranch.tools.simulation.worker.Step;
+import dev.anabranch.tools.simulation.worker.WorkerOptions;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each task goes to the workers of its run's version, also through a rollback. */
+class VersionRoutingTest extends VersioningFixture {
+  @Test
+  void pinnedAndRampedWorkflowsKeepTheirVersionsThroughARollback() {
+    for (SimulatedSite site : List.of(east, central)) {
+      site.startWorker();
+      startWorker(site, "1", VERSIONING_BEHAVIOR_PINNED);
+      startWorker(site, "2", VERSIONING_BEHAVIOR_AUTO_UPGRADE);
+      startWorker(site, "3", VERSIONING_BEHAVIOR_AUTO_UPGRADE);
+    }
+    Map<String, String> buildIdsByWorkflowId = new LinkedHashMap<>();
+    setCurrentVersion("1");
+    buildIdsByWorkflowId.computeIfAbsent("pinned", this::startWorkflow);
+    setCurrentVersion("2");
+    setRampingVersion("3", 50);
+    for (int index = 0; index < 8; index++) {
+      buildIdsByWorkflowId.computeIfAbsent("ramped-" + index, this::startWorkflow);
+    }
+    assertThat(buildIdsByWorkflowId.values()).containsOnly("1", "2", "3");
+    scenario.awaitReplication();
+
+    east.holdReplication();
+    for (String workflowId : buildIdsByWorkflowId.keySet()) {
+      east.getClient().signalWorkflow(workflowId, "stranded");
+      east.getClient().awaitEvents(workflowId, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 2);
+    }
+    east.killNodes();
+    central.getClient().failOverByForce();
+    buildIdsByWorkflowId
+        .keySet()
+        .forEach(workflowId -> central.getClient().signalWorkflow(workflowId, "rival"));
+    scenario.healFaults();
+
+    buildIdsByWorkflowId.forEach(
+        (workflowId, buildId) -> {
+          central.getClient().awaitEvents(workflowId, EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED, 2);
+          assertThat(finishWorkflow(central, workflowId)).as(workflowId).containsOnly(buildId);
+        });
+    finishScenario();
+    assertThat(listRollbacks(east))
+        .extracting(RollbackRecord::getWorkflowId)
+        .containsAll(buildIdsByWorkflowId.keySet());
+  }
+
+  @Test
+  void strandedOverrideIsReinjected() {
+    for (SimulatedSite site : List.of(east, central)) {
+      startWorker(site, "1", VERSIONING_BEHAVIOR_PINNED);
+      startWorker(site, "2", VERSIONING_BEHAVIOR_PINNED);
+    }
+    setCurrentVersion("1");
+    startWorkflow(WORKFLOW_ID);
+    scenario.awaitReplication();
+    east.holdReplication();
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getUpdateWorkflowExecutionOptionsMethod(),
+            REQUESTS.createPinnedOverride(WORKFLOW_ID, "2"));
+    east.killNodes();
+    central.getClient().failOverByForce();
+    sendSignal(central, "rival");
+    awaitEvents(central, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 2);
+    scenario.healFaults();
+    awaitEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_OPTIONS_UPDATED, 1);
+
+    assertThat(finishWorkflow(central, WORKFLOW_ID)).containsExactly("1", "1", "2", "2");
+    finishScenario();
+    assertThat(listInputOutcomes(east)).containsExactly(InputOutcome.INPUT_OUTCOME_REINJECTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void autoUpgradeWorkflowLeavesItsStickyWorker(boolean isEager) {
+    WorkerOptions options = isEager ? WorkerOptions.CORE : WorkerOptions.JAVA;
+    east.startWorker(options);
+    assertThat(startWorkflow(WORKFLOW_ID)).isEmpty();
+    east.startWorker(
+        options.withVersion(REQUESTS.getVersionId("1"), VERSIONING_BEHAVIOR_AUTO_UPGRADE));
+    east.startWorker(
+        options.withVersion(REQUESTS.getVersionId("2"), VERSIONING_BEHAVIOR_AUTO_UPGRADE));
+    setCurrentVersion("1");
+    sendSignal(east, "step");
+    awaitEvents(east, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 2);
+    setCurrentVersion("2");
+
+    assertThat(finishWorkflow(east, WORKFLOW_ID)).containsExactly("", "1", "2", "2");
+    assertThat(getEvents(east, EVENT_TYPE_WORKFLOW_TASK_TIMED_OUT)).isEmpty();
+    finishScenario();
+  }
+
+  @Test
+  void rampWithoutWorkersDelaysOnlyItsOwnWorkflows() {
+    startWorker(east, "1", VERSIONING_BEHAVIOR_PINNED);
+    SimulatedWorker rampingWorker = startWorker(east, "2", VERSIONING_BEHAVIOR_PINNED);
+    setCurrentVersion("1");
+    setRampingVersion("2", 100);
+    rampingWorker.kill();
+    // Half of them exceed a backlog's window of 64 tasks several times.
+    int workflowCount = 400;
+    for (int index = 0; index < workflowCount; index++) {
+      east.getClient().startWorkflow("ramped-" + index);
+    }
+
+    setRampingVersion("2", 50);
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(countClosedRuns()).isBetween(170L, 230L);
+
+    setRampingVersion("", 0);
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(countClosedRuns()).isEqualTo(workflowCount);
+  }
+
+  @Test
+  void pinnedWorkflowWaitsForItsVersionThroughARestart() {
+    SimulatedWorker oldWorker = startWorker(east, "1", VERSIONING_BEHAVIOR_PINNED);
+    startWorker(east, "2", VERSIONING_BEHAVIOR_PINNED);
+    setCurrentVersion("1");
+    startWorkflow(WORKFLOW_ID);
+    setCurrentVersion("2");
+    oldWorker.kill();
+
+    var query = scenario.getRequests().createQuery(WORKFLOW_ID);
+    assertThat(
+            catchApiException(
+                () ->
+                    east.getClient().callOnce(WorkflowServiceGrpc.getQueryWorkflowMethod(), query)))
+        .hasMessageContaining("No worker of version 'shipping:1'");
+    String signal = sendSignal(east, "release");
+    east.killNodes();
+    east.startNodes();
+    scenario.runFor(Duration.ofSeconds(20));
+    assertThat(listBuildIds(east, WORKFLOW_ID)).containsExactly("1");
+
+    scenario.getSites().forEach(site -> startWorker(site, "1", VERSIONING_BEHAVIOR_PINNED));
+    assertThat(east.getClient().awaitResult(WORKFLOW_ID)).isEqualTo(signal);
+    assertThat(east.getClient().queryWorkflow(WORKFLOW_ID)).isEqualTo(signal);
+    assertThat(listBuildIds(east, WORKFLOW_ID)).containsOnly("1");
+    finishScenario();
+  }
+
+  @Test
+  void batchResetReturnsToTheFirstRunOfABuild() {
+    startWorker(east, "good", VERSIONING_BEHAVIOR_AUTO_UPGRADE);
+    startWorker(east, "bad", VERSIONING_BEHAVIOR_AUTO_UPGRADE);
+    setCurrentVersion("good");
+    String firstRunId =
+        east.getClient()
+            .startWorkflow(
+                WORKFLOW_ID,
+                AWAIT_RELEASE,
+                new Step.Sleep(Duration.ofSeconds(20)),
+                new Step.ContinueAsNew(),
+                AWAIT_RELEASE);
+    awaitEvents(east, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 1);
+    setCurrentVersion("bad");
+    sendSignal(east, "release");
+    scenario.runFor(Duration.ofSeconds(25));
+    assertThat(listBuildIds(east, WORKFLOW_ID)).containsExactly("bad");
+    setCurrentVersion("good");
+
+    var batch =
+        StartBatchOperationRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setJobId("reset")
+            .setReason("bad build")
+            .setVisibilityQuery("BuildIds = 'versioned:bad' AND ExecutionStatus = 'Running'");
+    batch.getResetOperationBuilder().getOptionsBuilder().setBuildId("bad");
+    east.getClient().call(WorkflowServiceGrpc.getStartBatchOperationMethod(), batch.build());
+
+    awaitEvents(east, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 2);
+    HistoryEvent resetEvent = getEvents(east, EVENT_TYPE_WORKFLOW_TASK_FAILED).getFirst();
+    assertThat(resetEvent.getWorkflowTaskFailedEventAttributes().getBaseRunId())
+        .isEqualTo(firstRunId);
+    assertThat(listBuildIds(east, WORKFLOW_ID)).containsExactly("good", "good");
+  }
+
+  private long countClosedRuns() {
+    return east.getClient().listRuns().stream().filter(WorkflowExecutionInfo::hasCloseTime).count();
+  }
+}
