@@ -48,6 +48,11 @@ public final class DirectoryCache implements NamespaceDirectory {
   }
 
   @Override
+  public long getRevision() {
+    return snapshot.getRevision();
+  }
+
+  @Override
   public int getFormatVersion() {
     return snapshot.getFormatVersion();
   }

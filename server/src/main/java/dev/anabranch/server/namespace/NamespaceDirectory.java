@@ -20,6 +20,9 @@ public interface NamespaceDirectory {
   /** Returns whether the first copy has arrived. Until then no namespace is found. */
   boolean isLoaded();
 
+  /** Returns a number that rises with each change of a record. */
+  long getRevision();
+
   /**
    * Returns the deployment's format version: every node of every site that is not retired supports
    * it. It never decreases, and is 1 until the directory has loaded. Write a record kind that

@@ -1,5 +1,9 @@
 package dev.anabranch.server.reconciliation;
 
+import static com.google.common.collect.ImmutableMultiset.toImmutableMultiset;
+import com.google.common.primitives.Ints;
+import java.util.TreeSet;
+import java.util.Objects;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
@@ -46,6 +50,10 @@ final class StalledSteps implements StateListener {
   private final WorkflowStore store;
   private final LeaderSession session;
   private final Map<WorkflowKey, List<LongAttempt>> unflushedRows = new LinkedHashMap<>();
+
+  /** The namespaces whose count can be positive. */
+  private final Set<String> candidateNamespaceIds = new TreeSet<>();
+
   private boolean isFlushScheduled;
   private long publishedCount;
 
@@ -55,6 +63,11 @@ final class StalledSteps implements StateListener {
   }
 
   void start() {
+    store.getWriteGate().addWritableListener(candidateNamespaceIds::add);
+    scheduleRecount();
+  }
+
+  private void scheduleRecount() {
     session.getLoop().schedule(RECOUNT_INTERVAL, this::recountSteps);
   }
 
@@ -117,35 +130,37 @@ final class StalledSteps implements StateListener {
     if (attempts.isEmpty()) {
       session.delete(rowKey);
     } else {
+      candidateNamespaceIds.add(key.namespaceId());
       session.put(rowKey, LongAttempts.newBuilder().addAllAttempts(attempts).build().toByteArray());
     }
   }
 
   private void recountSteps() {
     List<NamespaceRecord> namespaces =
-        store.getContext().getDirectory().listNamespaces().stream()
+        candidateNamespaceIds.stream().map(store.getContext().getDirectory()::findById).filter(Objects::nonNull)
             .filter(namespace -> !listAbandonedVersions(namespace).isEmpty())
             .filter(namespace -> store.getWriteGate().isWritable(namespace.getId()))
             .toList();
+    candidateNamespaceIds.clear();
     long minDeadlineMillis = store.getContext().getWallClockMillis() + LONG_TIMEOUT_MILLIS;
     Continuations.handleOrHalt(
         store.getContext().getRuntime(),
         session.readBulk(
             reader ->
-                namespaces.stream()
-                    .mapToLong(namespace -> countSteps(reader, namespace, minDeadlineMillis))
-                    .sum()),
-        stepCount -> {
-          publishCount(session.isOpen() ? stepCount : 0);
-          start();
+                namespaces.stream().collect(toImmutableMultiset(NamespaceRecord::getId, namespace -> countSteps(reader, namespace, minDeadlineMillis)))),
+        stepsByNamespace -> {
+          candidateNamespaceIds.addAll(stepsByNamespace.elementSet());
+          publishCount(session.isOpen() ? stepsByNamespace.size() : 0);
+          scheduleRecount();
         },
         failure -> {
           Failures.reportFailure(PartitionTable.LONG_ATTEMPT, failure);
-          start();
+          namespaces.forEach(namespace -> candidateNamespaceIds.add(namespace.getId()));
+          scheduleRecount();
         });
   }
 
-  private static long countSteps(
+  private static int countSteps(
       KeyValueReader reader, NamespaceRecord namespace, long minDeadlineMillis) {
     Set<Long> versions = listAbandonedVersions(namespace);
     long[] stepCount = {0};
@@ -157,7 +172,7 @@ final class StalledSteps implements StateListener {
                         .filter(attempt -> versions.contains(attempt.getFailoverVersion()))
                         .filter(attempt -> attempt.getDeadlineMillis() > minDeadlineMillis)
                         .count());
-    return stepCount[0];
+    return Ints.saturatedCast(stepCount[0]);
   }
 
   private static Set<Long> listAbandonedVersions(NamespaceRecord namespace) {

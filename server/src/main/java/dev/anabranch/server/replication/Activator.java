@@ -145,7 +145,7 @@ final class Activator {
 
     private void requestEntries(PeerSite source, Map<PeerSite, NamespaceWatermarks> reports) {
       session.continueWith(
-          source.requestMissingEntries(),
+          source.requestMissingEntries(namespaceId),
           response -> {
             reports.put(source, Watermarks.getNamespace(response, namespaceId));
             waiters.recheckConditions();

@@ -63,25 +63,29 @@ final class ConfirmationTracker {
                     .formatted(TransitionIds.formatId(id), timeout.toMillis())));
   }
 
-  /** Returns this site's side of a watermark exchange with {@code peerSite}. */
-  SiteWatermarks.Builder describeWatermarks(String peerSite) {
-    SiteWatermarks.Builder watermarks = logs.describeWatermarks(peerSite);
-    for (NamespaceWatermarks.Builder namespace : watermarks.getNamespacesBuilderList()) {
-      for (OriginLog log : logs.listLogs(namespace.getNamespaceId())) {
-        updateConfirmedSequence(log);
-        namespace
-            .addConfirmationsBuilder()
-            .setFailoverVersion(log.getVersion())
-            .setAcceptedSequence(getAcceptedSequence(session.getLocalSite(), log))
-            .setConfirmedSequence(getConfirmedSequence(log));
-      }
+  /** Returns this site's report on a namespace in a watermark exchange. */
+  NamespaceWatermarks.Builder describeWatermarks(String namespaceId) {
+    NamespaceWatermarks.Builder namespace = NamespaceWatermarks.newBuilder().setNamespaceId(namespaceId);
+    for (OriginLog log : logs.listLogs(namespaceId)) {
+      updateConfirmedSequence(log);
+      namespace
+          .addWatermarks(log.getCommitted())
+          .addConfirmationsBuilder()
+          .setFailoverVersion(log.getVersion())
+          .setAcceptedSequence(getAcceptedSequence(session.getLocalSite(), log))
+          .setConfirmedSequence(getConfirmedSequence(log));
     }
-    return watermarks;
+    return namespace;
+  }
+
+  /** Returns false while this site's accepted sequences can rise without a change of a log. */
+  boolean isAccepting(String namespaceId) {
+    return fences.isAccepting(namespaceId);
   }
 
   /** Stages the confirmed sequences, for a later leader that cannot reach the other sites. */
-  void storeConfirmedSequences() {
-    for (String namespaceId : logs.listNamespaceIds()) {
+  void storeConfirmedSequences(List<String> namespaceIds) {
+    for (String namespaceId : namespaceIds) {
       for (OriginLog log : logs.listLogs(namespaceId)) {
         updateConfirmedSequence(log);
         log.raiseConfirmedSequence(getConfirmedSequence(log));

@@ -1,5 +1,7 @@
 package dev.anabranch.server.replication;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.anabranch.protocol.replication.Watermark;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,6 +20,7 @@ final class LogTrimmer {
   private final OriginLogs logs;
   private final PeerSites peers;
   private final Map<OriginLog, Watermark> positionsAtLastTrim = new HashMap<>();
+  private final Set<String> untrimmedNamespaceIds = new LinkedHashSet<>();
 
   LogTrimmer(ReplicationSession session, OriginLogs logs, PeerSites peers) {
     this.session = session;
@@ -26,16 +29,26 @@ final class LogTrimmer {
   }
 
   void start() {
+    untrimmedNamespaceIds.addAll(logs.listNamespaceIds());
+    logs.addChangeListener(untrimmedNamespaceIds::add);
     session.schedule(TRIM_INTERVAL, this::trimLogs);
   }
 
   private void trimLogs() {
-    for (String namespaceId : logs.listNamespaceIds()) {
+    for (String namespaceId : List.copyOf(untrimmedNamespaceIds)) {
       if (session.context().directory().findById(namespaceId) != null) {
         logs.listLogs(namespaceId).forEach(this::trimLog);
       }
+      if (logs.listLogs(namespaceId).stream().allMatch(LogTrimmer::isFullyTrimmed)) {
+        untrimmedNamespaceIds.remove(namespaceId);
+      }
     }
-    start();
+    session.schedule(TRIM_INTERVAL, this::trimLogs);
+  }
+
+  private static boolean isFullyTrimmed(OriginLog log) {
+    return log.getDescriptor().getTrimmedThrough().getSequence() >= log.getCommitted().getSequence()
+        && log.getDescriptor().getOverflowedSitesCount() == 0;
   }
 
   private void trimLog(OriginLog log) {

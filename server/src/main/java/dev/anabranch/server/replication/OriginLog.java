@@ -1,5 +1,6 @@
 package dev.anabranch.server.replication;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.LogDescriptor;
@@ -33,6 +34,7 @@ final class OriginLog {
   private final ReplicationSession session;
   private final String namespaceId;
   private final Consumer<OriginLog> commitListener;
+  private final Consumer<String> changeListener;
   private final List<LogEntry> unsealedEntries = new ArrayList<>();
   private final Deque<LogSegment> tail = new ArrayDeque<>();
   private long tailBytes;
@@ -41,19 +43,22 @@ final class OriginLog {
   private LogDescriptor descriptor;
   private Watermark staged;
   private Watermark committed;
+  private @Nullable IdleHeartbeat idleHeartbeat;
 
   OriginLog(
       ReplicationSession session,
       String namespaceId,
       LogDescriptor descriptor,
       Watermark end,
-      Consumer<OriginLog> commitListener) {
+      Consumer<OriginLog> commitListener,
+ Consumer<String> changeListener) {
     this.session = session;
     this.namespaceId = namespaceId;
     this.descriptor = descriptor;
     this.staged = end;
     this.committed = end;
     this.commitListener = commitListener;
+    this.changeListener = changeListener;
   }
 
   static long getFirstSequence(LogSegment segment) {
@@ -74,6 +79,7 @@ final class OriginLog {
 
   /** Returns the position after the last entry, committed or not. */
   Watermark getStaged() {
+    applyIdleHeartbeat();
     return staged;
   }
 
@@ -99,11 +105,15 @@ final class OriginLog {
 
   /** Notes the origin's report that its log ended at {@code originEnd} at the time given there. */
   void recordHeartbeat(Watermark originEnd) {
-    long timeMillis = originEnd.getCompleteThroughMillis();
-    if (originEnd.getSequence() <= staged.getSequence()
-        && timeMillis > staged.getCompleteThroughMillis()) {
-      staged = staged.toBuilder().setCompleteThroughMillis(timeMillis).build();
+    if (originEnd.getSequence() <= staged.getSequence()) {
+      raiseCompleteThrough(originEnd.getCompleteThroughMillis());
     }
+  }
+
+  /** Until the next call, the log is complete through the current time of {@code heartbeat}. */
+  void setIdleHeartbeat(@Nullable IdleHeartbeat heartbeat) {
+    applyIdleHeartbeat();
+    idleHeartbeat = heartbeat;
   }
 
   /** Moves past entries whose transitions have arrived in a full copy. */
@@ -217,6 +227,18 @@ final class OriginLog {
     }
   }
 
+  private void applyIdleHeartbeat() {
+    if (idleHeartbeat != null) {
+      raiseCompleteThrough(idleHeartbeat.getTimeMillis());
+    }
+  }
+
+  private void raiseCompleteThrough(long timeMillis) {
+    if (timeMillis > staged.getCompleteThroughMillis()) {
+      staged = staged.toBuilder().setCompleteThroughMillis(timeMillis).build();
+    }
+  }
+
   private void appendEntry(LogEntry entry, int eventCount) {
     if (staged.getByteCount() - sealedByteCount >= MAX_SEGMENT_BYTES) {
       sealSegment();
@@ -274,6 +296,7 @@ final class OriginLog {
   private void advanceCommitted(Watermark end) {
     if (end.getSequence() > committed.getSequence()) {
       committed = end;
+      changeListener.accept(namespaceId);
       commitListener.accept(this);
     }
   }
@@ -282,6 +305,7 @@ final class OriginLog {
     descriptor = newDescriptor;
     byte[] key = LogKeys.startDescriptorKey().addString(namespaceId).addLong(getVersion()).build();
     session.leader().put(key, descriptor.toByteArray());
+    changeListener.accept(namespaceId);
   }
 
   private byte[] buildKey(long lastSequence) {

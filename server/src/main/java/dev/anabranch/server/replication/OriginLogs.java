@@ -1,5 +1,7 @@
 package dev.anabranch.server.replication;
 
+import dev.anabranch.protocol.replication.NamespaceWatermarks;
+import com.google.common.collect.Lists;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.replication.LogDescriptor;
@@ -22,6 +24,7 @@ final class OriginLogs {
   private final ReplicationSession session;
   private final Map<String, NavigableMap<Long, OriginLog>> logsByNamespace = new LinkedHashMap<>();
   private final List<Consumer<OriginLog>> commitListeners = new ArrayList<>();
+  private final List<Consumer<String>> changeListeners = new ArrayList<>();
 
   OriginLogs(ReplicationSession session, List<StoredLog> storedLogs) {
     this.session = session;
@@ -48,6 +51,25 @@ final class OriginLogs {
   /** Calls {@code listener} each time the committed position of a log advances. */
   void addCommitListener(Consumer<OriginLog> listener) {
     commitListeners.add(listener);
+  }
+
+  /**
+   * Calls {@code listener} with a namespace ID after each change of its committed positions, log
+   * descriptors, record or authority. Periodic tasks visit only such namespaces.
+   */
+  void addChangeListener(Consumer<String> listener) {
+    changeListeners.add(listener);
+  }
+
+  void notifyChange(String namespaceId) {
+    changeListeners.forEach(listener -> listener.accept(namespaceId));
+  }
+
+  /** Returns the namespaces that a peer's exchange {@code request} applies to. */
+  List<String> listRequestedNamespaceIds(SiteWatermarks request) {
+    return request.getPartial()
+        ? Lists.transform(request.getNamespacesList(), NamespaceWatermarks::getNamespaceId)
+        : listNamespaceIds();
   }
 
   List<String> listNamespaceIds() {
@@ -97,13 +119,12 @@ final class OriginLogs {
 
   /** Returns whether this site has committed every log up to {@code positions}. */
   boolean hasCommitted(String namespaceId, List<Watermark> positions) {
-    List<Watermark> committed = listCommittedWatermarks(namespaceId);
-    return positions.stream()
-        .allMatch(
-            position ->
-                position.getSequence()
-                    <= Watermarks.getOrStart(committed, position.getFailoverVersion())
-                        .getSequence());
+    return Watermarks.containsAll(listCommittedWatermarks(namespaceId), positions);
+  }
+
+  /** Returns whether this site and a site at {@code positions} have committed the same entries. */
+  boolean isAtPositions(String namespaceId, List<Watermark> positions) {
+    return hasCommitted(namespaceId, positions) && Watermarks.containsAll(positions, listCommittedWatermarks(namespaceId));
   }
 
   /**
@@ -136,20 +157,6 @@ final class OriginLogs {
         .anyMatch(log -> log.getDescriptor().getOverflowedSitesList().contains(site));
   }
 
-  /** Returns the committed positions of the namespaces that {@code peerSite} stores. */
-  SiteWatermarks.Builder describeWatermarks(String peerSite) {
-    SiteWatermarks.Builder watermarks = SiteWatermarks.newBuilder().setSite(session.getLocalSite());
-    for (String namespaceId : logsByNamespace.keySet()) {
-      if (session.isStoredAt(namespaceId, peerSite)) {
-        watermarks
-            .addNamespacesBuilder()
-            .setNamespaceId(namespaceId)
-            .addAllWatermarks(listCommittedWatermarks(namespaceId));
-      }
-    }
-    return watermarks;
-  }
-
   private NavigableMap<Long, OriginLog> getLogsByVersion(String namespaceId) {
     return logsByNamespace.getOrDefault(namespaceId, Collections.emptyNavigableMap());
   }
@@ -157,7 +164,7 @@ final class OriginLogs {
   private OriginLog addLog(StoredLog stored) {
     OriginLog log =
         new OriginLog(
-            session, stored.namespaceId(), stored.descriptor(), stored.end(), this::notifyCommit);
+            session, stored.namespaceId(), stored.descriptor(), stored.end(), this::notifyCommit, this::notifyChange);
     logsByNamespace
         .computeIfAbsent(stored.namespaceId(), namespaceId -> new TreeMap<>())
         .put(log.getVersion(), log);

@@ -114,10 +114,11 @@ public final class PartitionReplication implements PeerBranches {
   /** Starts shipping, receiving into {@code transitionSink}, and activating namespaces. */
   public void start(TransitionSink transitionSink) {
     sink = transitionSink;
+    long sessionId = session.context().runtime().getRandom().nextLong() | 1;
     snapshotTransferReceiver =
-        new SnapshotTransferReceiver(session, logs, transitionSink, receivers::resumeAfterSkip);
+        new SnapshotTransferReceiver(session, logs, transitionSink, sessionId, receivers::resumeAfterSkip);
     receivers.start(transitionSink);
-    peers.start(confirmations, transitionSink);
+    peers.start(confirmations, transitionSink, sessionId);
     new LogTrimmer(session, logs, peers).start();
 
     ReplicationContext context = session.context();
@@ -169,6 +170,7 @@ public final class PartitionReplication implements PeerBranches {
   }
 
   private void handleNamespaceChange(String namespaceId) {
+    logs.notifyChange(namespaceId);
     recovery.handleNamespaceChange(namespaceId);
     gate.handleNamespaceChange(namespaceId);
   }

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * What a partition knows of one other site, and the shippers that send to it.
  *
- * <p>The two leaders exchange all their watermarks at an interval. That finds what the peer lacks
+ * <p>The two leaders exchange the watermarks of the namespaces that are not idle at an interval. That finds what the peer lacks
  * after a leader change, a cut or a wipe, and is the heartbeat of idle logs. Shipping starts after
  * an exchange has succeeded, and stops from a failed call until the next one does.
  */
@@ -35,17 +35,24 @@ final class PeerSite {
   private static final Duration RETRY_DELAY = Duration.ofMillis(250);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
+  /** With more pending namespaces, the retries to an unreachable peer are empty requests. */
+  private static final int MAX_RETRIED_NAMESPACE_COUNT = 16;
+
   private final ReplicationSession session;
   private final OriginLogs logs;
   private final ConfirmationTracker confirmations;
   private final TransitionSink sink;
   private final String site;
+  private final long sessionId;
   private final Consumer<OriginLog> progressListener;
   private final ReplicationMetrics.Peer metrics;
   private final CoveredWatermarks coveredWatermarks;
+  private final ExchangeState exchangeState;
+  private final IdleHeartbeat idleHeartbeat;
   private final Map<OriginLog, LogShipper> shippers = new LinkedHashMap<>();
   private final Set<String> transferringNamespaceIds = new HashSet<>();
-  private SiteWatermarks lastResponse = SiteWatermarks.getDefaultInstance();
+  private final Set<String> activeNamespaceIds = new HashSet<>();
+  private long nextLagReportNanos;
   private @Nullable ScheduledTask nextExchange;
   private Reachability reachability = Reachability.UNKNOWN;
 
@@ -55,12 +62,17 @@ final class PeerSite {
       ConfirmationTracker confirmations,
       TransitionSink sink,
       String site,
+      long sessionId,
       Consumer<OriginLog> progressListener) {
     this.session = session;
     this.logs = logs;
     this.confirmations = confirmations;
     this.sink = sink;
     this.site = site;
+    this.sessionId = sessionId;
+    this.exchangeState = new ExchangeState(logs);
+    this.idleHeartbeat = new IdleHeartbeat(session, logs, site);
+    this.nextLagReportNanos = session.getMonotonicNanos();
     this.progressListener = progressListener;
     this.coveredWatermarks = new CoveredWatermarks(logs);
     this.metrics = session.context().metrics().getPeer(site);
@@ -80,7 +92,7 @@ final class PeerSite {
 
   /** Returns whether this site lacks entries that the peer can only replace with a full copy. */
   boolean isCopyExpected(String namespaceId) {
-    NamespaceWatermarks report = Watermarks.getNamespace(lastResponse, namespaceId);
+    NamespaceWatermarks report = exchangeState.getReport(namespaceId);
     return reachability == Reachability.REACHABLE
         && report.getCallerNeedsCopy()
         && !logs.hasCommitted(namespaceId, report.getWatermarksList());
@@ -168,15 +180,19 @@ final class PeerSite {
   }
 
   /** Exchanges watermarks, and asks the peer to relay at once what this site lacks. */
-  CompletableFuture<SiteWatermarks> requestMissingEntries() {
-    SiteWatermarks request = confirmations.describeWatermarks(site).setActivating(true).build();
+  CompletableFuture<SiteWatermarks> requestMissingEntries(String namespaceId) {
+    SiteWatermarks request = startMessage(true).addNamespaces(confirmations.describeWatermarks(namespaceId)).setActivating(true).build();
     return session.callPeer(site, ReplicationMethods.EXCHANGE_WATERMARKS, request, CALL_TIMEOUT);
   }
 
   /** Answers the peer's exchange. The request can be old, so it only ever raises a position. */
   SiteWatermarks handleExchangeRequest(SiteWatermarks request) {
     confirmations.recordExchange(request);
+    exchangeState.recordPeerRequest(request);
+    idleHeartbeat.recordRequest(request);
+    Map<String, List<Watermark>> positionsByNamespace = new HashMap<>();
     for (NamespaceWatermarks namespace : request.getNamespacesList()) {
+      positionsByNamespace.put(namespace.getNamespaceId(), namespace.getWatermarksList());
       for (Watermark watermark : namespace.getWatermarksList()) {
         OriginLog log = logs.findLog(namespace.getNamespaceId(), watermark.getFailoverVersion());
         if (log != null) {
@@ -186,15 +202,17 @@ final class PeerSite {
         }
       }
     }
+    List<String> namespaceIds = logs.listRequestedNamespaceIds(request);
     if (request.getActivating()) {
       reachability = Reachability.REACHABLE;
-      logs.listNamespaceIds().forEach(this::relayNamespace);
+      namespaceIds.forEach(this::relayNamespace);
     }
-    SiteWatermarks.Builder response = confirmations.describeWatermarks(site);
-    for (NamespaceWatermarks.Builder namespace : response.getNamespacesBuilderList()) {
-      String namespaceId = namespace.getNamespaceId();
-      List<Watermark> positions = Watermarks.getNamespace(request, namespaceId).getWatermarksList();
-      namespace.setCallerNeedsCopy(logs.isTrimmedPast(namespaceId, positions));
+    SiteWatermarks.Builder response = startMessage(request.getPartial()).setSessionId(sessionId);
+    for (String namespaceId : namespaceIds) {
+      if (session.isStoredAt(namespaceId, site) && logs.findLatestLog(namespaceId) != null) {
+        List<Watermark> positions = positionsByNamespace.getOrDefault(namespaceId, List.of());
+        response.addNamespaces(confirmations.describeWatermarks(namespaceId).setCallerNeedsCopy(logs.isTrimmedPast(namespaceId, positions)));
+      }
     }
     return response.build();
   }
@@ -240,7 +258,7 @@ final class PeerSite {
 
   private void publishLag() {
     List<LagTracker> trackers =
-        logs.listNamespaceIds().stream()
+        exchangeState.listPendingNamespaceIds().stream()
             .filter(namespaceId -> session.isStoredAt(namespaceId, site))
             .flatMap(namespaceId -> logs.listLogs(namespaceId).stream())
             .map(log -> getShipper(log).getLagTracker())
@@ -257,11 +275,19 @@ final class PeerSite {
 
   private void runScheduledExchange() {
     nextExchange = null;
-    if (reachability != Reachability.UNKNOWN) {
-      publishLag();
+    boolean isProbe = reachability == Reachability.UNREACHABLE && exchangeState.getPendingCount() > MAX_RETRIED_NAMESPACE_COUNT;
+    if (!isProbe || session.getMonotonicNanos() - nextLagReportNanos >= 0) {
+      nextLagReportNanos = session.getMonotonicNanos() + EXCHANGE_INTERVAL.toNanos();
+      if (reachability != Reachability.UNKNOWN) {
+        publishLag();
+      }
+      confirmations.storeConfirmedSequences(exchangeState.listPendingNamespaceIds());
     }
-    confirmations.storeConfirmedSequences();
-    beginExchange();
+    if (isProbe) {
+      callExchange(startMessage(true).build(), _ -> beginExchange());
+    } else {
+      beginExchange();
+    }
   }
 
   /**
@@ -270,28 +296,37 @@ final class PeerSite {
    */
   private void beginExchange() {
     long heartbeatMillis = session.getWallClockMillis();
-    if (logs.listNamespaceIds().stream().noneMatch(this::isActive)) {
-      exchangeWatermarks(confirmations.describeWatermarks(site).build());
+    for (String namespaceId : exchangeState.listPendingNamespaceIds()) {
+      if (isActive(namespaceId)) {
+        activeNamespaceIds.add(namespaceId);
+      } else {
+        activeNamespaceIds.remove(namespaceId);
+      }
+    }
+    if (activeNamespaceIds.isEmpty()) {
+      exchangeWatermarks(heartbeatMillis);
       return;
     }
     session.continueWith(
         session.leader().confirmLeadership(),
-        confirmed -> exchangeWatermarks(describeHeartbeat(heartbeatMillis)),
-        error -> scheduleExchange(RETRY_DELAY));
+        _ -> exchangeWatermarks(heartbeatMillis),
+        _ -> scheduleExchange(RETRY_DELAY));
   }
 
-  private SiteWatermarks describeHeartbeat(long heartbeatMillis) {
-    SiteWatermarks.Builder request = confirmations.describeWatermarks(site);
-    for (NamespaceWatermarks.Builder namespace : request.getNamespacesBuilderList()) {
+  /** A namespace that the peer does not store has no watermarks, which ends its heartbeat. */
+  private NamespaceWatermarks.Builder describeHeartbeat(String namespaceId, long heartbeatMillis) {
+    if (!session.isStoredAt(namespaceId, site)) {
+      return NamespaceWatermarks.newBuilder().setNamespaceId(namespaceId);
+    }
+    NamespaceWatermarks.Builder namespace = confirmations.describeWatermarks(namespaceId);
+    if (activeNamespaceIds.contains(namespaceId) && session.context().authority().getAuthority(namespaceId) instanceof Authority.Active(long version)) {
       for (Watermark.Builder watermark : namespace.getWatermarksBuilderList()) {
-        if (session.context().authority().getAuthority(namespace.getNamespaceId())
-                instanceof Authority.Active(long version)
-            && version == watermark.getFailoverVersion()) {
+        if (watermark.getFailoverVersion() == version) {
           watermark.setCompleteThroughMillis(heartbeatMillis);
         }
       }
     }
-    return request.build();
+    return namespace;
   }
 
   private boolean isActive(String namespaceId) {
@@ -299,13 +334,31 @@ final class PeerSite {
         && session.context().authority().getAuthority(namespaceId) instanceof Authority.Active;
   }
 
-  private void exchangeWatermarks(SiteWatermarks request) {
+  private SiteWatermarks.Builder startMessage(boolean isPartial) {
+    return SiteWatermarks.newBuilder().setSite(session.getLocalSite()).setPartial(isPartial);
+  }
+
+  private void exchangeWatermarks(long heartbeatMillis) {
+    exchangeState.startRequest();
+    List<String> namespaceIds = exchangeState.listPendingNamespaceIds();
+    SiteWatermarks.Builder request = startMessage(exchangeState.isNextExchangePartial()).setHeartbeatMillis(heartbeatMillis);
     Map<OriginLog, Long> sequencesBeforeCall = new HashMap<>();
-    shippers.forEach(
-        (log, shipper) -> sequencesBeforeCall.put(log, shipper.getAcknowledged().getSequence()));
+    for (String namespaceId : namespaceIds) {
+      request.addNamespaces(describeHeartbeat(namespaceId, heartbeatMillis));
+      if (!confirmations.isAccepting(namespaceId)) {
+        exchangeState.markChanged(namespaceId);
+      }
+      for (OriginLog log : logs.listLogs(namespaceId)) {
+        sequencesBeforeCall.put(log, getShipper(log).getAcknowledged().getSequence());
+      }
+    }
+    callExchange(request.build(), response -> handleExchangeResponse(namespaceIds, response, sequencesBeforeCall));
+  }
+
+  private void callExchange(SiteWatermarks request, Consumer<SiteWatermarks> onResponse) {
     session.continueWith(
         session.callPeer(site, ReplicationMethods.EXCHANGE_WATERMARKS, request, CALL_TIMEOUT),
-        response -> handleExchangeResponse(response, sequencesBeforeCall),
+        onResponse,
         error -> {
           handleCallFailure(error);
           scheduleExchange(RETRY_DELAY);
@@ -313,15 +366,18 @@ final class PeerSite {
   }
 
   private void handleExchangeResponse(
-      SiteWatermarks response, Map<OriginLog, Long> sequencesBeforeCall) {
+      List<String> requestedIds, SiteWatermarks response, Map<OriginLog, Long> sequencesBeforeCall) {
     reachability = Reachability.REACHABLE;
-    nextExchange = session.scheduleTick(EXCHANGE_INTERVAL, this::runScheduledExchange);
-    lastResponse = response;
+    Set<String> namespaceIds = exchangeState.recordResponse(requestedIds, response);
+    if (response.getPartial() && !exchangeState.isNextExchangePartial()) {
+      scheduleExchange(Duration.ZERO);
+    } else {
+      nextExchange = session.scheduleTick(EXCHANGE_INTERVAL, this::runScheduledExchange);
+    }
     coveredWatermarks.addReport(response);
     confirmations.recordExchange(response);
-    for (String namespaceId : logs.listNamespaceIds()) {
-      List<Watermark> watermarks =
-          Watermarks.getNamespace(response, namespaceId).getWatermarksList();
+    for (String namespaceId : namespaceIds) {
+      List<Watermark> watermarks = exchangeState.getReport(namespaceId).getWatermarksList();
       for (OriginLog log : logs.listLogs(namespaceId)) {
         getShipper(log)
             .handleExchange(
@@ -329,6 +385,10 @@ final class PeerSite {
                 sequencesBeforeCall.getOrDefault(log, 0L));
         recordDrain(log);
         notifyProgress(log);
+      }
+      if (!session.isStoredAt(namespaceId, site)
+          || logs.isAtPositions(namespaceId, watermarks)) {
+        exchangeState.markIdle(namespaceId);
       }
     }
   }

@@ -28,11 +28,11 @@ final class PeerSites {
     this.waiters = new ConditionWaiters(session);
   }
 
-  void start(ConfirmationTracker confirmations, TransitionSink sink) {
+  void start(ConfirmationTracker confirmations, TransitionSink sink, long sessionId) {
     for (String site : session.context().topology().getSites()) {
       if (!site.equals(session.getLocalSite())) {
         PeerSite peer =
-            new PeerSite(session, logs, confirmations, sink, site, this::handleProgress);
+            new PeerSite(session, logs, confirmations, sink, site, sessionId, this::handleProgress);
         peersBySite.put(site, peer);
         peer.start();
       }

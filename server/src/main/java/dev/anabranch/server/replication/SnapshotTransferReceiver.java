@@ -29,12 +29,13 @@ final class SnapshotTransferReceiver {
       ReplicationSession session,
       OriginLogs logs,
       TransitionSink sink,
+ long sessionId,
       Consumer<OriginLog> skipListener) {
     this.session = session;
     this.logs = logs;
     this.sink = sink;
     this.skipListener = skipListener;
-    this.sessionId = session.context().runtime().getRandom().nextLong();
+    this.sessionId = sessionId;
   }
 
   CompletableFuture<SnapshotTransferResponse> receivePage(SnapshotTransferRequest request) {

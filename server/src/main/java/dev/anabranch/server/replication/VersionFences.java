@@ -52,9 +52,13 @@ final class VersionFences {
         && getReplacementIncarnation(namespace) != getFence(namespaceId).getRecoveredIncarnation();
   }
 
+  boolean isAccepting(String namespaceId) {
+    return isDiskStateKnown() && !isRecovering(namespaceId);
+  }
+
   /** Returns the last entry of {@code log} up to {@code committedSequence} that is accepted. */
   long getAcceptedSequence(OriginLog log, long committedSequence) {
-    if (!isDiskStateKnown() || isRecovering(log.getNamespaceId())) {
+    if (!isAccepting(log.getNamespaceId())) {
       return 0;
     }
     return isFenced(log.getNamespaceId(), log.getVersion())

@@ -25,6 +25,11 @@ public final class Watermarks {
     return id.getOriginSequence() <= getOrStart(watermarks, id.getFailoverVersion()).getSequence();
   }
 
+  /** Returns whether each of {@code positions} is at or below the watermark of its version. */
+  static boolean containsAll(List<Watermark> watermarks, List<Watermark> positions) {
+    return positions.stream().allMatch(position -> position.getSequence() <= getOrStart(watermarks, position.getFailoverVersion()).getSequence());
+  }
+
   /** Returns whether the first entry of {@code version}, its activation, is stored. */
   static boolean hasActivation(List<Watermark> watermarks, long version) {
     return getOrStart(watermarks, version).getSequence() > 0;

@@ -1,5 +1,9 @@
 package dev.anabranch.server.retention;
 
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import java.util.TreeSet;
+import java.util.Objects;
+import java.util.List;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -18,6 +22,7 @@ import java.util.function.BiFunction;
 /** The retention of one partition during one leader session. Confined to its loop. */
 public final class PartitionRetention {
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(5);
+  private static final long FULL_SWEEP_INTERVAL_MILLIS = Duration.ofMinutes(10).toMillis();
   private static final Set<PartitionTable> REPLICATION_TABLES =
       EnumSet.range(PartitionTable.REPLICATION_LOG, PartitionTable.REPLICATION_FENCE);
 
@@ -28,6 +33,9 @@ public final class PartitionRetention {
   private final PurgeQueue purges;
   private final RollbackExpiry rollbackExpiry;
   private final Set<String> droppedNamespaceIds = new HashSet<>();
+  private final Set<String> dueNamespaceIds = new TreeSet<>();
+  private long sweptRevision;
+  private long nextFullSweepMillis;
 
   /** {@code settlements} takes a namespace ID and a committed transition. */
   public PartitionRetention(
@@ -45,11 +53,12 @@ public final class PartitionRetention {
     store.addStateListener(expiry::handleStateChange);
     store.addStateListener(tombstones::handleStateChange);
     store.getWriter().setPurgeRequestHandler(purges::addRequest);
+    store.getWriteGate().addWritableListener(dueNamespaceIds::add);
     session.getLoop().schedule(SWEEP_INTERVAL, this::sweepNamespaces);
   }
 
   private void sweepNamespaces() {
-    for (NamespaceRecord namespace : store.getContext().getDirectory().listNamespaces()) {
+    for (NamespaceRecord namespace : takeDueNamespaces()) {
       if (!namespace.getDeleted()) {
         expiry.sweepNamespace(namespace.getId());
         purges.sweepNamespace(namespace.getId());
@@ -60,6 +69,23 @@ public final class PartitionRetention {
       }
     }
     session.getLoop().schedule(SWEEP_INTERVAL, this::sweepNamespaces);
+  }
+
+  /** Includes idle namespaces only after a change of the directory, and for {@link RollbackExpiry}. */
+  private List<NamespaceRecord> takeDueNamespaces() {
+    NamespaceDirectory directory = store.getContext().getDirectory();
+    long nowMillis = store.getContext().getWallClockMillis();
+    if (directory.getRevision() != sweptRevision || nowMillis >= nextFullSweepMillis) {
+      sweptRevision = directory.getRevision();
+      nextFullSweepMillis = nowMillis + FULL_SWEEP_INTERVAL_MILLIS;
+      return directory.listNamespaces();
+    }
+    dueNamespaceIds.addAll(expiry.listPendingNamespaceIds());
+    dueNamespaceIds.addAll(purges.listPendingNamespaceIds());
+    dueNamespaceIds.addAll(tombstones.listPendingNamespaceIds());
+    List<NamespaceRecord> namespaces = dueNamespaceIds.stream().map(directory::findById).filter(Objects::nonNull).toList();
+    dueNamespaceIds.clear();
+    return namespaces;
   }
 
   private void dropNamespace(String namespaceId) {

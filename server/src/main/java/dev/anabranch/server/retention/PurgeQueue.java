@@ -1,5 +1,6 @@
 package dev.anabranch.server.retention;
 
+import java.util.List;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -30,6 +31,10 @@ final class PurgeQueue implements RowSweep.RowHandler {
 
   void addRequest(WorkflowKey key, TransitionId id) {
     sweep.addRow(key.namespaceId(), getRowKey(key, id));
+  }
+
+  List<String> listPendingNamespaceIds() {
+    return sweep.listPendingNamespaceIds();
   }
 
   void sweepNamespace(String namespaceId) {

@@ -32,6 +32,7 @@ final class RowSweep {
   private final PartitionTable table;
   private final RowHandler handler;
   private final Map<String, Cursor> cursors = new HashMap<>();
+  private final Set<String> pendingNamespaceIds = new LinkedHashSet<>();
 
   /** Each method receives the fields of a key that follow the namespace ID. */
   interface RowHandler {
@@ -46,6 +47,10 @@ final class RowSweep {
     byte @Nullable [] nextKey;
     boolean hasScanned;
     boolean isSweeping;
+
+    boolean isFinished() {
+      return hasScanned && !isSweeping && nextKey == null;
+    }
 
     void moveBackTo(byte[] key) {
       if (nextKey == null || Arrays.compareUnsigned(key, nextKey) < 0) {
@@ -74,6 +79,13 @@ final class RowSweep {
   void addRow(String namespaceId, byte[] key, byte[] value) {
     session.put(key, value);
     getCursor(namespaceId).moveBackTo(key);
+    pendingNamespaceIds.add(namespaceId);
+  }
+
+  /** Omits the namespaces that have never been swept, and those without an unprocessed row. */
+  List<String> listPendingNamespaceIds() {
+    pendingNamespaceIds.removeIf(namespaceId -> getCursor(namespaceId).isFinished());
+    return List.copyOf(pendingNamespaceIds);
   }
 
   void sweepNamespace(String namespaceId) {
@@ -88,6 +100,7 @@ final class RowSweep {
     // Rows that are added from now on set the cursor again. The read sees all earlier ones.
     cursor.nextKey = null;
     cursor.isSweeping = true;
+    pendingNamespaceIds.add(namespaceId);
     byte[] endKey = table.startKey().addString(namespaceId).buildPrefixEnd();
     Continuations.handleOrHalt(
         store.getContext().getRuntime(),

@@ -1,5 +1,6 @@
 package dev.anabranch.server.retention;
 
+import java.util.List;
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.storage.KeyParser;
@@ -42,6 +43,10 @@ final class RunExpiry implements RowSweep.RowHandler {
         sweep.addRow(change.key().namespaceId(), newKey);
       }
     }
+  }
+
+  List<String> listPendingNamespaceIds() {
+    return sweep.listPendingNamespaceIds();
   }
 
   void sweepNamespace(String namespaceId) {

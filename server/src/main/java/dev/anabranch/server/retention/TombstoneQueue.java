@@ -78,6 +78,10 @@ final class TombstoneQueue implements RowSweep.RowHandler {
     }
   }
 
+  List<String> listPendingNamespaceIds() {
+    return sweep.listPendingNamespaceIds();
+  }
+
   void sweepNamespace(String namespaceId) {
     sweep.sweepNamespace(namespaceId);
   }

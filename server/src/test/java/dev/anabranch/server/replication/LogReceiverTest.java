@@ -32,7 +32,7 @@ class LogReceiverTest {
   private final ReplicationSession session = createSession();
   private final OriginLog log =
       new OriginLog(
-          session, "namespace", LogDescriptor.getDefaultInstance(), createWatermark(1), _ -> {});
+          session, "namespace", LogDescriptor.getDefaultInstance(), createWatermark(1), _ -> {}, _ -> {});
   private final LogReceiver receiver = new LogReceiver(session, log, createSink());
 
   @Test
