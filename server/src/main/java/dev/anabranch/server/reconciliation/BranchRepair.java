@@ -96,7 +96,7 @@ final class BranchRepair {
             });
   }
 
-  /** This site has the history itself if it was a copy that moved its boundary. */
+  /** This site has the history itself if it was a snapshot that moved its boundary. */
   private CompletableFuture<Boolean> copyHistory(List<String> sites) {
     CompletableFuture<Boolean> result =
         entry

@@ -20,16 +20,16 @@ import java.util.function.BiFunction;
  *
  * <p>Sites reclaim a tombstone at different times. The next start can therefore arrive with a
  * parent that is gone here, and becomes a root. Or it arrives as a root where the tombstone still
- * exists, and its floor removes the tombstone first. In both cases it is not a rival of the
- * tombstone.
+ * exists, and its garbage-collection watermark removes the tombstone first. In both cases it is not
+ * a rival of the tombstone.
  */
 final class GarbageCollectionFilter {
   private final WorkflowStore store;
-  private final GarbageCollectionWatermarks floors;
+  private final GarbageCollectionWatermarks gcWatermarks;
 
   GarbageCollectionFilter(WorkflowStore store) {
     this.store = store;
-    this.floors = store.getWriteGate().getGcWatermarks();
+    this.gcWatermarks = store.getWriteGate().getGcWatermarks();
   }
 
   /**
@@ -61,7 +61,7 @@ final class GarbageCollectionFilter {
 
   private boolean isReclaimed(WorkflowEntry entry, TransitionId id) {
     return !TransitionIds.isAfter(id, entry.getHead().getGcWatermarkId())
-        || (floors.isReclaimable(entry.getKey().namespaceId(), id)
+        || (gcWatermarks.isReclaimable(entry.getKey().namespaceId(), id)
             && !entry.getTree().contains(id)
             && !entry.getHead().getTreeInvalid());
   }
@@ -69,7 +69,7 @@ final class GarbageCollectionFilter {
   /** Only the backup of a retired site can bring a tail of a run whose tree is reclaimed. */
   private boolean isLostTail(WorkflowEntry entry, Transition transition) {
     return !TransitionIds.isAfter(
-        transition.getId(), floors.getGcWatermarkId(entry.getKey().namespaceId()));
+        transition.getId(), gcWatermarks.getGcWatermarkId(entry.getKey().namespaceId()));
   }
 
   private static SerializedTransition cutPurgedHistory(

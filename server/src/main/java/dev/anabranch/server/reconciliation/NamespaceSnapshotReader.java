@@ -1,6 +1,6 @@
 package dev.anabranch.server.reconciliation;
 
-import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.HistoryTree;
@@ -10,8 +10,8 @@ import dev.anabranch.protocol.partition.PurgedHistory;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
-import dev.anabranch.server.partition.NamespaceScan;
 import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.replication.SnapshotCursor;
 import dev.anabranch.server.replication.TransitionSink.NamespaceSnapshotPage;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.WorkflowKey;
@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one page of a namespace's transitions in key order, in which parents precede children. The
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class NamespaceSnapshotReader {
   private static final int PAGE_SIZE = 2048;
+  private static final int PAGE_BYTES = 1 << 20;
   private static final int PAGE_COST = 256;
 
   /** About 300,000 input IDs. With its state, a boundary must fit in one frame. */
@@ -35,42 +37,100 @@ final class NamespaceSnapshotReader {
   private final KeyValueReader reader;
   private final List<Transition> transitions = new ArrayList<>();
   private final List<String> workflowIds = new ArrayList<>();
+  private final List<String> reclaimedWorkflowIds = new ArrayList<>();
   private WorkflowHead head = WorkflowHead.getDefaultInstance();
+  private @Nullable SnapshotCursor nextCursor;
+  private int rowCount;
+  private long byteCount;
 
   private NamespaceSnapshotReader(KeyValueReader reader) {
     this.reader = reader;
   }
 
   static CompletableFuture<NamespaceSnapshotPage> readPage(
-      WorkflowStore store, String namespaceId, ByteString cursor) {
+      WorkflowStore store, String namespaceId, SnapshotCursor cursor, boolean isIncremental) {
     return store
         .getPacer()
         .acquirePermit(PAGE_COST)
-        // A purge boundary that was staged before the copy began must be visible to all its pages.
+        // A purge boundary that was staged before the snapshot began must be visible to all its
+        // pages.
         .thenCompose(_ -> store.getSession().awaitCommit())
         .thenCompose(
             _ ->
                 store
                     .getSession()
-                    .read(
+                    .readBulk(
                         reader ->
-                            new NamespaceSnapshotReader(reader).scanRows(namespaceId, cursor)));
+                            new NamespaceSnapshotReader(reader)
+                                .scanRows(namespaceId, cursor, isIncremental)));
   }
 
-  private NamespaceSnapshotPage scanRows(String namespaceId, ByteString cursor) {
-    ByteString nextCursor =
-        new NamespaceScan(reader, PartitionTable.TRANSITION, namespaceId)
-            .scanPage(cursor, PAGE_SIZE, this::addRow);
-    return new NamespaceSnapshotPage(transitions, workflowIds, nextCursor);
+  private NamespaceSnapshotPage scanRows(
+      String namespaceId, SnapshotCursor cursor, boolean isIncremental) {
+    WorkflowKey first = new WorkflowKey(namespaceId, cursor.workflowId());
+    if (isIncremental) {
+      KeyBuilder prefix = PartitionTable.CHANGED_WORKFLOW.startKey().addString(namespaceId);
+      KeyBuilder start =
+          cursor.isNamespaceStart() ? prefix : PartitionTable.CHANGED_WORKFLOW.startKey(first);
+      reader.scan(
+          start.build(),
+          prefix.buildPrefixEnd(),
+          (key, _) -> addChangedWorkflow(WorkflowKey.parseKey(key), cursor));
+    } else {
+      KeyBuilder prefix = PartitionTable.TRANSITION.startKey().addString(namespaceId);
+      byte[] startKey =
+          cursor.isNamespaceStart()
+              ? prefix.build()
+              : WorkflowRows.getTransitionKey(first, cursor.transitionId());
+      reader.scan(startKey, prefix.buildPrefixEnd(), this::addRow);
+    }
+    return new NamespaceSnapshotPage(transitions, workflowIds, reclaimedWorkflowIds, nextCursor);
   }
 
-  private void addRow(WorkflowKey key, byte[] value) {
+  private boolean isPageFull() {
+    return rowCount >= PAGE_SIZE || byteCount >= PAGE_BYTES;
+  }
+
+  /** Returns whether to continue. */
+  private boolean addChangedWorkflow(WorkflowKey key, SnapshotCursor cursor) {
+    if (isPageFull()) {
+      nextCursor = new SnapshotCursor(key.workflowId(), TransitionIds.NONE);
+      return false;
+    }
+    TransitionId firstId =
+        key.workflowId().equals(cursor.workflowId()) ? cursor.transitionId() : TransitionIds.NONE;
+    int previousRowCount = rowCount;
+    reader.scan(
+        WorkflowRows.getTransitionKey(key, firstId),
+        PartitionTable.TRANSITION.startKey(key).buildPrefixEnd(),
+        this::addRow);
+    if (rowCount == previousRowCount && TransitionIds.isNone(firstId)) {
+      reclaimedWorkflowIds.add(key.workflowId());
+      rowCount++;
+    }
+    return nextCursor == null;
+  }
+
+  /** Returns whether to continue. */
+  private boolean addRow(byte[] rowKey, byte[] value) {
+    WorkflowKey key = WorkflowKey.parseKey(rowKey);
+    Transition transition = StoredRows.parseRow(Transition.parser(), value);
+    if (isPageFull()) {
+      nextCursor = new SnapshotCursor(key.workflowId(), transition.getId());
+      return false;
+    }
+    rowCount++;
+    byteCount += value.length;
+    addTransition(key, transition);
+    return true;
+  }
+
+  private void addTransition(WorkflowKey key, Transition transition) {
     WorkflowRows rows = new WorkflowRows(reader, key);
     if (workflowIds.isEmpty() || !key.workflowId().equals(workflowIds.getLast())) {
       workflowIds.add(key.workflowId());
       head = Objects.requireNonNull(rows.findHead(), "a stored transition has no head row");
     }
-    Transition transition = StoredRows.parseRow(Transition.parser(), value);
     int order = TransitionIds.ORDER.compare(transition.getId(), head.getPurgeBoundaryId());
     if (order > 0 && !head.getOtherBoundaryIdsList().contains(transition.getId())) {
       if (!isPartlyPurged(transition.getId())) {

@@ -1,6 +1,5 @@
 package dev.anabranch.server.reconciliation;
 
-import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
@@ -28,6 +27,7 @@ import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.WorkflowWriter;
 import dev.anabranch.server.replication.SerializedTransition;
+import dev.anabranch.server.replication.SnapshotCursor;
 import dev.anabranch.server.replication.TransitionSink;
 import dev.anabranch.server.retention.UnlistedWorkflows;
 import dev.anabranch.server.store.WorkflowKey;
@@ -110,8 +110,8 @@ final class ReplicatedTransitionStore implements TransitionSink {
 
   @Override
   public CompletableFuture<NamespaceSnapshotPage> readSnapshotPage(
-      String namespaceId, ByteString cursor) {
-    return NamespaceSnapshotReader.readPage(store, namespaceId, cursor);
+      String namespaceId, SnapshotCursor cursor, boolean isIncremental) {
+    return NamespaceSnapshotReader.readPage(store, namespaceId, cursor, isIncremental);
   }
 
   @Override
@@ -223,8 +223,8 @@ final class ReplicatedTransitionStore implements TransitionSink {
   }
 
   /**
-   * Stores a transition of a namespace copy whose sender has freed the transitions before it. The
-   * tree gets their IDs even if it has this one, because the rest of a losing tail can follow.
+   * Stores a transition of a namespace snapshot whose sender has freed the transitions before it.
+   * The tree gets their IDs even if it has this one, because the rest of a losing tail can follow.
    */
   private StoreResult storePurgeBoundary(WorkflowEntry entry, Transition transition) {
     TransitionId id = transition.getId();

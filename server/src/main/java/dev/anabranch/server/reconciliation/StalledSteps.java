@@ -1,9 +1,8 @@
 package dev.anabranch.server.reconciliation;
 
 import static com.google.common.collect.ImmutableMultiset.toImmutableMultiset;
+
 import com.google.common.primitives.Ints;
-import java.util.TreeSet;
-import java.util.Objects;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
@@ -31,7 +30,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
@@ -137,7 +138,9 @@ final class StalledSteps implements StateListener {
 
   private void recountSteps() {
     List<NamespaceRecord> namespaces =
-        candidateNamespaceIds.stream().map(store.getContext().getDirectory()::findById).filter(Objects::nonNull)
+        candidateNamespaceIds.stream()
+            .map(store.getContext().getDirectory()::findById)
+            .filter(Objects::nonNull)
             .filter(namespace -> !listAbandonedVersions(namespace).isEmpty())
             .filter(namespace -> store.getWriteGate().isWritable(namespace.getId()))
             .toList();
@@ -147,7 +150,11 @@ final class StalledSteps implements StateListener {
         store.getContext().getRuntime(),
         session.readBulk(
             reader ->
-                namespaces.stream().collect(toImmutableMultiset(NamespaceRecord::getId, namespace -> countSteps(reader, namespace, minDeadlineMillis)))),
+                namespaces.stream()
+                    .collect(
+                        toImmutableMultiset(
+                            NamespaceRecord::getId,
+                            namespace -> countSteps(reader, namespace, minDeadlineMillis)))),
         stepsByNamespace -> {
           candidateNamespaceIds.addAll(stepsByNamespace.elementSet());
           publishCount(session.isOpen() ? stepsByNamespace.size() : 0);

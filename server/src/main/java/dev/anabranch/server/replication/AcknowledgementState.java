@@ -6,7 +6,10 @@ package dev.anabranch.server.replication;
  */
 public enum AcknowledgementState {
   PENDING,
-  /** It cannot, except from a site that is behind the trimmed log and is not receiving a copy. */
+  /**
+   * A fork can arrive only from a site that is behind the trimmed log and is not receiving a
+   * snapshot.
+   */
   EXCEPT_TRIMMED_SITES,
   ALL_SITES
 }

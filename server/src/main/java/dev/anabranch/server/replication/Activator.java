@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * confirmed transition (R9), and has no timeout.
  *
  * <p>It also takes what all reachable sites have, which narrows the window. That wait is bounded,
- * except while a reachable site has to send a full copy.
+ * except while a reachable site has to send a snapshot.
  */
 final class Activator {
   private static final Duration ROUND_TIMEOUT = Duration.ofSeconds(1);
@@ -135,7 +135,7 @@ final class Activator {
 
     private void handleTimeout(Collection<NamespaceWatermarks> reports) {
       if (quorum.isReached()
-          && reports.stream().noneMatch(NamespaceWatermarks::getCallerNeedsCopy)) {
+          && reports.stream().noneMatch(NamespaceWatermarks::getCallerNeedsSnapshot)) {
         onFinished.run();
       } else {
         quorum.fetchMissingEntries();

@@ -12,6 +12,7 @@ import dev.anabranch.protocol.replication.SiteWatermarks;
 import dev.anabranch.protocol.replication.Watermark;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -65,7 +66,8 @@ final class ConfirmationTracker {
 
   /** Returns this site's report on a namespace in a watermark exchange. */
   NamespaceWatermarks.Builder describeWatermarks(String namespaceId) {
-    NamespaceWatermarks.Builder namespace = NamespaceWatermarks.newBuilder().setNamespaceId(namespaceId);
+    NamespaceWatermarks.Builder namespace =
+        NamespaceWatermarks.newBuilder().setNamespaceId(namespaceId);
     for (OriginLog log : logs.listLogs(namespaceId)) {
       updateConfirmedSequence(log);
       namespace

@@ -17,8 +17,9 @@ import java.util.TreeMap;
  * The last report of one peer site on each namespace, and the namespaces that the next watermark
  * exchange with it must list.
  *
- * <p>A namespace is pending from a change at either site until {@link #markIdle}. The first exchange
- * between two leader sessions is full, as is every exchange with a site of format version 1.
+ * <p>A namespace is pending from a change at either site until {@link #markIdle}. The first
+ * exchange between two leader sessions is full, as is every exchange with a site of format version
+ * 1.
  */
 final class ExchangeState {
   /** A full exchange also restores an {@link IdleHeartbeat} that a delayed request has ended. */
@@ -84,7 +85,9 @@ final class ExchangeState {
     }
   }
 
-  /** Returns the namespaces that {@code response} describes, or omits because the peer lacks them. */
+  /**
+   * Returns the namespaces that {@code response} describes, or omits because the peer lacks them.
+   */
   Set<String> recordResponse(List<String> requestedIds, SiteWatermarks response) {
     Set<String> namespaceIds = new LinkedHashSet<>(requestedIds);
     Map<String, NamespaceWatermarks> reports = new HashMap<>();

@@ -6,8 +6,8 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 /**
  * Per namespace, the highest tip of a tree that this site has reclaimed.
  *
- * <p>That tip had settled, so every transition up to the floor has been at this site. A tree that
- * lacks one of them has been reclaimed, and does not wait for it.
+ * <p>That tip had settled, so every transition up to the garbage-collection watermark has been at
+ * this site. A tree that lacks one of them has been reclaimed, and does not wait for it.
  */
 public final class GarbageCollectionWatermarks {
   private final OriginLogs logs;
@@ -19,7 +19,7 @@ public final class GarbageCollectionWatermarks {
   /** Returns {@link TransitionIds#NONE} if no tree of the namespace has been reclaimed. */
   public TransitionId getGcWatermarkId(String namespaceId) {
     for (OriginLog log : logs.listLogs(namespaceId).reversed()) {
-      long sequence = log.getDescriptor().getFloorSequence();
+      long sequence = log.getDescriptor().getGcWatermarkSequence();
       if (sequence > 0) {
         return TransitionIds.createId(log.getVersion(), sequence);
       }
@@ -27,10 +27,10 @@ public final class GarbageCollectionWatermarks {
     return TransitionIds.NONE;
   }
 
-  /** Stages the floor. {@code tipId} must have settled at all sites. */
-  public void raiseFloor(String namespaceId, TransitionId tipId) {
+  /** Stages the garbage-collection watermark. {@code tipId} must have settled at all sites. */
+  public void raiseGcWatermark(String namespaceId, TransitionId tipId) {
     logs.getOrCreateLog(namespaceId, tipId.getFailoverVersion())
-        .raiseFloor(tipId.getOriginSequence());
+        .raiseGcWatermark(tipId.getOriginSequence());
   }
 
   /** Returns whether this site has stored {@code id}, and may have reclaimed it since. */

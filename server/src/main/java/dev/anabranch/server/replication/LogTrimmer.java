@@ -1,16 +1,20 @@
 package dev.anabranch.server.replication;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.server.store.Failures;
+import dev.anabranch.server.store.PartitionTable;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Deletes the log entries that every site has. A site that is further behind than the log limit
- * does not hold the log back: it receives a full copy when it returns.
+ * does not hold the log back: when it returns, it receives a snapshot of the workflows in the
+ * {@link ChangeIndex}.
  */
 final class LogTrimmer {
   /** Each trim leaves a range tombstone in the store, so trims are infrequent. */
@@ -19,13 +23,17 @@ final class LogTrimmer {
   private final ReplicationSession session;
   private final OriginLogs logs;
   private final PeerSites peers;
+  private final ChangeIndex changeIndex;
+  private final Set<OriginLog> indexingLogs = new HashSet<>();
   private final Map<OriginLog, Watermark> positionsAtLastTrim = new HashMap<>();
   private final Set<String> untrimmedNamespaceIds = new LinkedHashSet<>();
 
-  LogTrimmer(ReplicationSession session, OriginLogs logs, PeerSites peers) {
+  LogTrimmer(
+      ReplicationSession session, OriginLogs logs, PeerSites peers, ChangeIndex changeIndex) {
     this.session = session;
     this.logs = logs;
     this.peers = peers;
+    this.changeIndex = changeIndex;
   }
 
   void start() {
@@ -39,6 +47,11 @@ final class LogTrimmer {
       if (session.context().directory().findById(namespaceId) != null) {
         logs.listLogs(namespaceId).forEach(this::trimLog);
       }
+      if (isTransferringSnapshot(namespaceId)
+          || logs.listLogs(namespaceId).stream().anyMatch(indexingLogs::contains)) {
+        continue;
+      }
+      changeIndex.deleteIfUnneeded(namespaceId);
       if (logs.listLogs(namespaceId).stream().allMatch(LogTrimmer::isFullyTrimmed)) {
         untrimmedNamespaceIds.remove(namespaceId);
       }
@@ -63,13 +76,28 @@ final class LogTrimmer {
             > session.context().logLimitBytes()
         && positionAtLastTrim != null
         && positionAtLastTrim.getSequence() > trimmed.getSequence()
-        && !isTransferringSnapshot(log)) {
+        && !isTransferringSnapshot(log.getNamespaceId())
+        && indexingLogs.add(log)) {
       // The last interval's entries stay, for the sites that are keeping up.
-      log.trimEntries(positionAtLastTrim);
-      log.setOverflowedSites(listSitesBehind(log));
+      session.continueWith(
+          changeIndex.indexEntries(log, positionAtLastTrim.getSequence()),
+          _ -> trimOverflow(log, positionAtLastTrim),
+          error -> {
+            Failures.reportFailure(PartitionTable.CHANGED_WORKFLOW, error);
+            trimOverflow(log, positionAtLastTrim);
+          });
     } else if (!overflowedSites.isEmpty()) {
       log.setOverflowedSites(
           listSitesBehind(log).stream().filter(overflowedSites::contains).toList());
+    }
+  }
+
+  private void trimOverflow(OriginLog log, Watermark position) {
+    indexingLogs.remove(log);
+    if (position.getSequence() > log.getDescriptor().getTrimmedThrough().getSequence()
+        && !isTransferringSnapshot(log.getNamespaceId())) {
+      log.trimEntries(position);
+      log.setOverflowedSites(listSitesBehind(log));
     }
   }
 
@@ -81,9 +109,9 @@ final class LogTrimmer {
         .toList();
   }
 
-  /** A site that is receiving a copy needs the entries since the start of that copy. */
-  private boolean isTransferringSnapshot(OriginLog log) {
-    return peers.listPeers(log.getNamespaceId()).stream()
-        .anyMatch(peer -> peer.isTransferringSnapshot(log.getNamespaceId()));
+  /** A site that is receiving a snapshot needs the entries since the start of the transfer. */
+  private boolean isTransferringSnapshot(String namespaceId) {
+    return peers.listPeers(namespaceId).stream()
+        .anyMatch(peer -> peer.isTransferringSnapshot(namespaceId));
   }
 }

@@ -1,8 +1,8 @@
 package dev.anabranch.server.replication;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.replication.ChangeIndexRange;
 import dev.anabranch.protocol.replication.LogDescriptor;
 import dev.anabranch.protocol.replication.LogEntry;
 import dev.anabranch.protocol.replication.LogSegment;
@@ -10,19 +10,22 @@ import dev.anabranch.protocol.replication.PeerProgress;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one failover version wrote in one partition and namespace: a gapless sequence of entries,
  * the same at every site. A site stores a prefix of it, and trims what all sites have.
  *
  * <p>The entries of one proposal are one row, so the log adds one key per commit and its watermark
- * needs no row of its own. The row holds the transitions, so catch-up is one sequential scan. Only
+ * needs no row of its own. A row normally only refers to its transitions, which halves the bytes
+ * written. While a site lags, it holds them, so that catch-up is one sequential scan. Only
  * committed entries are readable, so a sequence that another site has seen is never issued again.
  */
 final class OriginLog {
@@ -31,11 +34,16 @@ final class OriginLog {
   /** A segment is shipped whole, so a large proposal has several. */
   private static final int MAX_SEGMENT_BYTES = 1 << 20;
 
+  private static final Duration MAX_ORIGIN_LAG = Duration.ofSeconds(1);
+
+  /** A site learns the positions in another site's log only from watermark exchanges. */
+  private static final Duration MAX_RELAY_LAG = Duration.ofSeconds(5);
+
   private final ReplicationSession session;
   private final String namespaceId;
   private final Consumer<OriginLog> commitListener;
   private final Consumer<String> changeListener;
-  private final List<LogEntry> unsealedEntries = new ArrayList<>();
+  private final List<UnsealedEntry> unsealedEntries = new ArrayList<>();
   private final Deque<LogSegment> tail = new ArrayDeque<>();
   private long tailBytes;
   private long sealedByteCount;
@@ -43,6 +51,9 @@ final class OriginLog {
   private LogDescriptor descriptor;
   private Watermark staged;
   private Watermark committed;
+  private Watermark commonPosition;
+  private long sampledSequence;
+  private long sampleNanos;
   private @Nullable IdleHeartbeat idleHeartbeat;
 
   OriginLog(
@@ -51,12 +62,13 @@ final class OriginLog {
       LogDescriptor descriptor,
       Watermark end,
       Consumer<OriginLog> commitListener,
- Consumer<String> changeListener) {
+      Consumer<String> changeListener) {
     this.session = session;
     this.namespaceId = namespaceId;
     this.descriptor = descriptor;
     this.staged = end;
     this.committed = end;
+    this.commonPosition = end;
     this.commitListener = commitListener;
     this.changeListener = changeListener;
   }
@@ -94,13 +106,14 @@ final class OriginLog {
 
   /** Stages the first entry. */
   void appendActivation(LogEntry entry) {
-    appendEntry(entry, 0);
+    appendEntry(entry, entry, 0);
     storeDescriptor(descriptor.toBuilder().setActivation(entry.getActivation()).build());
   }
 
   /** Stages the next entry, which holds the serialized {@code transition}. */
   void appendTransition(LogEntry entry, Transition transition) {
-    appendEntry(entry, countEvents(transition));
+    LogEntry reference = entry.toBuilder().setWorkflowId(transition.getWorkflowId()).build();
+    appendEntry(entry, reference, countEvents(transition));
   }
 
   /** Notes the origin's report that its log ended at {@code originEnd} at the time given there. */
@@ -116,23 +129,23 @@ final class OriginLog {
     idleHeartbeat = heartbeat;
   }
 
-  /** Moves past entries whose transitions have arrived in a full copy. */
-  void skipTo(LogDescriptor copiedLog) {
-    raiseFloor(copiedLog.getFloorSequence());
-    if (copiedLog.getTrimmedThrough().getSequence() <= staged.getSequence()) {
+  /** Moves past entries whose transitions have arrived in a snapshot. */
+  void skipTo(LogDescriptor snapshotLog) {
+    raiseGcWatermark(snapshotLog.getGcWatermarkSequence());
+    if (snapshotLog.getTrimmedThrough().getSequence() <= staged.getSequence()) {
       return;
     }
     unsealedEntries.clear();
-    staged = copiedLog.getTrimmedThrough();
-    descriptor = descriptor.toBuilder().setActivation(copiedLog.getActivation()).build();
+    staged = snapshotLog.getTrimmedThrough();
+    descriptor = descriptor.toBuilder().setActivation(snapshotLog.getActivation()).build();
     trimEntries(staged);
     Watermark end = staged;
     session.runAfterCommit(() -> advanceCommitted(end));
   }
 
-  void raiseFloor(long sequence) {
-    if (sequence > descriptor.getFloorSequence()) {
-      storeDescriptor(descriptor.toBuilder().setFloorSequence(sequence).build());
+  void raiseGcWatermark(long sequence) {
+    if (sequence > descriptor.getGcWatermarkSequence()) {
+      storeDescriptor(descriptor.toBuilder().setGcWatermarkSequence(sequence).build());
     }
   }
 
@@ -151,6 +164,10 @@ final class OriginLog {
       storeDescriptor(
           descriptor.toBuilder().clearOverflowedSites().addAllOverflowedSites(sites).build());
     }
+  }
+
+  void setChangeIndexRange(ChangeIndexRange range) {
+    storeDescriptor(descriptor.toBuilder().setChangeIndex(range).build());
   }
 
   void addDrainedSite(String site) {
@@ -219,8 +236,14 @@ final class OriginLog {
     return lastCompressed.bytes();
   }
 
+  /** Takes the position that every site of the namespace has committed. */
+  void setCommonPosition(Watermark position) {
+    commonPosition = position;
+    releaseTail(position.getSequence());
+  }
+
   /** Drops the cached segments that end at or before {@code sequence}. */
-  void releaseTail(long sequence) {
+  private void releaseTail(long sequence) {
     while (!tail.isEmpty()
         && (tail.getFirst().getEnd().getSequence() <= sequence || tailBytes > MAX_TAIL_BYTES)) {
       tailBytes -= tail.removeFirst().getSerializedSize();
@@ -239,7 +262,7 @@ final class OriginLog {
     }
   }
 
-  private void appendEntry(LogEntry entry, int eventCount) {
+  private void appendEntry(LogEntry entry, LogEntry reference, int eventCount) {
     if (staged.getByteCount() - sealedByteCount >= MAX_SEGMENT_BYTES) {
       sealSegment();
     }
@@ -247,7 +270,7 @@ final class OriginLog {
       sealedByteCount = staged.getByteCount();
       session.leader().beforeProposal(this::sealSegment);
     }
-    unsealedEntries.add(entry);
+    unsealedEntries.add(new UnsealedEntry(entry, reference));
     staged =
         staged.toBuilder()
             .setSequence(staged.getSequence() + 1)
@@ -258,7 +281,7 @@ final class OriginLog {
             .build();
   }
 
-  /** Trims a row of format version 1 that refers to a purged transition. */
+  /** A site that still needs a purged transition gets a snapshot, as if it had been trimmed. */
   private LogSegment finishRead(SegmentReader segments) {
     Watermark unreadable = segments.getUnreadableThrough();
     if (unreadable != null
@@ -272,16 +295,37 @@ final class OriginLog {
     if (unsealedEntries.isEmpty()) {
       return;
     }
-    LogSegment segment =
-        LogSegment.newBuilder().setEnd(staged).addAllEntries(unsealedEntries).build();
+    boolean storesTransitions = isAnySiteLagging();
+    LogSegment.Builder shipped = LogSegment.newBuilder().setEnd(staged);
+    LogSegment.Builder stored = LogSegment.newBuilder().setEnd(staged);
+    for (UnsealedEntry unsealed : unsealedEntries) {
+      shipped.addEntries(unsealed.entry());
+      stored.addEntries(storesTransitions ? unsealed.entry() : unsealed.reference());
+    }
     unsealedEntries.clear();
+    if (commonPosition.getSequence() >= sampledSequence) {
+      sampledSequence = staged.getSequence();
+      sampleNanos = session.getMonotonicNanos();
+    }
     NamespaceRecord namespace = session.context().directory().findById(namespaceId);
     if (namespace != null && !namespace.getReplicated()) {
       storeDescriptor(descriptor.toBuilder().setTrimmedThrough(staged).build());
     } else {
-      session.leader().put(buildKey(staged.getSequence()), segment.toByteArray());
+      session.leader().put(buildKey(staged.getSequence()), stored.build().toByteArray());
     }
-    session.runAfterCommit(() -> handleCommit(segment));
+    session.runAfterCommit(() -> handleCommit(shipped.build()));
+  }
+
+  private boolean isAnySiteLagging() {
+    long lagNanos =
+        commonPosition.getSequence() < sampledSequence
+            ? session.getMonotonicNanos() - sampleNanos
+            : 0;
+    if (!session.isLocalVersion(getVersion())) {
+      return lagNanos > MAX_RELAY_LAG.toNanos();
+    }
+    return lagNanos > MAX_ORIGIN_LAG.toNanos()
+        || staged.getByteCount() - commonPosition.getByteCount() > MAX_TAIL_BYTES;
   }
 
   private void handleCommit(LogSegment segment) {
@@ -308,7 +352,7 @@ final class OriginLog {
     changeListener.accept(namespaceId);
   }
 
-  private byte[] buildKey(long lastSequence) {
+  byte[] buildKey(long lastSequence) {
     return LogKeys.buildSegmentKey(namespaceId, getVersion(), lastSequence);
   }
 
@@ -321,6 +365,8 @@ final class OriginLog {
     }
     return eventCount;
   }
+
+  private record UnsealedEntry(LogEntry entry, LogEntry reference) {}
 
   private record CompressedSegment(long firstSequence, long lastSequence, ByteString bytes) {}
 }

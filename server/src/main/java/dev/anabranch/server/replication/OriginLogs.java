@@ -1,12 +1,12 @@
 package dev.anabranch.server.replication;
 
-import dev.anabranch.protocol.replication.NamespaceWatermarks;
 import com.google.common.collect.Lists;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.replication.LogDescriptor;
 import dev.anabranch.protocol.replication.LogSegment;
 import dev.anabranch.protocol.replication.LogStatus;
+import dev.anabranch.protocol.replication.NamespaceWatermarks;
 import dev.anabranch.protocol.replication.SiteWatermarks;
 import dev.anabranch.protocol.replication.Watermark;
 import java.util.ArrayList;
@@ -124,7 +124,8 @@ final class OriginLogs {
 
   /** Returns whether this site and a site at {@code positions} have committed the same entries. */
   boolean isAtPositions(String namespaceId, List<Watermark> positions) {
-    return hasCommitted(namespaceId, positions) && Watermarks.containsAll(positions, listCommittedWatermarks(namespaceId));
+    return hasCommitted(namespaceId, positions)
+        && Watermarks.containsAll(positions, listCommittedWatermarks(namespaceId));
   }
 
   /**
@@ -164,7 +165,12 @@ final class OriginLogs {
   private OriginLog addLog(StoredLog stored) {
     OriginLog log =
         new OriginLog(
-            session, stored.namespaceId(), stored.descriptor(), stored.end(), this::notifyCommit, this::notifyChange);
+            session,
+            stored.namespaceId(),
+            stored.descriptor(),
+            stored.end(),
+            this::notifyCommit,
+            this::notifyChange);
     logsByNamespace
         .computeIfAbsent(stored.namespaceId(), namespaceId -> new TreeMap<>())
         .put(log.getVersion(), log);

@@ -93,7 +93,12 @@ public final class PartitionReplication implements PeerBranches {
         ReplicationMethods.EXCHANGE_WATERMARKS,
         (leader, request) -> accessor.apply(leader).exchangeWatermarks(request));
     endpoint.register(
-        ReplicationMethods.SEED,
+        ReplicationMethods.KEEP_SNAPSHOT_ALIVE,
+        (leader, request) ->
+            requireNonNull(accessor.apply(leader).snapshotTransferReceiver)
+                .receiveKeepalive(request));
+    endpoint.register(
+        ReplicationMethods.TRANSFER_SNAPSHOT,
         (leader, request) ->
             requireNonNull(accessor.apply(leader).snapshotTransferReceiver).receivePage(request));
     endpoint.register(
@@ -116,10 +121,11 @@ public final class PartitionReplication implements PeerBranches {
     sink = transitionSink;
     long sessionId = session.context().runtime().getRandom().nextLong() | 1;
     snapshotTransferReceiver =
-        new SnapshotTransferReceiver(session, logs, transitionSink, sessionId, receivers::resumeAfterSkip);
+        new SnapshotTransferReceiver(
+            session, logs, transitionSink, sessionId, receivers::resumeAfterSkip);
     receivers.start(transitionSink);
     peers.start(confirmations, transitionSink, sessionId);
-    new LogTrimmer(session, logs, peers).start();
+    new LogTrimmer(session, logs, peers, new ChangeIndex(session, logs, transitionSink)).start();
 
     ReplicationContext context = session.context();
     subscriptions.add(context.authority().addListener(this::submitNamespaceChange));

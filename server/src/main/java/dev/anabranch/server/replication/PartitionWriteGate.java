@@ -40,7 +40,7 @@ final class PartitionWriteGate implements WriteGate {
   private final FenceTable fences;
   private final VersionFences versionFences;
   private final ConfirmationTracker confirmations;
-  private final GarbageCollectionWatermarks floors;
+  private final GarbageCollectionWatermarks gcWatermarks;
   private final Activator activator;
   private final ConditionWaiters waiters;
   private final List<Consumer<String>> writableListeners = new ArrayList<>();
@@ -60,7 +60,7 @@ final class PartitionWriteGate implements WriteGate {
     this.fences = fences;
     this.versionFences = versionFences;
     this.confirmations = confirmations;
-    this.floors = new GarbageCollectionWatermarks(logs);
+    this.gcWatermarks = new GarbageCollectionWatermarks(logs);
     this.activator = activator;
     this.waiters = new ConditionWaiters(session);
   }
@@ -124,7 +124,7 @@ final class PartitionWriteGate implements WriteGate {
 
   @Override
   public GarbageCollectionWatermarks getGcWatermarks() {
-    return floors;
+    return gcWatermarks;
   }
 
   @Override

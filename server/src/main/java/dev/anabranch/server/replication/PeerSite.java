@@ -25,9 +25,10 @@ import org.slf4j.LoggerFactory;
 /**
  * What a partition knows of one other site, and the shippers that send to it.
  *
- * <p>The two leaders exchange the watermarks of the namespaces that are not idle at an interval. That finds what the peer lacks
- * after a leader change, a cut or a wipe, and is the heartbeat of idle logs. Shipping starts after
- * an exchange has succeeded, and stops from a failed call until the next one does.
+ * <p>The two leaders exchange the watermarks of the namespaces that are not idle at an interval.
+ * That finds what the peer lacks after a leader change, a cut or a wipe, and is the heartbeat of
+ * idle logs. Shipping starts after an exchange has succeeded, and stops from a failed call until
+ * the next one does.
  */
 final class PeerSite {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerSite.class);
@@ -90,11 +91,15 @@ final class PeerSite {
     return transferringNamespaceIds.contains(namespaceId);
   }
 
-  /** Returns whether this site lacks entries that the peer can only replace with a full copy. */
-  boolean isCopyExpected(String namespaceId) {
+  int getSnapshotTransferCount() {
+    return transferringNamespaceIds.size();
+  }
+
+  /** Returns whether this site lacks entries that the peer can only replace with a snapshot. */
+  boolean isSnapshotExpected(String namespaceId) {
     NamespaceWatermarks report = exchangeState.getReport(namespaceId);
     return reachability == Reachability.REACHABLE
-        && report.getCallerNeedsCopy()
+        && report.getCallerNeedsSnapshot()
         && !logs.hasCommitted(namespaceId, report.getWatermarksList());
   }
 
@@ -181,7 +186,11 @@ final class PeerSite {
 
   /** Exchanges watermarks, and asks the peer to relay at once what this site lacks. */
   CompletableFuture<SiteWatermarks> requestMissingEntries(String namespaceId) {
-    SiteWatermarks request = startMessage(true).addNamespaces(confirmations.describeWatermarks(namespaceId)).setActivating(true).build();
+    SiteWatermarks request =
+        startMessage(true)
+            .addNamespaces(confirmations.describeWatermarks(namespaceId))
+            .setActivating(true)
+            .build();
     return session.callPeer(site, ReplicationMethods.EXCHANGE_WATERMARKS, request, CALL_TIMEOUT);
   }
 
@@ -211,7 +220,10 @@ final class PeerSite {
     for (String namespaceId : namespaceIds) {
       if (session.isStoredAt(namespaceId, site) && logs.findLatestLog(namespaceId) != null) {
         List<Watermark> positions = positionsByNamespace.getOrDefault(namespaceId, List.of());
-        response.addNamespaces(confirmations.describeWatermarks(namespaceId).setCallerNeedsCopy(logs.isTrimmedPast(namespaceId, positions)));
+        response.addNamespaces(
+            confirmations
+                .describeWatermarks(namespaceId)
+                .setCallerNeedsSnapshot(logs.isTrimmedPast(namespaceId, positions)));
       }
     }
     return response.build();
@@ -232,11 +244,11 @@ final class PeerSite {
     }
   }
 
-  /** Sends a full copy of the namespace, in place of log entries that have been trimmed. */
+  /** Sends a snapshot of the namespace, in place of log entries that have been trimmed. */
   void startSnapshotTransfer(String namespaceId) {
     transferringNamespaceIds.add(namespaceId);
     session.continueWith(
-        new SnapshotTransferSender(session, logs, sink, site, namespaceId).sendCopy(),
+        new SnapshotTransferSender(session, logs, sink, this, namespaceId).sendSnapshot(),
         watermarks -> {
           transferringNamespaceIds.remove(namespaceId);
           for (OriginLog log : logs.listLogs(namespaceId)) {
@@ -275,7 +287,9 @@ final class PeerSite {
 
   private void runScheduledExchange() {
     nextExchange = null;
-    boolean isProbe = reachability == Reachability.UNREACHABLE && exchangeState.getPendingCount() > MAX_RETRIED_NAMESPACE_COUNT;
+    boolean isProbe =
+        reachability == Reachability.UNREACHABLE
+            && exchangeState.getPendingCount() > MAX_RETRIED_NAMESPACE_COUNT;
     if (!isProbe || session.getMonotonicNanos() - nextLagReportNanos >= 0) {
       nextLagReportNanos = session.getMonotonicNanos() + EXCHANGE_INTERVAL.toNanos();
       if (reachability != Reachability.UNKNOWN) {
@@ -319,7 +333,9 @@ final class PeerSite {
       return NamespaceWatermarks.newBuilder().setNamespaceId(namespaceId);
     }
     NamespaceWatermarks.Builder namespace = confirmations.describeWatermarks(namespaceId);
-    if (activeNamespaceIds.contains(namespaceId) && session.context().authority().getAuthority(namespaceId) instanceof Authority.Active(long version)) {
+    if (activeNamespaceIds.contains(namespaceId)
+        && session.context().authority().getAuthority(namespaceId)
+            instanceof Authority.Active(long version)) {
       for (Watermark.Builder watermark : namespace.getWatermarksBuilderList()) {
         if (watermark.getFailoverVersion() == version) {
           watermark.setCompleteThroughMillis(heartbeatMillis);
@@ -341,7 +357,8 @@ final class PeerSite {
   private void exchangeWatermarks(long heartbeatMillis) {
     exchangeState.startRequest();
     List<String> namespaceIds = exchangeState.listPendingNamespaceIds();
-    SiteWatermarks.Builder request = startMessage(exchangeState.isNextExchangePartial()).setHeartbeatMillis(heartbeatMillis);
+    SiteWatermarks.Builder request =
+        startMessage(exchangeState.isNextExchangePartial()).setHeartbeatMillis(heartbeatMillis);
     Map<OriginLog, Long> sequencesBeforeCall = new HashMap<>();
     for (String namespaceId : namespaceIds) {
       request.addNamespaces(describeHeartbeat(namespaceId, heartbeatMillis));
@@ -352,7 +369,9 @@ final class PeerSite {
         sequencesBeforeCall.put(log, getShipper(log).getAcknowledged().getSequence());
       }
     }
-    callExchange(request.build(), response -> handleExchangeResponse(namespaceIds, response, sequencesBeforeCall));
+    callExchange(
+        request.build(),
+        response -> handleExchangeResponse(namespaceIds, response, sequencesBeforeCall));
   }
 
   private void callExchange(SiteWatermarks request, Consumer<SiteWatermarks> onResponse) {
@@ -366,7 +385,9 @@ final class PeerSite {
   }
 
   private void handleExchangeResponse(
-      List<String> requestedIds, SiteWatermarks response, Map<OriginLog, Long> sequencesBeforeCall) {
+      List<String> requestedIds,
+      SiteWatermarks response,
+      Map<OriginLog, Long> sequencesBeforeCall) {
     reachability = Reachability.REACHABLE;
     Set<String> namespaceIds = exchangeState.recordResponse(requestedIds, response);
     if (response.getPartial() && !exchangeState.isNextExchangePartial()) {
@@ -386,8 +407,7 @@ final class PeerSite {
         recordDrain(log);
         notifyProgress(log);
       }
-      if (!session.isStoredAt(namespaceId, site)
-          || logs.isAtPositions(namespaceId, watermarks)) {
+      if (!session.isStoredAt(namespaceId, site) || logs.isAtPositions(namespaceId, watermarks)) {
         exchangeState.markIdle(namespaceId);
       }
     }

@@ -149,7 +149,7 @@ final class PeerSites {
   }
 
   private void handleProgress(OriginLog log) {
-    log.releaseTail(getCommonPosition(log).getSequence());
+    log.setCommonPosition(getCommonPosition(log));
     waiters.recheckConditions();
   }
 

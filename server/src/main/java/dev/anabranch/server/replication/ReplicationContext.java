@@ -10,7 +10,7 @@ import dev.anabranch.server.namespace.NamespaceDirectory;
  * The node-level services that the replication of every partition uses.
  *
  * @param logLimitBytes the size above which an origin log is trimmed although a site still needs
- *     it; that site then receives a full copy
+ *     it; that site then receives a snapshot
  */
 public record ReplicationContext(
     NodeRuntime runtime,

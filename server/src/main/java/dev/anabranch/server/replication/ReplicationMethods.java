@@ -1,5 +1,6 @@
 package dev.anabranch.server.replication;
 
+import com.google.protobuf.Empty;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.replication.AwaitSegmentRequest;
@@ -48,12 +49,20 @@ final class ReplicationMethods {
           FetchSegmentRequest.parser(),
           ShipRequest.parser());
 
-  static final PeerMethod<SnapshotTransferRequest, SnapshotTransferResponse> SEED =
+  static final PeerMethod<SnapshotTransferRequest, SnapshotTransferResponse> TRANSFER_SNAPSHOT =
       new PeerMethod<>(
           "replication.seed",
           TrafficClass.BULK,
           SnapshotTransferRequest.parser(),
           SnapshotTransferResponse.parser());
+
+  /** Not in the class of the pages, behind which it would wait. */
+  static final PeerMethod<SnapshotTransferRequest, Empty> KEEP_SNAPSHOT_ALIVE =
+      new PeerMethod<>(
+          "replication.snapshot-keepalive",
+          TrafficClass.REPLICATION,
+          SnapshotTransferRequest.parser(),
+          Empty.parser());
 
   static final PeerMethod<BranchRequest, BranchPage> FETCH_BRANCH =
       new PeerMethod<>(

@@ -25,7 +25,8 @@ public final class ReplicationMetrics {
   /** The meters of one peer site. */
   static final class Peer {
     private final Timer lag;
-    private final Counter copies;
+    private final Counter snapshotTransfers;
+    private final Counter snapshotReads;
     private final Map<GroupId, Long> pendingMillisByPartition = new ConcurrentHashMap<>();
 
     private Peer(MeterRegistry registry, String site) {
@@ -35,9 +36,14 @@ public final class ReplicationMetrics {
               .tag("peer", site)
               .publishPercentiles(0.5, 0.99)
               .register(registry);
-      copies =
+      snapshotReads =
+          Counter.builder("anabranch.replication.snapshot.reads")
+              .description("Transitions read for snapshot transfers to the peer site")
+              .tag("peer", site)
+              .register(registry);
+      snapshotTransfers =
           Counter.builder("anabranch.replication.copies")
-              .description("Full copies of a partition's namespace sent to the peer site")
+              .description("Snapshot transfers of a partition's namespace to the peer site")
               .tag("peer", site)
               .register(registry);
       TimeGauge.builder(
@@ -51,8 +57,12 @@ public final class ReplicationMetrics {
       lag.record(lagNanos, TimeUnit.NANOSECONDS);
     }
 
-    void countCopy() {
-      copies.increment();
+    void countSnapshotReads(int transitionCount) {
+      snapshotReads.increment(transitionCount);
+    }
+
+    void countSnapshotTransfer() {
+      snapshotTransfers.increment();
     }
 
     void setPendingMillis(GroupId partition, long ageMillis) {

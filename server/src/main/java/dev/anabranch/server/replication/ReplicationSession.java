@@ -10,6 +10,7 @@ import dev.anabranch.server.namespace.FailoverVersions;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's leader session, with the operations that all parts of its replication share. */
@@ -52,6 +53,10 @@ record ReplicationSession(LeaderSession leader, ReplicationContext context) {
 
   ScheduledTask scheduleTick(Duration period, Runnable task) {
     return leader.getLoop().scheduleTick(period, task);
+  }
+
+  <T> CompletableFuture<T> computeInBackground(Supplier<T> computation) {
+    return CompletableFuture.supplyAsync(computation, context.runtime().getBackgroundExecutor());
   }
 
   /** Calls this partition's leader at {@code site}. */

@@ -27,10 +27,7 @@ final class SegmentReader {
     return remainingBytes > 0;
   }
 
-  /**
-   * Adds a stored segment. A row of format version 1 only refers to its transitions, which are then
-   * read from {@code reader}. Returns whether to continue.
-   */
+  /** Adds a stored segment, with the transitions that it refers to. Returns whether to continue. */
   boolean addStoredSegment(KeyValueReader reader, String namespaceId, LogSegment stored) {
     LogSegment.Builder segment = LogSegment.newBuilder().setEnd(stored.getEnd());
     TransitionId.Builder id =

@@ -1,15 +1,23 @@
 package dev.anabranch.server.replication;
 
+import com.google.protobuf.Empty;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.replication.LogDescriptor;
+import dev.anabranch.protocol.replication.SnapshotAdmission;
+import dev.anabranch.protocol.replication.SnapshotTransferId;
 import dev.anabranch.protocol.replication.SnapshotTransferPage;
+import dev.anabranch.protocol.replication.SnapshotTransferProgress;
 import dev.anabranch.protocol.replication.SnapshotTransferRequest;
 import dev.anabranch.protocol.replication.SnapshotTransferResponse;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.store.Failures;
+import dev.anabranch.server.store.PartitionTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -24,12 +32,13 @@ final class SnapshotTransferReceiver {
   private final Consumer<OriginLog> skipListener;
   private final long sessionId;
   private final List<CompletableFuture<Void>> pagesInProgress = new ArrayList<>();
+  private final Map<String, SnapshotPageQueue> queuesByNamespace = new TreeMap<>();
 
   SnapshotTransferReceiver(
       ReplicationSession session,
       OriginLogs logs,
       TransitionSink sink,
- long sessionId,
+      long sessionId,
       Consumer<OriginLog> skipListener) {
     this.session = session;
     this.logs = logs;
@@ -39,15 +48,91 @@ final class SnapshotTransferReceiver {
   }
 
   CompletableFuture<SnapshotTransferResponse> receivePage(SnapshotTransferRequest request) {
-    String namespaceId = request.getNamespaceId();
-    SnapshotTransferPage page =
-        MessageCodec.decompressMessage(SnapshotTransferPage.parser(), request.getCompressedPage());
-    if (page.hasSessionId() && page.getSessionId() != sessionId) {
-      throw Failures.createSessionClosedError();
+    if (request.hasTransferId() && request.getPageIndex() == 0) {
+      return admitTransfer(request.getNamespaceId(), request.getTransferId());
     }
+    CompletableFuture<Void> stored =
+        request.hasTransferId() ? getQueue(request).addPage(request) : storePage(request);
+    return stored.thenCompose(
+        _ -> confirmAndRespond(request.getNamespaceId(), SnapshotTransferResponse.newBuilder()));
+  }
+
+  CompletableFuture<Empty> receiveKeepalive(SnapshotTransferRequest request) {
+    getQueue(request).resetIdleTimeout();
+    return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+  }
+
+  void close() {
+    List.copyOf(queuesByNamespace.values()).forEach(SnapshotPageQueue::close);
+    for (CompletableFuture<Void> stored : List.copyOf(pagesInProgress)) {
+      stored.completeExceptionally(Failures.createSessionClosedError());
+    }
+  }
+
+  private SnapshotPageQueue getQueue(SnapshotTransferRequest request) {
+    SnapshotPageQueue queue = queuesByNamespace.get(request.getNamespaceId());
+    if (queue == null || !queue.getTransferId().equals(request.getTransferId())) {
+      throw SnapshotPageQueue.createEndedError();
+    }
+    return queue;
+  }
+
+  private CompletableFuture<SnapshotTransferResponse> admitTransfer(
+      String namespaceId, SnapshotTransferId transferId) {
+    SnapshotTransferResponse.Builder response = SnapshotTransferResponse.newBuilder();
+    SnapshotPageQueue current = queuesByNamespace.get(namespaceId);
+    if (current != null) {
+      if (!current.isReplaceableBy(transferId)) {
+        return confirmAndRespond(
+            namespaceId, response.setAdmission(SnapshotAdmission.SNAPSHOT_ADMISSION_BUSY));
+      }
+      current.close();
+    }
+    queuesByNamespace.put(
+        namespaceId,
+        new SnapshotPageQueue(
+            session,
+            transferId,
+            this::storePage,
+            queue -> queuesByNamespace.remove(namespaceId, queue)));
+    response.setAdmission(SnapshotAdmission.SNAPSHOT_ADMISSION_GRANTED);
+    return session
+        .leader()
+        .read(reader -> readProgress(reader, namespaceId))
+        .thenCompose(progress -> confirmAndRespond(namespaceId, response.setProgress(progress)));
+  }
+
+  private static SnapshotTransferProgress readProgress(KeyValueReader reader, String namespaceId) {
+    byte[] row = reader.get(buildProgressKey(namespaceId));
+    return row == null
+        ? SnapshotTransferProgress.getDefaultInstance()
+        : MessageCodec.parseMessage(SnapshotTransferProgress.parser(), row);
+  }
+
+  private static byte[] buildProgressKey(String namespaceId) {
+    return PartitionTable.SNAPSHOT_PROGRESS.startKey().addString(namespaceId).build();
+  }
+
+  private CompletableFuture<Void> storePage(SnapshotTransferRequest request) {
     CompletableFuture<Void> stored = new CompletableFuture<>();
     pagesInProgress.removeIf(CompletableFuture::isDone);
     pagesInProgress.add(stored);
+    session.continueWith(
+        session.computeInBackground(
+            () ->
+                MessageCodec.decompressMessage(
+                    SnapshotTransferPage.parser(), request.getCompressedPage())),
+        page -> storeDecodedPage(request.getNamespaceId(), page, stored),
+        stored::completeExceptionally);
+    return stored;
+  }
+
+  private void storeDecodedPage(
+      String namespaceId, SnapshotTransferPage page, CompletableFuture<Void> stored) {
+    if (page.hasSessionId() && page.getSessionId() != sessionId) {
+      stored.completeExceptionally(Failures.createSessionClosedError());
+      return;
+    }
     sink.prefetchWorkflows(namespaceId, page.getTransitionsList());
     session.continueWith(
         page.hasListing()
@@ -55,13 +140,6 @@ final class SnapshotTransferReceiver {
             : CompletableFuture.<Void>completedFuture(null),
         _ -> storeFrom(0, namespaceId, page, stored),
         stored::completeExceptionally);
-    return stored.thenCompose(value -> confirmAndRespond(namespaceId));
-  }
-
-  void close() {
-    for (CompletableFuture<Void> stored : List.copyOf(pagesInProgress)) {
-      stored.completeExceptionally(Failures.createSessionClosedError());
-    }
   }
 
   private void storeFrom(
@@ -78,7 +156,8 @@ final class SnapshotTransferReceiver {
           stored.completeExceptionally(
               new ApiException(
                   Code.ABORTED,
-                  "The copy lacks a parent transition of workflow " + transition.getWorkflowId()));
+                  "The snapshot lacks a parent transition of workflow "
+                      + transition.getWorkflowId()));
           return;
         }
         case TransitionSink.StoreResult.Deferred(CompletableFuture<?> ready) -> {
@@ -91,18 +170,23 @@ final class SnapshotTransferReceiver {
         }
       }
     }
-    for (LogDescriptor copiedLog : page.getLogsList()) {
-      long version = copiedLog.getTrimmedThrough().getFailoverVersion();
+    for (LogDescriptor snapshotLog : page.getLogsList()) {
+      long version = snapshotLog.getTrimmedThrough().getFailoverVersion();
       OriginLog log = logs.getOrCreateLog(namespaceId, version);
-      log.skipTo(copiedLog);
+      log.skipTo(snapshotLog);
       skipListener.accept(log);
+    }
+    if (page.hasProgress()) {
+      session.leader().put(buildProgressKey(namespaceId), page.getProgress().toByteArray());
+    } else if (page.getLogsCount() > 0) {
+      session.leader().delete(buildProgressKey(namespaceId));
     }
     stored.complete(null);
   }
 
-  private CompletableFuture<SnapshotTransferResponse> confirmAndRespond(String namespaceId) {
-    SnapshotTransferResponse.Builder response =
-        SnapshotTransferResponse.newBuilder().setSessionId(sessionId);
+  private CompletableFuture<SnapshotTransferResponse> confirmAndRespond(
+      String namespaceId, SnapshotTransferResponse.Builder response) {
+    response.setSessionId(sessionId);
     logs.listLogs(namespaceId).forEach(log -> response.addWatermarks(log.getStaged()));
     return session.leader().confirmLeadership().thenApply(confirmed -> response.build());
   }

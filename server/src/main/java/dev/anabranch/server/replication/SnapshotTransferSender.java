@@ -1,133 +1,230 @@
 package dev.anabranch.server.replication;
 
-import com.google.protobuf.ByteString;
-import dev.anabranch.engine.history.TransitionIds;
-import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.protocol.replication.LogDescriptor;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.replication.SnapshotAdmission;
+import dev.anabranch.protocol.replication.SnapshotTransferId;
 import dev.anabranch.protocol.replication.SnapshotTransferPage;
 import dev.anabranch.protocol.replication.SnapshotTransferRequest;
 import dev.anabranch.protocol.replication.SnapshotTransferResponse;
 import dev.anabranch.protocol.replication.Watermark;
-import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.replication.TransitionSink.NamespaceSnapshotPage;
+import dev.anabranch.server.store.Failures;
+import dev.anabranch.server.store.PartitionTable;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies one namespace of a partition to a site that needs log entries which have been trimmed.
+ * Sends a snapshot of one namespace of a partition to a site that needs trimmed log entries.
  *
- * <p>The copy holds the transitions up to the watermarks at its start. By R5 that set contains the
- * parent of each of its members. The receiver adopts those watermarks with the last page, and log
- * shipping resumes from there. It keeps whatever else it has, including a stranded tail.
+ * <p>The receiver admits one source at a time, and stores its progress with each page. It adopts
+ * the watermarks of the {@link SnapshotPlan} with the last page, and log shipping resumes from
+ * there. It keeps whatever else it has, including a stranded tail.
  */
 final class SnapshotTransferSender {
+  /** The pages in flight from a partition to one site, if only one namespace needs a transfer. */
+  static final int MAX_IN_FLIGHT_PAGES = 4;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotTransferSender.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   private final ReplicationSession session;
   private final OriginLogs logs;
   private final TransitionSink sink;
-  private final String site;
+  private final PeerSite peer;
   private final String namespaceId;
+  private final SnapshotTransferRequest requestHeader;
+  private final ReplicationMetrics.Peer metrics;
   private final CompletableFuture<List<Watermark>> result = new CompletableFuture<>();
 
   SnapshotTransferSender(
       ReplicationSession session,
       OriginLogs logs,
       TransitionSink sink,
-      String site,
+      PeerSite peer,
       String namespaceId) {
     this.session = session;
     this.logs = logs;
     this.sink = sink;
-    this.site = site;
+    this.peer = peer;
     this.namespaceId = namespaceId;
+    this.metrics = session.context().metrics().getPeer(peer.getSite());
+    SnapshotTransferId.Builder transferId =
+        SnapshotTransferId.newBuilder()
+            .setSourceSite(session.getLocalSite())
+            .setNonce(session.context().runtime().getRandom().nextLong());
+    this.requestHeader =
+        SnapshotTransferRequest.newBuilder()
+            .setNamespaceId(namespaceId)
+            .setTransferId(transferId)
+            .build();
   }
 
-  /** Completes with the receiver's positions. It copies nothing if they prove to be in the logs. */
-  CompletableFuture<List<Watermark>> sendCopy() {
-    sendPage(SnapshotTransferPage.getDefaultInstance(), this::beginCopy);
+  /** Completes with the receiver's positions. It sends nothing if they prove to be in the logs. */
+  CompletableFuture<List<Watermark>> sendSnapshot() {
+    requestAdmission();
     return result;
   }
 
-  private void beginCopy(SnapshotTransferResponse receiver) {
+  private void requestAdmission() {
+    sendPage(encodePage(0, SnapshotTransferPage.getDefaultInstance()), this::handleAdmission);
+  }
+
+  private void handleAdmission(SnapshotTransferResponse receiver) {
     if (!logs.isTrimmedPast(namespaceId, receiver.getWatermarksList())) {
       result.complete(receiver.getWatermarksList());
       return;
     }
-    LOGGER.info(
-        "Copying namespace {} of {} to site {}", namespaceId, session.leader().getGroupId(), site);
-    session.context().metrics().getPeer(site).countCopy();
-    List<LogDescriptor> copiedLogs =
+    SnapshotPlan plan = SnapshotPlan.createPlan(logs, namespaceId, receiver);
+    switch (receiver.getAdmission()) {
+      case SNAPSHOT_ADMISSION_BUSY -> session.schedule(POLL_INTERVAL, this::requestAdmission);
+      case SNAPSHOT_ADMISSION_GRANTED -> {
+        sendKeepalive();
+        prepareChangeIndex(plan);
+      }
+      case SNAPSHOT_ADMISSION_UNSPECIFIED, UNRECOGNIZED ->
+          new Pipeline(plan, /* isIncremental= */ false).start();
+    }
+  }
+
+  /** Adds the untrimmed entries to the index, if it then has every workflow that the plan needs. */
+  private void prepareChangeIndex(SnapshotPlan plan) {
+    List<OriginLog> missingLogs =
         logs.listLogs(namespaceId).stream()
-            .map(
-                log ->
-                    log.getDescriptor().toBuilder().setTrimmedThrough(log.getCommitted()).build())
+            .filter(log -> plan.getReceiverSequence(log) < plan.getEndSequence(log))
             .toList();
-    copyFrom(
-        ByteString.EMPTY,
-        "",
-        new Copy(
-            receiver,
-            logs.listCommittedWatermarks(namespaceId),
-            copiedLogs,
-            new GarbageCollectionWatermarks(logs).getGcWatermarkId(namespaceId)));
+    if (!isCovered(plan, missingLogs)) {
+      new Pipeline(plan, /* isIncremental= */ false).start();
+      return;
+    }
+    ChangeIndex index = new ChangeIndex(session, logs, sink);
+    session.continueWith(
+        CompletableFuture.allOf(
+            missingLogs.stream()
+                .map(log -> index.indexEntries(log, plan.getEndSequence(log)))
+                .toArray(CompletableFuture[]::new)),
+        _ -> new Pipeline(plan, isCovered(plan, missingLogs)).start(),
+        error -> {
+          Failures.reportFailure(PartitionTable.CHANGED_WORKFLOW, error);
+          new Pipeline(plan, /* isIncremental= */ false).start();
+        });
   }
 
-  private void copyFrom(ByteString cursor, String previousWorkflowId, Copy copy) {
-    session.continueWith(
-        sink.readSnapshotPage(namespaceId, cursor),
-        exported -> {
-          SnapshotTransferPage.Builder page =
-              SnapshotTransferPage.newBuilder().setSessionId(copy.receiver().getSessionId());
-          exported.transitions().stream().filter(copy::includes).forEach(page::addTransitions);
-          if (!TransitionIds.isNone(copy.gcWatermarkId())) {
-            page.getListingBuilder()
-                .setGcWatermarkId(copy.gcWatermarkId())
-                .setPreviousWorkflowId(previousWorkflowId)
-                .addAllWorkflowIds(exported.workflowIds())
-                .setLast(exported.nextCursor().isEmpty());
-          }
-          if (exported.nextCursor().isEmpty()) {
-            sendPage(
-                page.addAllLogs(copy.logs()).build(),
-                response -> result.complete(response.getWatermarksList()));
-          } else {
-            sendPage(
-                page.build(),
-                response ->
-                    copyFrom(exported.nextCursor(), exported.workflowIds().getLast(), copy));
-          }
-        },
-        result::completeExceptionally);
+  private static boolean isCovered(SnapshotPlan plan, List<OriginLog> missingLogs) {
+    return missingLogs.stream()
+        .allMatch(log -> ChangeIndex.getCoverageStart(log) <= plan.getReceiverSequence(log));
   }
 
-  private void sendPage(SnapshotTransferPage page, Consumer<SnapshotTransferResponse> onStored) {
-    SnapshotTransferRequest request =
-        SnapshotTransferRequest.newBuilder()
-            .setNamespaceId(namespaceId)
-            .setCompressedPage(MessageCodec.compressMessage(page))
-            .build();
+  /** Keeps the admission while pages are slow to read or to arrive. */
+  private void sendKeepalive() {
+    if (result.isDone()) {
+      return;
+    }
     session.continueWith(
-        session.callPeer(site, ReplicationMethods.SEED, request, CALL_TIMEOUT),
+        session.callPeer(
+            peer.getSite(),
+            ReplicationMethods.KEEP_SNAPSHOT_ALIVE,
+            requestHeader,
+            SnapshotPageQueue.IDLE_TIMEOUT),
+        _ -> {},
+        error -> {
+          if (error.getCode() == Code.ABORTED) {
+            result.completeExceptionally(error);
+          }
+        });
+    session.schedule(POLL_INTERVAL, this::sendKeepalive);
+  }
+
+  private SnapshotTransferRequest encodePage(long pageIndex, SnapshotTransferPage page) {
+    return requestHeader.toBuilder()
+        .setPageIndex(pageIndex)
+        .setCompressedPage(MessageCodec.compressMessage(page))
+        .build();
+  }
+
+  private void sendPage(
+      SnapshotTransferRequest request, Consumer<SnapshotTransferResponse> onStored) {
+    session.continueWith(
+        session.callPeer(
+            peer.getSite(), ReplicationMethods.TRANSFER_SNAPSHOT, request, CALL_TIMEOUT),
         onStored,
         result::completeExceptionally);
   }
 
-  private record Copy(
-      SnapshotTransferResponse receiver,
-      List<Watermark> end,
-      List<LogDescriptor> logs,
-      TransitionId gcWatermarkId) {
-    boolean includes(Transition transition) {
-      // A purge boundary stands for all earlier transitions. The receiver can have it and lack a
-      // losing branch, and a copy that this site is receiving can have put it beyond the end.
-      return !transition.getPurgedHistory().isEmpty()
-          || (Watermarks.contains(end, transition.getId())
-              && !Watermarks.contains(receiver.getWatermarksList(), transition.getId()));
+  /** Reads and compresses the next page, off the loop, while earlier ones are in flight. */
+  private final class Pipeline {
+    private final SnapshotPlan plan;
+    private final boolean isIncremental;
+    // Empty while a page is being read, and after the last one.
+    private Optional<SnapshotPlan.Position> nextPosition;
+    private long pageCount;
+    private long storedPageCount;
+
+    Pipeline(SnapshotPlan plan, boolean isIncremental) {
+      this.plan = plan;
+      this.isIncremental = isIncremental;
+      this.nextPosition = Optional.of(plan.start());
+    }
+
+    void start() {
+      LOGGER.info(
+          "{} the {} snapshot transfer of namespace {} of {} to site {}",
+          plan.start().cursor().isNamespaceStart() ? "Starting" : "Resuming",
+          isIncremental ? "incremental" : "full",
+          namespaceId,
+          session.leader().getGroupId(),
+          peer.getSite());
+      metrics.countSnapshotTransfer();
+      readNextPage();
+    }
+
+    private int getWindowSize() {
+      return plan.receiver().getAdmission() == SnapshotAdmission.SNAPSHOT_ADMISSION_GRANTED
+          ? Math.ceilDiv(MAX_IN_FLIGHT_PAGES, peer.getSnapshotTransferCount())
+          : 1;
+    }
+
+    private void readNextPage() {
+      if (result.isDone()
+          || nextPosition.isEmpty()
+          || pageCount - storedPageCount >= getWindowSize()) {
+        return;
+      }
+      SnapshotPlan.Position position = nextPosition.orElseThrow();
+      nextPosition = Optional.empty();
+      session.continueWith(
+          sink.readSnapshotPage(namespaceId, position.cursor(), isIncremental),
+          rows -> sendRows(position, rows),
+          result::completeExceptionally);
+    }
+
+    private void sendRows(SnapshotPlan.Position position, NamespaceSnapshotPage rows) {
+      metrics.countSnapshotReads(rows.transitions().size());
+      long pageIndex = ++pageCount;
+      session.continueWith(
+          session.computeInBackground(
+              () -> encodePage(pageIndex, plan.buildPage(position, rows, isIncremental))),
+          request -> {
+            nextPosition = position.advancePast(rows);
+            boolean isLast = nextPosition.isEmpty();
+            sendPage(request, response -> handleStoredPage(pageIndex, response, isLast));
+            readNextPage();
+          },
+          result::completeExceptionally);
+    }
+
+    private void handleStoredPage(
+        long pageIndex, SnapshotTransferResponse response, boolean isLast) {
+      storedPageCount = Math.max(storedPageCount, pageIndex);
+      if (isLast) {
+        result.complete(response.getWatermarksList());
+      }
+      readNextPage();
     }
   }
 }

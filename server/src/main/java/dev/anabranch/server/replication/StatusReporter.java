@@ -33,7 +33,8 @@ record StatusReporter(
 
   private boolean awaitsCopy(String namespaceId) {
     return !gate.isReadable(namespaceId)
-        || peers.listPeers(namespaceId).stream().anyMatch(peer -> peer.isCopyExpected(namespaceId));
+        || peers.listPeers(namespaceId).stream()
+            .anyMatch(peer -> peer.isSnapshotExpected(namespaceId));
   }
 
   private PeerLag describeLag(PeerSite peer, String namespaceId) {

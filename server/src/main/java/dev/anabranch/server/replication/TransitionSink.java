@@ -1,6 +1,5 @@
 package dev.anabranch.server.replication;
 
-import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.replication.BranchPage;
 import dev.anabranch.protocol.replication.BranchRequest;
 import dev.anabranch.protocol.replication.WorkflowListing;
@@ -8,6 +7,7 @@ import dev.anabranch.protocol.transition.Transition;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The partition's history trees, as replication uses them. Called on the partition's loop. */
 public interface TransitionSink {
@@ -26,15 +26,18 @@ public interface TransitionSink {
 
   /**
    * Reads the next page, of about a megabyte, of all committed transitions of a namespace, losing
-   * branches included. Parents precede children. {@code cursor} is empty for the first page.
+   * branches included. Parents precede children. With {@code isIncremental}, it reads only the
+   * workflows in the {@link ChangeIndex}.
    */
-  CompletableFuture<NamespaceSnapshotPage> readSnapshotPage(String namespaceId, ByteString cursor);
+  CompletableFuture<NamespaceSnapshotPage> readSnapshotPage(
+      String namespaceId, SnapshotCursor cursor, boolean isIncremental);
 
   /** Counts a read of stored transitions as background work. Returns the pause before the next. */
   Duration chargeRead(int transitionCount);
 
   /**
-   * Removes what the sender of a copy has reclaimed. A site that was restored can still have it.
+   * Removes what the sender of a snapshot has reclaimed. A site that was restored can still have
+   * it.
    */
   CompletableFuture<Void> removeUnlistedWorkflows(String namespaceId, WorkflowListing listing);
 
@@ -52,7 +55,16 @@ public interface TransitionSink {
     record Deferred(CompletableFuture<?> ready) implements StoreResult {}
   }
 
-  /** {@code nextCursor} is empty on the last page. */
+  /**
+   * One page of a snapshot.
+   *
+   * @param workflowIds the workflows that have a row in the page
+   * @param reclaimedWorkflowIds the changed workflows of an incremental page that have no row
+   * @param nextCursor null on the last page
+   */
   record NamespaceSnapshotPage(
-      List<Transition> transitions, List<String> workflowIds, ByteString nextCursor) {}
+      List<Transition> transitions,
+      List<String> workflowIds,
+      List<String> reclaimedWorkflowIds,
+      @Nullable SnapshotCursor nextCursor) {}
 }

@@ -27,7 +27,11 @@ public final class Watermarks {
 
   /** Returns whether each of {@code positions} is at or below the watermark of its version. */
   static boolean containsAll(List<Watermark> watermarks, List<Watermark> positions) {
-    return positions.stream().allMatch(position -> position.getSequence() <= getOrStart(watermarks, position.getFailoverVersion()).getSequence());
+    return positions.stream()
+        .allMatch(
+            position ->
+                position.getSequence()
+                    <= getOrStart(watermarks, position.getFailoverVersion()).getSequence());
   }
 
   /** Returns whether the first entry of {@code version}, its activation, is stored. */

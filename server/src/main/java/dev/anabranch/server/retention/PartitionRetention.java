@@ -1,13 +1,10 @@
 package dev.anabranch.server.retention;
 
-import dev.anabranch.server.namespace.NamespaceDirectory;
-import java.util.TreeSet;
-import java.util.Objects;
-import java.util.List;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.replication.AcknowledgementState;
@@ -16,7 +13,10 @@ import dev.anabranch.server.store.PartitionTable;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 
 /** The retention of one partition during one leader session. Confined to its loop. */
@@ -71,7 +71,9 @@ public final class PartitionRetention {
     session.getLoop().schedule(SWEEP_INTERVAL, this::sweepNamespaces);
   }
 
-  /** Includes idle namespaces only after a change of the directory, and for {@link RollbackExpiry}. */
+  /**
+   * Includes idle namespaces only after a change of the directory, and for {@link RollbackExpiry}.
+   */
   private List<NamespaceRecord> takeDueNamespaces() {
     NamespaceDirectory directory = store.getContext().getDirectory();
     long nowMillis = store.getContext().getWallClockMillis();
@@ -83,7 +85,8 @@ public final class PartitionRetention {
     dueNamespaceIds.addAll(expiry.listPendingNamespaceIds());
     dueNamespaceIds.addAll(purges.listPendingNamespaceIds());
     dueNamespaceIds.addAll(tombstones.listPendingNamespaceIds());
-    List<NamespaceRecord> namespaces = dueNamespaceIds.stream().map(directory::findById).filter(Objects::nonNull).toList();
+    List<NamespaceRecord> namespaces =
+        dueNamespaceIds.stream().map(directory::findById).filter(Objects::nonNull).toList();
     dueNamespaceIds.clear();
     return namespaces;
   }

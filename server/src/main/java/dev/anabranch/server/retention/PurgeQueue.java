@@ -1,6 +1,5 @@
 package dev.anabranch.server.retention;
 
-import java.util.List;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -9,6 +8,7 @@ import dev.anabranch.server.replication.AcknowledgementState;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 

@@ -1,6 +1,5 @@
 package dev.anabranch.server.retention;
 
-import java.util.List;
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.storage.KeyParser;
@@ -14,6 +13,7 @@ import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

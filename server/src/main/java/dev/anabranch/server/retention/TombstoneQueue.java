@@ -29,8 +29,8 @@ import java.util.function.BiFunction;
  *
  * <p>Each site decides for itself, and only for a transition that has settled at all sites. Then no
  * tail can arrive that needs those IDs (R7), and whatever else arrives follows the tombstone. Roots
- * carry the {@link GarbageCollectionWatermarks floor}, so a site that still has the tombstone takes
- * no new start for a rival.
+ * carry the {@link GarbageCollectionWatermarks garbage-collection watermark}, so a site that still
+ * has the tombstone takes no new start for a rival.
  */
 final class TombstoneQueue implements RowSweep.RowHandler {
   /**
@@ -144,7 +144,7 @@ final class TombstoneQueue implements RowSweep.RowHandler {
                       && isIdle(current)
                       && !cut.removesVisibleData(current);
               if (isUnused) {
-                store.getWriteGate().getGcWatermarks().raiseFloor(namespaceId, tipId);
+                store.getWriteGate().getGcWatermarks().raiseGcWatermark(namespaceId, tipId);
                 store.getContext().getMetrics().reclaimedTrees().increment();
               }
               return isUnused;
@@ -196,7 +196,8 @@ final class TombstoneQueue implements RowSweep.RowHandler {
   }
 
   /**
-   * A site that copies such a branch must still find its inputs on the purged part of the winner.
+   * A site whose snapshot has such a branch must still find its inputs on the purged part of the
+   * winner.
    */
   private static boolean hasEarlyFork(HistoryTree tree, TransitionId boundaryId) {
     return tree.getLosingBranches().stream()

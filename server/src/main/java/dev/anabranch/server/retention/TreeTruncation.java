@@ -30,7 +30,8 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /**
- * The removal of a workflow's transitions up to a floor, with the rows that derive from them.
+ * The removal of a workflow's transitions up to a garbage-collection watermark, with the rows that
+ * derive from them.
  *
  * <p>It is read off the loop and staged in one task, so no reader sees a part of it. Usually it
  * removes the whole tree. If a later start has continued the tombstone, that start becomes a root.

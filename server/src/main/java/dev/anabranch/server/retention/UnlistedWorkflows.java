@@ -13,8 +13,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
-/** Cuts the trees that the sender of a copy has reclaimed, in the key range of one page. */
+/**
+ * Truncates the trees that the sender of a snapshot has reclaimed, in the key range of one page.
+ */
 public final class UnlistedWorkflows {
   private static final int SLICE_SIZE = 1024;
 
@@ -32,6 +35,13 @@ public final class UnlistedWorkflows {
 
   public static CompletableFuture<Void> truncateTrees(
       WorkflowStore store, String namespaceId, WorkflowListing listing) {
+    if (listing.getIncremental()) {
+      return truncateAll(
+          store,
+          listing.getReclaimedWorkflowIdsList().stream()
+              .map(workflowId -> new WorkflowKey(namespaceId, workflowId)),
+          listing.getGcWatermarkId());
+    }
     KeyBuilder prefix = PartitionTable.WORKFLOW_HEAD.startKey().addString(namespaceId);
     byte[] startKey =
         listing.getPreviousWorkflowId().isEmpty()
@@ -42,29 +52,36 @@ public final class UnlistedWorkflows {
             ? prefix.buildPrefixEnd()
             : getKeyAfter(namespaceId, listing.getWorkflowIdsList().getLast());
     var workflows = new UnlistedWorkflows(store, listing, endKey);
-    return store.getSession().awaitCommit().thenCompose(_ -> workflows.cutFrom(startKey));
+    return store.getSession().awaitCommit().thenCompose(_ -> workflows.truncateFrom(startKey));
   }
 
-  private CompletableFuture<Void> cutFrom(byte[] startKey) {
+  private CompletableFuture<Void> truncateFrom(byte[] startKey) {
     return store
         .getSession()
         .read(reader -> RowSweep.readKeys(reader, startKey, endKey, SLICE_SIZE))
         .thenCompose(
             headKeys ->
-                cutUnlisted(headKeys)
+                truncateUnlisted(headKeys)
                     .thenCompose(
                         _ ->
                             headKeys.size() < SLICE_SIZE
                                 ? completedFuture(null)
-                                : cutFrom(KeyBuilder.getSuccessor(headKeys.getLast()))));
+                                : truncateFrom(KeyBuilder.getSuccessor(headKeys.getLast()))));
   }
 
-  private CompletableFuture<Void> cutUnlisted(List<byte[]> headKeys) {
-    return CompletableFuture.allOf(
+  private CompletableFuture<Void> truncateUnlisted(List<byte[]> headKeys) {
+    return truncateAll(
+        store,
         headKeys.stream()
             .map(WorkflowKey::parseKey)
-            .filter(key -> !listedIds.contains(key.workflowId()))
-            .map(key -> TreeTruncation.truncateTree(store, key, gcWatermarkId))
+            .filter(key -> !listedIds.contains(key.workflowId())),
+        gcWatermarkId);
+  }
+
+  private static CompletableFuture<Void> truncateAll(
+      WorkflowStore store, Stream<WorkflowKey> keys, TransitionId gcWatermarkId) {
+    return CompletableFuture.allOf(
+        keys.map(key -> TreeTruncation.truncateTree(store, key, gcWatermarkId))
             .toArray(CompletableFuture[]::new));
   }
 

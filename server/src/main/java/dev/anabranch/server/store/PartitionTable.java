@@ -50,6 +50,10 @@ public enum PartitionTable {
   REPLICATION_FENCE(0x22),
   /** (namespace ID): the failover version below which the partition accepts no entry (R9). */
   VERSION_FENCE(0x23),
+  /** (namespace ID, workflow ID): a workflow with a trimmed log entry that a site can lack. */
+  CHANGED_WORKFLOW(0x24),
+  /** (namespace ID): how much of a snapshot transfer this site has stored. */
+  SNAPSHOT_PROGRESS(0x25),
   /** Tasks that wait for a poller. The matching package defines the keys. */
   TASK_BACKLOG(0x30),
   /** Messages to other workflows that are not yet confirmed. */

@@ -32,7 +32,12 @@ class LogReceiverTest {
   private final ReplicationSession session = createSession();
   private final OriginLog log =
       new OriginLog(
-          session, "namespace", LogDescriptor.getDefaultInstance(), createWatermark(1), _ -> {}, _ -> {});
+          session,
+          "namespace",
+          LogDescriptor.getDefaultInstance(),
+          createWatermark(1),
+          _ -> {},
+          _ -> {});
   private final LogReceiver receiver = new LogReceiver(session, log, createSink());
 
   @Test
@@ -71,7 +76,7 @@ class LogReceiverTest {
   }
 
   @Test
-  void segmentIsStoredWhenACopyClosesTheGapBeforeIt() {
+  void segmentIsStoredWhenASnapshotClosesTheGapBeforeIt() {
     permit.complete(null);
     CompletableFuture<ShipResponse> response = receiver.receiveSegment(createSegment(3));
     loop.runTasks();

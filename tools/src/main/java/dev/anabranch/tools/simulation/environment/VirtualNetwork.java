@@ -106,8 +106,8 @@ public final class VirtualNetwork {
   }
 
   /** Calls {@code listener} with each frame that reaches a running process. */
-  public void setFrameListener(BiConsumer<Route, ByteString> listener) {
-    frameListener = listener;
+  public void addFrameListener(BiConsumer<Route, ByteString> listener) {
+    frameListener = frameListener.andThen(listener);
   }
 
   public void healAll() {

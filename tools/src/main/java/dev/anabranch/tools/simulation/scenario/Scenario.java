@@ -63,7 +63,7 @@ public final class Scenario {
   private Scenario(ScenarioOptions options, VirtualEnvironment environment) {
     this.environment = environment;
     this.monitor = new InvariantMonitor(environment.getScheduler(), options.sites());
-    environment.getNetwork().setFrameListener(monitor::observeFrame);
+    environment.getNetwork().addFrameListener(monitor::observeFrame);
     for (String name : options.sites()) {
       sites.put(
           name, new SimulatedSite(name, options, environment, monitor, getContext(NAMESPACE)));

@@ -79,7 +79,7 @@ class ReplicationScenarioTest {
   }
 
   @Test
-  void siteBehindTheLogLimitHandsOverItsStrandedTailAndReceivesACopy() {
+  void siteBehindTheLogLimitHandsOverItsStrandedTailAndReceivesASnapshot() {
     Scenario scenario = Scenario.start(OPTIONS.withConfigValue("replication.log-limit", "1KiB"));
     SimulatedSite east = scenario.getSite("east");
     SimulatedSite west = scenario.getSite("west");
@@ -97,14 +97,14 @@ class ReplicationScenarioTest {
 
     west.getClient().awaitResult("stranded");
     scenario.awaitReplication();
-    assertThat(countCopies(scenario)).isPositive();
+    assertThat(countSnapshotTransfers(scenario)).isPositive();
     assertSameHistories(workflowIds, east.getClient(), west.getClient());
     east.getClient().awaitEvents("stranded", EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED, 1);
     scenario.finish();
   }
 
   @Test
-  void wipedStandbyReceivesACopyOfTrimmedLogsAndCanTakeOver() {
+  void wipedStandbyReceivesASnapshotOfTrimmedLogsAndCanTakeOver() {
     Scenario scenario = Scenario.start(OPTIONS.withNodesPerSite(3));
     SimulatedSite east = scenario.getSite("east");
     SimulatedSite west = scenario.getSite("west");
@@ -116,7 +116,7 @@ class ReplicationScenarioTest {
     west.killNodes();
     west.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
     west.startNodes();
-    scenario.waitUntil("a copy is sent", () -> countCopies(scenario) > 0);
+    scenario.waitUntil("a snapshot is sent", () -> countSnapshotTransfers(scenario) > 0);
     scenario.runFor(Duration.ofSeconds(20));
 
     assertSameHistories(workflowIds, west.getClient(), east.getClient());
@@ -138,7 +138,7 @@ class ReplicationScenarioTest {
 
     scenario.finish();
 
-    assertThat(countCopies(scenario)).isZero();
+    assertThat(countSnapshotTransfers(scenario)).isZero();
   }
 
   private static List<String> runShipments(ScenarioClient client) {
@@ -159,7 +159,7 @@ class ReplicationScenarioTest {
     }
   }
 
-  private static long countCopies(Scenario scenario) {
+  private static long countSnapshotTransfers(Scenario scenario) {
     return scenario.getSites().stream()
         .mapToLong(site -> site.getCounterTotal("anabranch.replication.copies"))
         .sum();

@@ -1,0 +1,16 @@
+package dev.anabranch.server.replication;
+
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.identifiers.TransitionId;
+
+/** The first transition of a snapshot page, in key order. It need not exist. */
+public record SnapshotCursor(String workflowId, TransitionId transitionId) {
+  /** An empty {@code workflowId} gives the start of the namespace. */
+  static SnapshotCursor startAfter(String workflowId) {
+    return new SnapshotCursor(workflowId, TransitionIds.createId(Long.MAX_VALUE, Long.MAX_VALUE));
+  }
+
+  public boolean isNamespaceStart() {
+    return workflowId.isEmpty();
+  }
+}
