@@ -10,6 +10,7 @@ import dev.anabranch.protocol.state.RunState;
 import io.temporal.api.common.v1.Memo;
 import io.temporal.api.common.v1.Payload;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,8 @@ public record Job(JobDefinition definition, JobProgress progress) {
   public static @Nullable Job findInRun(RunState run) {
     boolean isWrittenByServer =
         run.getStart().getIdentity().equals(Runs.SERVER_IDENTITY)
-            && run.getPreviousStartedEventId() == 0;
+            && run.getPreviousStartedEventId() == 0
+            && Arrays.stream(JobType.values()).anyMatch(type -> type.matchesStart(run));
     return isWrittenByServer ? findInMemo(run.getMemo()) : null;
   }
 

@@ -1,13 +1,20 @@
 package dev.anabranch.server.job;
 
 import dev.anabranch.engine.state.ReservedIds;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.Times;
+import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.attribute.SearchAttributeTypes;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** The kinds of job, with the names that Temporal's tools know them by. */
 public enum JobType {
   SCHEDULE("temporal-sys-scheduler", "TemporalScheduler"),
   BATCH("temporal-sys-batch", "TemporalBatcher");
+
+  /** The run of a job has the longest possible start delay. */
+  private static final Instant MIN_EXECUTION_TIME = Instant.ofEpochMilli(Times.MAX_DURATION_MILLIS);
 
   private final String prefix;
   private final String division;
@@ -35,8 +42,20 @@ public enum JobType {
 
   /** Returns a list query for the runs of this type that also match {@code condition}. */
   public String createQuery(String condition) {
-    return "%s = '%s' AND WorkflowId STARTS_WITH '%s' AND %s"
-        .formatted(SearchAttributeTypes.DIVISION, division, getWorkflowId(""), condition);
+    return "%s = '%s' AND WorkflowId STARTS_WITH '%s' AND WorkflowType = '%s' AND ExecutionTime >= '%s' AND %s"
+        .formatted(
+            SearchAttributeTypes.DIVISION,
+            division,
+            getWorkflowId(""),
+            getWorkflowType(),
+            MIN_EXECUTION_TIME,
+            condition);
+  }
+
+  /** Returns whether {@code run} has the type and the start delay that lists require of a job. */
+  boolean matchesStart(RunState run) {
+    return run.getStart().getWorkflowType().getName().equals(getWorkflowType())
+        && Runs.getExecutionTimeMillis(run) >= MIN_EXECUTION_TIME.toEpochMilli();
   }
 
   String getWorkflowType() {
