@@ -152,7 +152,8 @@ final class WorkerRegistry {
     WorkerFilter.parseQuery(query);
     FindWorkersRequest request =
         FindWorkersRequest.newBuilder()
-            .setNamespaceId(directory.getByName(namespace).getId())
+            .setNamespaceId(
+                directory.getStoredNamespace(namespace, topology.getLocalNode().site()).getId())
             .setQuery(query)
             .setFirstInstanceKey(firstKey)
             .setMaxCount(maxCount)

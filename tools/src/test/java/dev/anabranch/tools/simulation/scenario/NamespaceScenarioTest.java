@@ -12,6 +12,8 @@ import io.temporal.api.operatorservice.v1.DeleteNamespaceRequest;
 import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
 import io.temporal.api.replication.v1.ClusterReplicationConfig;
 import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
+import io.temporal.api.workflowservice.v1.DescribeWorkerRequest;
+import io.temporal.api.workflowservice.v1.ListWorkersRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.RegisterNamespaceRequest;
 import io.temporal.api.workflowservice.v1.UpdateNamespaceRequest;
@@ -121,6 +123,13 @@ final class NamespaceScenarioTest {
             .build();
     assertThatThrownBy(
             () -> east.callOnce(WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(), poll))
+        .hasMessageContaining(expectedMessage);
+    var workers = ListWorkersRequest.newBuilder().setNamespace("local").build();
+    assertThatThrownBy(() -> east.callOnce(WorkflowServiceGrpc.getListWorkersMethod(), workers))
+        .hasMessageContaining(expectedMessage);
+    var worker =
+        DescribeWorkerRequest.newBuilder().setNamespace("local").setWorkerInstanceKey("1").build();
+    assertThatThrownBy(() -> east.callOnce(WorkflowServiceGrpc.getDescribeWorkerMethod(), worker))
         .hasMessageContaining(expectedMessage);
     assertThatThrownBy(east::listRollbacks).hasMessageContaining(expectedMessage);
     assertThatThrownBy(east::listRuns).hasMessageContaining(expectedMessage);
