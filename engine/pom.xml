@@ -16,5 +16,9 @@
       <groupId>dev.anabranch</groupId>
       <artifactId>anabranch-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.cronutils</groupId>
+      <artifactId>cron-utils</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -23,7 +23,7 @@ public final class ContinueAsNewHandler {
   public static void continueAsNew(CommandContext context) {
     Decision decision = context.decision();
     var command = context.command().getContinueAsNewWorkflowExecutionCommandAttributes();
-    checkCommand(command, decision.getLimits());
+    checkCommand(command, decision);
     SearchAttributes searchAttributes =
         AnnotationCommandHandler.validateCommandAttributes(decision, command.getSearchAttributes());
     var start = createNextStart(decision.getRun(), command);
@@ -90,7 +90,8 @@ public final class ContinueAsNewHandler {
   }
 
   private static void checkCommand(
-      ContinueAsNewWorkflowExecutionCommandAttributes command, WorkflowLimits limits) {
+      ContinueAsNewWorkflowExecutionCommandAttributes command, Decision decision) {
+    WorkflowLimits limits = decision.getLimits();
     limits.checkIdLength("WorkflowType", command.getWorkflowType().getName());
     limits.checkIdLength("TaskQueue", command.getTaskQueue().getName());
     limits.checkPayloadSize("Input", command.getInput());
@@ -99,7 +100,9 @@ public final class ContinueAsNewHandler {
     Times.checkNotNegative("WorkflowRunTimeout", command.getWorkflowRunTimeout());
     Times.checkNotNegative("WorkflowTaskTimeout", command.getWorkflowTaskTimeout());
     Times.checkNotNegative("BackoffStartInterval", command.getBackoffStartInterval());
-    if (!command.getCronSchedule().isEmpty()) {
+    // The run's own schedule can have a syntax that only release 0.1.0 accepted.
+    if (!command.getCronSchedule().isEmpty()
+        && !command.getCronSchedule().equals(decision.getRun().getStart().getCronSchedule())) {
       CronSchedules.checkSchedule(command.getCronSchedule());
     }
   }

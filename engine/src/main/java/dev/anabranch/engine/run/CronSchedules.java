@@ -1,5 +1,9 @@
 package dev.anabranch.engine.run;
 
+import com.cronutils.model.CronType;
+import com.cronutils.model.definition.CronDefinitionBuilder;
+import com.cronutils.model.time.ExecutionTime;
+import com.cronutils.parser.CronParser;
 import dev.anabranch.engine.state.DurationTexts;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Times;
@@ -9,6 +13,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,23 +31,31 @@ public final class CronSchedules {
   public static void checkSchedule(String schedule) {
     WorkflowLimits.DEFAULTS.checkIdLength("CronSchedule", schedule);
     try {
-      getBackoffMillis(schedule, 0, 0);
+      computeBackoffMillis(schedule, 0, 0, CronSchedules::findNextTime);
     } catch (IllegalArgumentException | DateTimeException e) {
       throw Errors.createInvalidArgument("Invalid CronSchedule '%s': %s", schedule, e.getMessage());
     }
   }
 
-  /** A stored schedule can be empty, or have a syntax that only release 0.1.0 accepted. */
-  static boolean isValidSchedule(String schedule) {
+  /**
+   * Returns the delay until the first match after both the previous match and the present.
+   *
+   * @param schedule one that this release or release 0.1.0 has accepted
+   */
+  public static long getBackoffMillis(String schedule, long previousMillis, long nowMillis) {
     try {
-      return !schedule.isEmpty() && getBackoffMillis(schedule, 0, 0) > 0;
-    } catch (IllegalArgumentException | DateTimeException e) {
-      return false;
+      return computeBackoffMillis(schedule, previousMillis, nowMillis, CronSchedules::findNextTime);
+    } catch (IllegalArgumentException _) {
+      return computeBackoffMillis(
+          schedule, previousMillis, nowMillis, CronSchedules::findNextLegacyTime);
     }
   }
 
-  /** Returns the delay until the first match after both the previous match and the present. */
-  public static long getBackoffMillis(String schedule, long previousMillis, long nowMillis) {
+  private static long computeBackoffMillis(
+      String schedule,
+      long previousMillis,
+      long nowMillis,
+      BiFunction<String, ZonedDateTime, ZonedDateTime> evaluator) {
     String expression = schedule.strip();
     ZoneId zone = ZoneOffset.UTC;
     Matcher prefix = TIME_ZONE_PREFIX.matcher(expression);
@@ -59,9 +72,20 @@ public final class CronSchedules {
           - nowMillis;
     }
     ZonedDateTime next =
-        new CronExpression(expandNickname(expression))
-            .findNextTime(Instant.ofEpochMilli(afterMillis).atZone(zone));
+        evaluator.apply(expandNickname(expression), Instant.ofEpochMilli(afterMillis).atZone(zone));
     return next.toInstant().toEpochMilli() - nowMillis;
+  }
+
+  private static ZonedDateTime findNextTime(String expression, ZonedDateTime start) {
+    return new CronExpression(expression).findNextTime(start);
+  }
+
+  /** Uses the parser of release 0.1.0, which also accepted syntax such as {@code a || b}. */
+  private static ZonedDateTime findNextLegacyTime(String expression, ZonedDateTime start) {
+    CronParser parser = new CronParser(CronDefinitionBuilder.instanceDefinitionFor(CronType.UNIX));
+    return ExecutionTime.forCron(parser.parse(expression))
+        .nextExecution(start.withNano(0))
+        .orElseThrow(() -> new IllegalArgumentException("no time matches"));
   }
 
   /** Returns the five fields that a nickname stands for, or else {@code expression}. */

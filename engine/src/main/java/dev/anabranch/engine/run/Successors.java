@@ -47,7 +47,7 @@ final class Successors {
       Decision decision) {
     RunState run = decision.getRun();
     String schedule = run.getStart().getCronSchedule();
-    if (!CronSchedules.isValidSchedule(schedule)
+    if (schedule.isEmpty()
         || run.getCancelRequested()
         || RunTimeouts.getExpirationMillis(run) <= decision.getTimeMillis()) {
       return null;

@@ -52,7 +52,6 @@ class CronSchedulesTest {
       })
   void refusesAMalformedSchedule(String schedule) {
     assertFailsWith(Code.INVALID_ARGUMENT, () -> CronSchedules.checkSchedule(schedule));
-    assertThat(CronSchedules.isValidSchedule(schedule)).isFalse();
   }
 
   private static Instant findNextTime(String schedule, Instant after) {
