@@ -68,7 +68,9 @@ public final class ChildModes {
     boolean isOpen = isCurrent && decision.hasOpenRun();
     boolean wasSuspended = Suspensions.isSuspended(state, startId);
     Map<String, String> children = listChildren(state, startId);
-    if (!isOpen && !wasSuspended && children.isEmpty()) {
+    boolean mayLackChildren =
+        mode != CHILD_MODE_RUNNING && TrimmedChildren.isIncomplete(state, startId);
+    if (!isOpen && !wasSuspended && children.isEmpty() && !mayLackChildren) {
       return isCurrent || startId.equals(Suspensions.getStartId(state.getDeletedRun()));
     }
     boolean isSuspended = mode == CHILD_MODE_SUSPENDED;
@@ -133,7 +135,7 @@ public final class ChildModes {
   }
 
   static boolean hasChildren(WorkflowState state, String startId) {
-    return !listChildren(state, startId).isEmpty();
+    return !listChildren(state, startId).isEmpty() || TrimmedChildren.isIncomplete(state, startId);
   }
 
   static void sendReport(
@@ -147,8 +149,7 @@ public final class ChildModes {
             .setChildModeReport(createBody(decision, mode)));
   }
 
-  private static void enqueueCommand(
-      Decision decision, String workflowId, String startId, ChildMode mode) {
+  static void enqueueCommand(Decision decision, String workflowId, String startId, ChildMode mode) {
     if (findUnconfirmedCommand(decision.getState(), startId) == CHILD_MODE_TERMINATED) {
       return;
     }

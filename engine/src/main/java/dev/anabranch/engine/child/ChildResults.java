@@ -7,6 +7,7 @@ import static io.temporal.api.enums.v1.StartChildWorkflowExecutionFailedCause.ST
 import dev.anabranch.engine.message.MessageIds;
 import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.EventReferences;
@@ -85,25 +86,34 @@ public final class ChildResults {
             .setHasDetachedChildren(ChildModes.hasChildren(decision.getState(), startMessageId)));
   }
 
-  /** Lets commands to this run reach the descendants that the sender of {@code result} leaves. */
-  public static void retainDescendants(Decision decision, WorkflowMessage result) {
-    PendingChild child = findChild(decision, result.getChildMessageId());
-    if (child != null && result.getHasDetachedChildren()) {
-      ChildModes.detachChild(decision, child);
-    }
-  }
-
-  /** Gives the parent the result if it waits for that child. Returns whether it does. */
+  /**
+   * Gives the parent the result if it waits for that child. Returns whether it does.
+   *
+   * @param mayHaveDescendants false only if the child has reported that it leaves none
+   */
   public static boolean deliverResult(
-      Decision decision, HistoryEvent result, InputReceipt receipt) {
+      Decision decision, HistoryEvent result, InputReceipt receipt, boolean mayHaveDescendants) {
     PendingChild child = findChild(decision, receipt.getChildMessageId());
     if (child == null) {
       return false;
     }
-    addResult(decision, child, result, TransitionRecord.newBuilder().setInput(receipt));
+    appendResult(decision, child, result, TransitionRecord.newBuilder().setInput(receipt));
+    // A suspended child is still open if its close has rolled back.
+    if (mayHaveDescendants || Suspensions.isSuspended(decision.getState())) {
+      ChildModes.detachChild(decision, child);
+    }
     Outbox.confirmChildStart(decision, child.getMessageId());
     WorkflowTaskScheduler.notifyWorkflow(decision);
     return true;
+  }
+
+  /** Returns whether {@code record} holds a result that a child has sent, awaited or not. */
+  public static boolean isResultRecord(TransitionRecord record) {
+    String startId = record.getInput().getChildMessageId();
+    String inputId = record.getInput().getInputId();
+    return !startId.isEmpty()
+        && !inputId.equals(InputIds.forChild(startId))
+        && !inputId.equals(InputIds.forMessage(MessageIds.forLostChild(startId)));
   }
 
   /** Tells the parent whether its child has started. */
@@ -115,7 +125,7 @@ public final class ChildResults {
     }
     boolean isAccepted = reply.getOutcome() == MessageReply.Outcome.OUTCOME_ACCEPTED;
     if (reply.hasChildResultEvent()) {
-      addResult(decision, child, reply.getChildResultEvent(), TransitionRecord.newBuilder());
+      addResult(decision, child, reply.getChildResultEvent());
     } else if (child.getRunId().isEmpty()) {
       EventBuffer.addEvent(
           decision,
@@ -126,22 +136,28 @@ public final class ChildResults {
       return;
     } else if (message.getChildStart().hasRecordedResultEvent()) {
       HistoryEvent result = message.getChildStart().getRecordedResultEvent();
-      addResult(decision, child, result, TransitionRecord.newBuilder());
+      addResult(decision, child, result);
     } else {
-      // The child was deleted, or its start rolled back and another workflow has taken its ID.
+      // The child is gone and has sent no result, so its start has rolled back.
       HistoryEvent result =
           ChildResultEvents.createTerminatedEvent(
               decision.getContext().namespaceId(),
               decision.getContext().namespaceName(),
               Runs.toExecution(child.getWorkflowId(), child.getRunId()),
               getType(child));
-      addResult(decision, child, result, TransitionRecord.newBuilder());
+      addResult(decision, child, result);
     }
     WorkflowTaskScheduler.notifyWorkflow(decision);
   }
 
+  /** Adds a result that does not say whether the child leaves descendants. */
+  static void addResult(Decision decision, PendingChild child, HistoryEvent result) {
+    appendResult(decision, child, result, TransitionRecord.newBuilder());
+    ChildModes.detachChild(decision, child);
+  }
+
   /** The result can overtake the reply to the start. */
-  static void addResult(
+  private static void appendResult(
       Decision decision, PendingChild child, HistoryEvent result, TransitionRecord.Builder record) {
     long startedEventId =
         child.getRunId().isEmpty()
@@ -150,10 +166,6 @@ public final class ChildResults {
     HistoryEvent.Builder event = decision.stampEvent(result.toBuilder().clearEventId());
     EventReferences.setReferences(event, child.getInitiatedEventId(), startedEventId);
     EventBuffer.addEvent(decision, event, record);
-    if (Suspensions.isSuspended(decision.getState())) {
-      // The child is suspended, and is still open if its close has rolled back.
-      ChildModes.detachChild(decision, child);
-    }
   }
 
   private static @Nullable PendingChild findChild(Decision decision, String messageId) {

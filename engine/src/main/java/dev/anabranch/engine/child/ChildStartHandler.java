@@ -40,6 +40,15 @@ public final class ChildStartHandler {
         isDuplicate
             || message.getChildStart().getAdoptOnly()
             || message.getId().equals(decision.getState().getDeletedParentMessageId());
+    WorkflowMessage unconfirmedResult =
+        Runs.findFirst(
+            decision.getState().getOutboxList().reversed(),
+            each -> each.hasChildResultEvent() && each.getChildMessageId().equals(message.getId()));
+    if (wasStarted && unconfirmedResult != null) {
+      return MessageReply.newBuilder()
+          .setChildResultEvent(unconfirmedResult.getChildResultEvent())
+          .build();
+    }
     if (wasStarted || StartHandler.findConflict(decision, request) != null) {
       return MessageReply.newBuilder()
           .setOutcome(MessageReply.Outcome.OUTCOME_ALREADY_EXISTS)

@@ -44,7 +44,7 @@ public final class InheritedChildren {
       } else {
         resultBytes += result.getSerializedSize();
         if (resultBytes > MAX_ENQUEUED_RESULT_BYTES) {
-          ChildResults.addResult(decision, child, result, TransitionRecord.newBuilder());
+          ChildResults.addResult(decision, child, result);
           continue;
         }
         start.setAdoptOnly(true).setRecordedResultEvent(result);

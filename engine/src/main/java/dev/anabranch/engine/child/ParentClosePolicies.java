@@ -29,10 +29,8 @@ public final class ParentClosePolicies {
     for (PendingChild child : children) {
       closeChild(
           decision, child.getMessageId(), child.getWorkflowId(), child.getParentClosePolicy());
-      if (child.getParentClosePolicy() != ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE
-          || Suspensions.isSuspended(decision.getState())) {
-        ChildModes.detachChild(decision, child);
-      }
+      // Even a terminated child can leave abandoned children.
+      ChildModes.detachChild(decision, child);
     }
     Orphans.terminateUnadoptableOrphans(decision);
   }

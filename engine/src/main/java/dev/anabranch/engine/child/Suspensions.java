@@ -15,7 +15,7 @@ import java.util.List;
  * parent's message or of the schedule's request that started it.
  */
 public final class Suspensions {
-  /** How many detached children of earlier runs a new run retains. */
+  /** How many detached children of earlier runs a new run retains. See {@link TrimmedChildren}. */
   private static final int MAX_RETAINED_DETACHED_COUNT = 256;
 
   private Suspensions() {}
@@ -58,6 +58,7 @@ public final class Suspensions {
       List<ChildDetached> retained =
           state.getDetachedChildrenList().stream().skip(excessCount).toList();
       state.clearDetachedChildren().addAllDetachedChildren(retained);
+      state.setHasTrimmedChildren(true).clearRestoredStartId();
     }
   }
 }

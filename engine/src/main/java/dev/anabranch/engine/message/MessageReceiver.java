@@ -37,9 +37,12 @@ public final class MessageReceiver {
       case CHILD_START ->
           ChildStartHandler.startChild(decision, message, receipt.build(), isDuplicate);
       case CHILD_RESULT_EVENT -> {
-        ChildResults.retainDescendants(decision, message);
         boolean isAwaited =
-            ChildResults.deliverResult(decision, message.getChildResultEvent(), receipt.build());
+            ChildResults.deliverResult(
+                decision,
+                message.getChildResultEvent(),
+                receipt.build(),
+                message.getHasDetachedChildren());
         yield toReply(
             isAwaited || isDuplicate ? Outcome.OUTCOME_ACCEPTED : Outcome.OUTCOME_NOT_FOUND);
       }

@@ -113,7 +113,7 @@ public final class ReinjectionHandler {
       return false;
     }
     if (!receipt.getChildMessageId().isEmpty()) {
-      return ChildResults.deliverResult(decision, event, receipt);
+      return ChildResults.deliverResult(decision, event, receipt, /* mayHaveDescendants= */ true);
     }
     RunState run = decision.getRun();
     if (!Runs.isOpen(run) || !Runs.getFirstRunId(run).equals(receipt.getFirstRunId())) {

@@ -153,6 +153,8 @@ public final class TransitionApplier {
       case MESSAGE_CONFIRMED -> MessageApplier.applyConfirmed(state, record.getMessageConfirmed());
       case CHILD_ORPHANED -> state.addOrphanedChildren(record.getChildOrphaned());
       case SUSPENSION_CHANGED -> Suspensions.applyChanged(state, record.getSuspensionChanged());
+      case CHILDREN_RESTORED ->
+          state.setRestoredStartId(record.getChildrenRestored().getParentStartId());
       case CHILD_DETACHED -> state.addDetachedChildren(record.getChildDetached());
       case UNDELIVERED_EVENT, VERSION_CLAIMED -> {}
       case KIND_NOT_SET ->

@@ -18,6 +18,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code loser} starts {@code child} after {@code winner} has forked from it. */
@@ -130,6 +131,36 @@ class OrphansTest {
 
     suspendChild();
     deliverMessages(child, grandchild);
+    deliverMessages(grandchild, descendant);
+
+    assertThat(Suspensions.isSuspended(descendant.getState())).isTrue();
+  }
+
+  enum GrandchildEnd {
+    ADOPTED_RESULT,
+    REINJECTED_RESULT,
+    PARENT_CLOSE_POLICY
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void suspensionReachesAnAbandonedDescendantWithoutAResultMessage(GrandchildEnd end) {
+    TestBranch descendant = new TestBranch("scan");
+    child.completeTask(startChild("stop", PARENT_CLOSE_POLICY_TERMINATE));
+    child.deliverMessagesTo(grandchild);
+    TestBranch winningChild = child.fork();
+    grandchild.completeTask(startChild("scan", PARENT_CLOSE_POLICY_ABANDON), completeRun("done"));
+    grandchild.deliverMessagesTo(descendant);
+    deliverMessages(grandchild, child);
+    switch (end) {
+      case ADOPTED_RESULT -> deliverMessages(winningChild, grandchild);
+      case REINJECTED_RESULT -> winningChild.reinjectFrom(child);
+      case PARENT_CLOSE_POLICY -> winningChild.terminate();
+    }
+
+    winner.reinjectFrom(loser);
+    deliverMessages(winner, winningChild);
+    deliverMessages(winningChild, grandchild);
     deliverMessages(grandchild, descendant);
 
     assertThat(Suspensions.isSuspended(descendant.getState())).isTrue();

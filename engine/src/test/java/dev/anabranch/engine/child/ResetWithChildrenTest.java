@@ -49,6 +49,18 @@ class ResetWithChildrenTest {
   }
 
   @Test
+  void resetParentGetsAResultThatIsStillInTheOutboxOfADeletedChild() {
+    child.signal("schedules a task");
+    child.completeTask(completeRun("arrived"));
+    child.execute(decision -> DeletionHandler.deleteRun(decision, ""));
+
+    parent.reset(PARENT_RESET_EVENT_ID);
+    parent.deliverMessagesTo(child);
+
+    assertThat(parent.getEventTypes(11)).containsExactly("ChildWorkflowExecutionCompleted");
+  }
+
+  @Test
   void resetParentWaitsForAChildThatWasResetAfterItsResult() {
     completeChild();
     child.reset(CHILD_RESET_EVENT_ID);

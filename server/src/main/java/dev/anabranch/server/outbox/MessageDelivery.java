@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.rpc.Code;
 import dev.anabranch.engine.child.ChildStartHandler;
+import dev.anabranch.engine.child.TrimmedChildren;
 import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.run.CloseEvents;
 import dev.anabranch.engine.state.Decision;
@@ -15,6 +16,7 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.outbox.DeliverMessageRequest;
 import dev.anabranch.protocol.outbox.DeliverMessageResponse;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.ChildDetached;
 import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.MessageReply.Outcome;
 import dev.anabranch.protocol.transition.WorkflowMessage;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 
 /**
  * Applies one message at the leader of its target's partition.
@@ -40,6 +43,7 @@ final class MessageDelivery {
   private final DeliverMessageRequest request;
   private final WorkflowMessage message;
   private final WorkflowKey key;
+  private boolean requiresHistory;
 
   MessageDelivery(Partition partition, DeliverMessageRequest request) {
     this.partition = partition;
@@ -85,7 +89,38 @@ final class MessageDelivery {
                             update.getDecision(),
                             update.hasInput(inputId),
                             run.filter(each -> !Runs.isOpen(each)))))
+        .thenCompose(
+            response ->
+                requiresHistory
+                    ? commandTrimmedChildren().thenApply(response::setUnreplicatedId)
+                    : completedFuture(response))
         .thenApply(this::omitReplicatedId);
+  }
+
+  /** Returns the tip at which the command has been enqueued for every child of its chain. */
+  private CompletableFuture<TransitionId> commandTrimmedChildren() {
+    return BranchScan.scanBranch(
+            partition,
+            key,
+            page -> {
+              List<ChildDetached> children =
+                  TrimmedChildren.listChildren(page, message.getChildMessageId());
+              return updateTarget(
+                  decision -> TrimmedChildren.restoreChildren(decision, message, children));
+            })
+        .thenCompose(
+            _ -> updateTarget(decision -> TrimmedChildren.finishRestoration(decision, message)));
+  }
+
+  private CompletableFuture<TransitionId> updateTarget(Consumer<Decision> handler) {
+    return partition.updateWorkflow(
+        key,
+        update -> {
+          Decision decision = update.getDecision();
+          OutboxSender.requireVersion(decision, request.getFailoverVersion());
+          handler.accept(decision);
+          return decision.getState().getTipId();
+        });
   }
 
   /** Reads the child that a start has created before, or the parent run that a result is for. */
@@ -112,7 +147,11 @@ final class MessageDelivery {
         isEarlierChild
             ? ChildStartHandler.adoptChild(key.workflowId(), closedRun.orElseThrow())
             : MessageReceiver.receiveMessage(decision, message, isDuplicate);
-    StateSizeLimit.checkGrowth(decision);
+    // A resumption or termination is how the state of a suspended chain shrinks.
+    if (!message.hasChildModeCommand()) {
+      StateSizeLimit.checkGrowth(decision);
+    }
+    requiresHistory = TrimmedChildren.requiresHistory(decision.getState(), message);
     var response = DeliverMessageResponse.newBuilder().setReply(reply);
     if (reply.getOutcome() == Outcome.OUTCOME_ACCEPTED) {
       decision.claimVersion();

@@ -56,6 +56,7 @@ final class OutboxSender {
   private final NodeRuntime runtime;
   private final WorkflowKey key;
   private final Consumer<Boolean> stopListener;
+  private final ChildResultLookup resultLookup;
 
   /** The messages that this sender has begun, by ID. */
   private final Map<String, WorkflowMessage> begunMessages = new HashMap<>();
@@ -84,6 +85,7 @@ final class OutboxSender {
     this.runtime = runtime;
     this.key = key;
     this.stopListener = stopListener;
+    this.resultLookup = new ChildResultLookup(partition, key);
   }
 
   /** Throws {@code ABORTED} if a failover has happened since a message was read. */
@@ -130,6 +132,7 @@ final class OutboxSender {
     lastDeliveries.put(targetId, delivery);
     trackOperation(
         response
+            .thenCompose(each -> resultLookup.addMissingResult(message, each))
             .thenCompose(each -> handleResponse(message, each))
             .thenRun(() -> lastDeliveries.remove(targetId, delivery)));
   }

@@ -1,0 +1,166 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.command.v1.CompleteWorkflowExecutionCommandAttributes;
+import io.temporal.api.command.v1.ContinueAsNewWorkflowExecutionCommandAttributes;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.enums.v1.CommandType;
+import io.temporal.api.enums.v1.ParentClosePolicy;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Children with the parent-close policy {@code ABANDON}. Each type has its own task queue. */
+final class AbandonedChildScenarioTest {
+  private static final Duration DELIVERY_DELAY = Duration.ofSeconds(5);
+
+  private final Scenario scenario = Scenario.start(SMALL);
+  private final ScenarioClient east = scenario.getSite("east").getClient();
+  private final ScenarioClient west = scenario.getSite("west").getClient();
+  private final RequestFactory requests = scenario.getRequests();
+
+  @BeforeEach
+  void startParent() {
+    east.call(
+        WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
+        requests.createStart("shipment", Payloads.getDefaultInstance()).toBuilder()
+            .setTaskQueue(Runs.toNormalQueue("Shipment"))
+            .build());
+    scenario.awaitReplication();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commandsReachEveryChildOfTheEarlierRunsOfAnOrphan(boolean isAdopted) {
+    int stopCount = 300;
+    NetworkFault hold = scenario.getSite("east").holdReplication();
+    completeTask(east, "Shipment", List.of(createChildStart("leg", "Leg")));
+    List<Command> commands = new ArrayList<>();
+    for (int index = 0; index < stopCount; index++) {
+      commands.add(createChildStart("stop-" + index, "Stop"));
+    }
+    commands.add(
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_CONTINUE_AS_NEW_WORKFLOW_EXECUTION)
+            .setContinueAsNewWorkflowExecutionCommandAttributes(
+                ContinueAsNewWorkflowExecutionCommandAttributes.getDefaultInstance())
+            .build());
+    completeTask(east, "Leg", commands);
+    scenario.runFor(DELIVERY_DELAY);
+    west.failOverByForce();
+    west.signalWorkflow("shipment", "rival");
+    if (!isAdopted) {
+      west.terminateWorkflow("shipment");
+    }
+
+    hold.heal();
+    scenario.runFor(DELIVERY_DELAY.multipliedBy(3));
+
+    if (isAdopted) {
+      var poll =
+          west.getChannel()
+              .call(
+                  WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(),
+                  createPoll("Stop"),
+                  DELIVERY_DELAY);
+      scenario.waitUntil("the end of the poll", poll::isDone);
+      assertThat(poll.join().getWorkflowExecution().getWorkflowId()).isEmpty();
+      completeTask(west, "Shipment", List.of(createChildStart("leg", "Leg")));
+      for (int index = 0; index < stopCount; index++) {
+        completeTask(west, "Stop", List.of(createCompletion()));
+      }
+    }
+    for (int index = 0; index < stopCount; index++) {
+      assertThat(west.describeRun("stop-" + index, "").getWorkflowExecutionInfo().getStatus())
+          .isEqualTo(
+              isAdopted
+                  ? WORKFLOW_EXECUTION_STATUS_COMPLETED
+                  : WORKFLOW_EXECUTION_STATUS_TERMINATED);
+    }
+  }
+
+  @Test
+  void resetParentGetsTheResultsOfDeletedChildrenThatOutlivedTheBaseRun() {
+    List<String> childIds = List.of("leg-1", "leg-2", "leg-3");
+    completeTask(
+        east, "Shipment", childIds.stream().map(id -> createChildStart(id, "Leg")).toList());
+    scenario.runFor(DELIVERY_DELAY);
+    completeTask(east, "Shipment", List.of());
+    int resetEventId = east.getHistory("shipment", "").size();
+    east.terminateWorkflow("shipment");
+    childIds.forEach(_ -> completeTask(east, "Leg", List.of(createCompletion())));
+    for (String childId : childIds) {
+      east.call(
+          WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
+          requests.createDelete(RequestFactory.createExecution(childId, "")));
+    }
+    scenario.runFor(DELIVERY_DELAY);
+
+    east.call(
+        WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+        requests.createReset(RequestFactory.createExecution("shipment", ""), resetEventId));
+    scenario.runFor(DELIVERY_DELAY);
+
+    assertThat(east.getHistory("shipment", ""))
+        .filteredOn(HistoryEvent::hasChildWorkflowExecutionCompletedEventAttributes)
+        .map(HistoryEvent::getChildWorkflowExecutionCompletedEventAttributes)
+        .map(result -> result.getWorkflowExecution().getWorkflowId())
+        .containsExactlyInAnyOrderElementsOf(childIds);
+  }
+
+  private static void completeTask(ScenarioClient client, String type, List<Command> commands) {
+    var task = client.call(WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(), createPoll(type));
+    client.call(
+        WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(),
+        RespondWorkflowTaskCompletedRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskToken(task.getTaskToken())
+            .addAllCommands(commands)
+            .build());
+  }
+
+  private static PollWorkflowTaskQueueRequest createPoll(String type) {
+    return PollWorkflowTaskQueueRequest.newBuilder()
+        .setNamespace(Scenario.NAMESPACE)
+        .setTaskQueue(Runs.toNormalQueue(type))
+        .build();
+  }
+
+  private static Command createChildStart(String workflowId, String type) {
+    Command.Builder command =
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_START_CHILD_WORKFLOW_EXECUTION);
+    command
+        .getStartChildWorkflowExecutionCommandAttributesBuilder()
+        .setWorkflowId(workflowId)
+        .setTaskQueue(Runs.toNormalQueue(type))
+        .setParentClosePolicy(ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON)
+        .getWorkflowTypeBuilder()
+        .setName(type);
+    return command.build();
+  }
+
+  private static Command createCompletion() {
+    return Command.newBuilder()
+        .setCommandType(CommandType.COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION)
+        .setCompleteWorkflowExecutionCommandAttributes(
+            CompleteWorkflowExecutionCommandAttributes.getDefaultInstance())
+        .build();
+  }
+}
