@@ -104,4 +104,25 @@ Each message between a parent and a child was reviewed after a reset of either.
 
 Copying every recorded result into the new run would be simpler. It would break the repair in which an operator resets a
 failed child and then its parent, so the child is asked first. The recorded result travels in the outbox, up to 4 MiB per
-reset, and further ones are copied at once. A deleted child whose result the base run never received still reads as terminated.
+reset, and further ones are copied at once.
+
+A deleted child whose result the base run never received read as terminated. The result is either in the child's outbox,
+which outlives the deletion, or in the parent's history as a refused input. The reply now checks the first, and the sender
+then scans the second. Scanning during the reset would miss a result that arrives between the scan and the decision. The
+input index cannot find the result, whose ID contains the child's last run ID.
+
+## Children that the state has trimmed
+
+Of 300 abandoned children of an orphan that continued as new, only the last 256 were in its state. The others ran on.
+
+| Option | Result |
+| --- | --- |
+| Keep every child, or every open one | The state of a healthy dispatcher grows until its size limit stops it |
+| Trim only once every ancestor's start is confirmed | Needs a new exchange up the chain of parents, and grows while replication is held |
+| **Read the trimmed records from the history** | Chosen. It costs nothing before a rollback |
+
+The command is applied before the scan, since a running orphan could trim again meanwhile. A record marks the end of the scan.
+Without it, a scan that outlasts the call's timeout would be repeated for ever. Purged history cannot be scanned.
+
+The same review found that a run forgot a child that its policy terminated, or whose result came by adoption or re-injection.
+Each can leave abandoned children. A run now forgets a child only if its result says that it leaves none.

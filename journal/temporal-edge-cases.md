@@ -14,6 +14,8 @@ schedule reads them without it. We had both the wrong way round.
 **Cron.** cron-utils refuses `SUN-THU` and `*/24`, and matches a repeated local time once. Expanding each field to a list before
 calling it would need the whole parser and leave the last difference, so `CronExpression` replaces it. On 50,000 random schedules
 and times in four zones it agreed with robfig/cron 3.0.1 every time. It still accepts Sunday as 7, which stored runs can use.
+A stored schedule that it refused, such as `a || b`, first ended its chain. cron-utils now evaluates those, because a list of
+its extensions could be incomplete.
 
 **Signals that overflow the buffer.** The 101st signal fails the workflow task, so its close command never arrives, and the
 backpressure for a closing run never begins.
