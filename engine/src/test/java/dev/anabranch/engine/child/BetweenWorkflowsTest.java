@@ -21,7 +21,10 @@ import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.enums.v1.ParentClosePolicy;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class BetweenWorkflowsTest {
   private static final Command START_CHILD = startChild("leg", PARENT_CLOSE_POLICY_TERMINATE);
@@ -110,6 +113,27 @@ class BetweenWorkflowsTest {
     parent.deliverMessagesTo(child);
     winner.reinjectFrom(parent);
     assertThat(winner.getState().getOutboxList()).isEmpty();
+    winner.completeTask(completeRun("done"));
+    winner.deliverMessagesTo(child);
+
+    assertThat(child.getRun().getStatus()).isEqualTo(WORKFLOW_EXECUTION_STATUS_TERMINATED);
+    assertThat(winner.getState().getOrphanedChildrenList()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {
+        "PARENT_CLOSE_POLICY_TERMINATE",
+        "PARENT_CLOSE_POLICY_ABANDON",
+        "PARENT_CLOSE_POLICY_REQUEST_CANCEL"
+      })
+  void terminatesAndForgetsTheLosersChildWhenTheWinnerCloses(ParentClosePolicy policy) {
+    TestBranch winner = parent.fork();
+    parent.completeTask(startChild("leg", policy));
+    parent.deliverMessagesTo(child);
+    winner.reinjectFrom(parent);
+    winner.deliverMessagesTo(child);
+    assertThat(child.getRun().hasCloseEvent()).isFalse();
     winner.completeTask(completeRun("done"));
     winner.deliverMessagesTo(child);
 

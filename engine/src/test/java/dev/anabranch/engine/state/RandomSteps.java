@@ -20,6 +20,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.rpc.Code;
 import dev.anabranch.engine.activity.ActivityControlHandler;
 import dev.anabranch.engine.activity.ActivityTaskHandler;
+import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.ApiException;
@@ -178,7 +179,9 @@ final class RandomSteps {
 
   private void exchangeMessages() {
     branch.deliverMessagesTo(child);
-    if (!child.getTasks().isEmpty() && random.nextBoolean()) {
+    if (child.getRun().hasWorkflowTask()
+        && !Suspensions.isSuspended(child.getState())
+        && random.nextBoolean()) {
       child.completeTask(completeRun("arrived"));
     }
     child.deliverMessagesTo(branch);

@@ -42,6 +42,8 @@ public final class RandomSimulation {
   private final SplittableRandom random;
   private final Coverage coverage = new Coverage();
   private final List<String> namespaces = new ArrayList<>(List.of(Scenario.NAMESPACE));
+  private boolean allowsShortTombstoneRetention = true;
+  private boolean reclaimsTombstones;
 
   public RandomSimulation(long seed) {
     this.environment = new VirtualEnvironment(seed);
@@ -51,6 +53,16 @@ public final class RandomSimulation {
 
   public SimulationLog getLog() {
     return scheduler.getLog();
+  }
+
+  /** Keeps the long retries and large clock shifts that a short retention excludes. */
+  void disableShortTombstoneRetention() {
+    allowsShortTombstoneRetention = false;
+  }
+
+  /** Call it after {@link #run}. */
+  boolean hasShortTombstoneRetention() {
+    return reclaimsTombstones;
   }
 
   /** Runs the simulation. Call it once. */
@@ -71,8 +83,12 @@ public final class RandomSimulation {
   private void runPhases() {
     ScenarioOptions options =
         DeploymentGenerator.generateOptions(random).withSeed(scheduler.getSeed());
+    reclaimsTombstones =
+        allowsShortTombstoneRetention && DeploymentGenerator.hasShortTombstoneRetention(options);
+    if (!allowsShortTombstoneRetention) {
+      options = options.withConfigValue("reconciliation.tombstone-retention", "24h");
+    }
     Scenario scenario = startScenario(options);
-    boolean reclaimsTombstones = DeploymentGenerator.hasShortTombstoneRetention(options);
     Duration retryPeriod = reclaimsTombstones ? SHORT_RETRY_PERIOD : RETRY_PERIOD;
     WorkerPool workers = new WorkerPool(scenario, namespaces);
     List<Workload> workloads =

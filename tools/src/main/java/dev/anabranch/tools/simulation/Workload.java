@@ -36,6 +36,7 @@ import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
 import io.temporal.api.workflowservice.v1.ResetStickyTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
@@ -163,11 +164,7 @@ final class Workload {
       case FOLLOW_HISTORY -> readHistory(workflowId, true);
       case AWAIT_RESULT -> awaitResult(workflowId);
       case DESCRIBE ->
-          WeightedChoice.drawUniformly(random, channels)
-              .call(
-                  WorkflowServiceGrpc.getDescribeWorkflowExecutionMethod(),
-                  requests.createDescribe(drawExecution(workflowId)),
-                  ATTEMPT_TIMEOUT);
+          describeRun(WeightedChoice.drawUniformly(random, channels), drawExecution(workflowId));
       case QUERY -> sendQuery(workflowId);
       case QUERY_AROUND_SIGNAL -> queryAroundSignal(workflowId);
       case LIST ->
@@ -187,6 +184,13 @@ final class Workload {
           sendWrite(
               getDeleteWorkflowExecutionMethod(), requests.createDelete(drawExecution(workflowId)));
     }
+  }
+
+  private void describeRun(ApiChannel channel, WorkflowExecution execution) {
+    channel.call(
+        WorkflowServiceGrpc.getDescribeWorkflowExecutionMethod(),
+        requests.createDescribe(execution),
+        ATTEMPT_TIMEOUT);
   }
 
   private CompletableFuture<?> sendQuery(String workflowId) {
@@ -253,7 +257,16 @@ final class Workload {
     scheduler.handleOutcome(
         channel.call(
             method, request, random.nextBoolean() ? ATTEMPT_TIMEOUT : LONG_ATTEMPT_TIMEOUT),
-        _ -> activeChannel = channel,
+        response -> {
+          activeChannel = channel;
+          if (request instanceof StartWorkflowExecutionRequest start
+              && response instanceof StartWorkflowExecutionResponse started) {
+            WorkflowExecution execution =
+                RequestFactory.createExecution(start.getWorkflowId(), started.getRunId());
+            // A standby lacks the new run. If it forwards writes, it asks the active site.
+            channels.forEach(each -> describeRun(each, execution));
+          }
+        },
         failure -> {
           boolean isRetryable =
               ApiChannel.isRetryable(failure)

@@ -9,6 +9,7 @@ import java.net.URL;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -44,13 +45,13 @@ final class RandomSimulationTest {
   void fixedSeedsAndEverySeedThatEverFailedPassAndExerciseEachFeature() throws IOException {
     List<Long> seeds = listSeeds();
     Coverage coverage = new Coverage();
-    List<String> failures = new ArrayList<>();
+    List<String> failures = new CopyOnWriteArrayList<>();
 
     SeedRunner.runSeeds(
         0,
         seeds.size(),
         Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
-        index -> new RandomSimulation(seeds.get((int) index)).run(),
+        index -> runWithAllFaults(seeds.get((int) index), failures),
         result -> {
           coverage.addCounts(result.coverage());
           if (result.failure() != null) {
@@ -73,6 +74,21 @@ final class RandomSimulationTest {
         .isEqualTo(runSeed(1).traceHash())
         .isNotEqualTo(runSeed(2).traceHash());
     assertThat(lines).anyMatch(line -> line.matches("[\\d.]+ s \\[east-1 .*\\] .*"));
+  }
+
+  /** A short tombstone retention limits retries and clock shifts, so such a seed runs twice. */
+  private static SeedResult runWithAllFaults(long seed, List<String> failures) {
+    RandomSimulation simulation = new RandomSimulation(seed);
+    SeedResult result = simulation.run();
+    if (simulation.hasShortTombstoneRetention()) {
+      RandomSimulation repetition = new RandomSimulation(seed);
+      repetition.disableShortTombstoneRetention();
+      Throwable failure = repetition.run().failure();
+      if (failure != null) {
+        failures.add("With a long tombstone retention: " + failure.getMessage());
+      }
+    }
+    return result;
   }
 
   private static List<Long> listSeeds() throws IOException {

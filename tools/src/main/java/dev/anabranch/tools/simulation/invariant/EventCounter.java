@@ -5,6 +5,7 @@ import com.google.common.collect.TreeMultiset;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.client.CallRecord;
 import dev.anabranch.tools.simulation.ledger.PartitionRows;
+import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
@@ -34,11 +35,21 @@ public final class EventCounter implements Invariant {
     if (call.response() instanceof QueryWorkflowResponse) {
       counts.add("calls.queries");
     }
-    if (call.response() != null && relays.listAnsweringSites(call).size() > 1) {
-      boolean isRead =
-          call.request() instanceof GetWorkflowExecutionHistoryRequest
-              || call.request() instanceof DescribeWorkflowExecutionRequest;
-      counts.add(isRead ? "calls.relayed-reads" : "calls.relayed-others");
+    if (call.response() != null) {
+      countRelay(call);
+    }
+  }
+
+  private void countRelay(CallRecord call) {
+    WorkflowExecution readExecution =
+        switch (call.request()) {
+          case GetWorkflowExecutionHistoryRequest request -> request.getExecution();
+          case DescribeWorkflowExecutionRequest request -> request.getExecution();
+          default -> null;
+        };
+    if (relays.listAnsweringSites(call).size() > 1
+        || (readExecution != null && relays.listLookupSites(call, readExecution).size() > 1)) {
+      counts.add(readExecution == null ? "calls.relayed-others" : "calls.relayed-reads");
     }
   }
 

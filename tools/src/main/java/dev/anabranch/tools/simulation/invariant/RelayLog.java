@@ -10,6 +10,8 @@ import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.tools.simulation.client.CallRecord;
 import dev.anabranch.tools.simulation.environment.Route;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -66,8 +68,7 @@ final class RelayLog {
     return listAnsweringSites(call, call.request());
   }
 
-  /** Like {@link #listAnsweringSites(CallRecord)}, for a {@code request} that the call causes. */
-  List<String> listAnsweringSites(CallRecord call, Message request) {
+  private List<String> listAnsweringSites(CallRecord call, Message request) {
     List<String> sites = new ArrayList<>(List.of(call.site()));
     for (Answer answer : answers.get(new ClientRequest(call.site(), request.toByteString()))) {
       if (answer.timeNanos() >= call.startNanos()) {
@@ -75,6 +76,15 @@ final class RelayLog {
       }
     }
     return sites;
+  }
+
+  /**
+   * Like {@link #listAnsweringSites(CallRecord)}, for a read's lookup of {@code execution} at the
+   * active site.
+   */
+  List<String> listLookupSites(CallRecord call, WorkflowExecution execution) {
+    return listAnsweringSites(
+        call, DescribeWorkflowExecutionRequest.newBuilder().setExecution(execution).build());
   }
 
   private static long readCallId(ByteString frame, int headerBytes) {

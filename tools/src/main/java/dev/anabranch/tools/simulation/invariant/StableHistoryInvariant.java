@@ -112,12 +112,10 @@ final class StableHistoryInvariant implements Invariant {
    */
   private Predicate<String> matchAwaitedRun(
       CallRecord call, GetWorkflowExecutionHistoryRequest request, WorkflowTree tree) {
-    DescribeWorkflowExecutionRequest lookup =
-        DescribeWorkflowExecutionRequest.newBuilder().setExecution(request.getExecution()).build();
     return runId ->
         request.getWaitNewEvent()
             && (!request.getNextPageToken().isEmpty()
-                || relays.listAnsweringSites(call, lookup).stream()
+                || relays.listLookupSites(call, request.getExecution()).stream()
                     .flatMap(site -> tree.getTipsSince(site, call.startNanos()).stream())
                     .map(StoredTransition::findLastEvent)
                     .anyMatch(event -> event != null && event.getRunId().equals(runId)));
