@@ -71,6 +71,27 @@ class BufferedStoreTest {
   }
 
   @Test
+  void keepsTheOrderOfBatchesAcrossFailedDrains() {
+    var failingTarget = new FailingStore(target);
+    store = new BufferedStore(failingTarget, 256);
+    for (byte sequence = 2; sequence <= 4; sequence++) {
+      byte[] value = {sequence};
+      store.write(writer -> writer.put(KEY, value));
+      store.write(writer -> writer.put(value, value));
+      assertThatThrownBy(store::flush).isInstanceOf(StorageCorruptionException.class);
+      assertThat(store.get(KEY)).isEqualTo(value);
+    }
+
+    failingTarget.isFailing = false;
+    store.flush();
+
+    assertThat(target.get(KEY)).containsExactly(4);
+    for (byte sequence = 2; sequence <= 4; sequence++) {
+      assertThat(target.get(new byte[] {sequence})).containsExactly(sequence);
+    }
+  }
+
+  @Test
   void closesTargetThatRefusesWrites() {
     store = new BufferedStore(new FailingStore(target), 256);
     store.write(writer -> writer.put(KEY, VALUE));

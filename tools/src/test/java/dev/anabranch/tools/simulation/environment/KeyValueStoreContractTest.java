@@ -26,7 +26,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every store must behave like RocksDB. The model holds keys and values in hexadecimal. */
 @ParameterizedClass
@@ -45,6 +47,9 @@ final class KeyValueStoreContractTest {
   /** Each first byte but 00 and ff is the key of an extent. */
   private static final ExtentLayout EXTENT_LAYOUT =
       new ExtentLayout(key -> key.length > 0 && key[0] != 0 && key[0] != -1 ? 1 : 0, 200, 1000);
+
+  private static final String PLAIN_KEY = "00";
+  private static final String KEY_IN_EXTENT = "0101";
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final NavigableMap<String, String> model = new TreeMap<>();
@@ -105,12 +110,14 @@ final class KeyValueStoreContractTest {
       assertReadsMatch(snapshot, expectedRows);
     }
     snapshot.close();
-    assertThatIllegalStateException().isThrownBy(() -> snapshot.get(new byte[] {0}));
+    assertThatIllegalStateException().isThrownBy(() -> snapshot.get(HEX.parseHex(PLAIN_KEY)));
+    assertThatIllegalStateException().isThrownBy(() -> snapshot.get(HEX.parseHex(KEY_IN_EXTENT)));
   }
 
-  @Test
-  void batchThatThrowsWritesNothing() {
-    byte[] key = {0};
+  @ParameterizedTest
+  @ValueSource(strings = {PLAIN_KEY, KEY_IN_EXTENT})
+  void batchThatThrowsWritesNothing(String hexKey) {
+    byte[] key = HEX.parseHex(hexKey);
     assertThatThrownBy(
             () ->
                 store.write(
@@ -122,12 +129,14 @@ final class KeyValueStoreContractTest {
     assertThat(store.get(key)).isNull();
   }
 
-  @Test
-  void closeMakesBatchesDurable() throws IOException {
-    store.write(writer -> writer.put(new byte[] {0}, new byte[] {2}));
+  @ParameterizedTest
+  @ValueSource(strings = {PLAIN_KEY, KEY_IN_EXTENT})
+  void closeMakesBatchesDurable(String hexKey) throws IOException {
+    byte[] key = HEX.parseHex(hexKey);
+    store.write(writer -> writer.put(key, new byte[] {2}));
     store.close();
     openStore();
-    assertThat(store.get(new byte[] {0})).containsExactly(2);
+    assertThat(store.get(key)).containsExactly(2);
   }
 
   private void addRandomWrites(KeyValueWriter writer) {
