@@ -16,7 +16,9 @@ only of the attempts that it had made itself.
 | Look the request up on all branches, and answer `UNAVAILABLE` if it is there | Chosen. Only refusals pay for the read |
 
 Signals, cancellations, terminations and updates are found by input ID, and starts and resets by the request ID of a run. Other writes
-have no index. They count as stored for two minutes after the site's last transition on their workflow ID, which is twice the retry time
-of the Java SDK.
+have no index. They first counted as stored for two minutes after the site's last transition on their workflow ID, twice the retry time
+of the Java SDK, but an application can retry later. They now count while the site has a transition of its own with a record of their kind.
+The cost: a former active site answers `UNAVAILABLE` to every change of a schedule that it has run. The message names the active site.
+The first version also searched only the current run, and answered `NOT_FOUND` to the retry of a stranded deletion.
 
 The active site makes the same check before it answers `NOT_FOUND` to a signal, which can be waiting for re-injection into a closed run.

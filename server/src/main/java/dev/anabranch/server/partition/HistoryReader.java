@@ -121,9 +121,11 @@ public final class HistoryReader {
                     .build());
   }
 
-  /** Serves {@code GetWorkflowExecutionHistoryReverse}. */
+  /** Serves {@code GetWorkflowExecutionHistoryReverse}. {@code runListener} receives the run. */
   public CompletableFuture<GetWorkflowExecutionHistoryReverseResponse> readHistoryReverse(
-      String namespaceId, GetWorkflowExecutionHistoryReverseRequest request) {
+      String namespaceId,
+      GetWorkflowExecutionHistoryReverseRequest request,
+      Consumer<RunState> runListener) {
     WorkflowKey key = new WorkflowKey(namespaceId, request.getExecution().getWorkflowId());
     HistoryPageToken token =
         HistoryTokens.parseToken(
@@ -134,7 +136,11 @@ public final class HistoryReader {
         .thenCompose(
             snapshot ->
                 resolveRun(snapshot, token)
-                    .thenCompose(record -> readReverse(snapshot, record, token, pageSize)))
+                    .thenCompose(
+                        record -> {
+                          runListener.accept(record.getRun());
+                          return readReverse(snapshot, record, token, pageSize);
+                        }))
         .thenApply(
             page ->
                 GetWorkflowExecutionHistoryReverseResponse.newBuilder()

@@ -257,6 +257,20 @@ public final class WorkflowRows {
     return readRows(reader, PartitionTable.RUN.startKey(key), RunRecord.parser());
   }
 
+  /** Holds one row in memory at a time, and stops at the first match. */
+  public boolean hasRunRecord(Predicate<RunRecord> condition) {
+    boolean[] isFound = {false};
+    KeyBuilder prefix = PartitionTable.RUN.startKey(key);
+    reader.scan(
+        prefix.build(),
+        prefix.buildPrefixEnd(),
+        (_, value) -> {
+          isFound[0] = condition.test(StoredRows.parseRow(RunRecord.parser(), value));
+          return !isFound[0];
+        });
+    return isFound[0];
+  }
+
   public List<CompletedStep> readSalvageableSteps() {
     return readRows(reader, PartitionTable.SALVAGEABLE_STEP.startKey(key), CompletedStep.parser());
   }

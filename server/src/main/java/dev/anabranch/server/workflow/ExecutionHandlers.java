@@ -148,7 +148,7 @@ final class ExecutionHandlers {
       LeaderCall call, TerminateWorkflowExecutionRequest request) {
     return call.makeDecision(
         decision -> {
-          if (!call.isRetry() || !isTerminatedBy(decision.getRun(), request)) {
+          if (!call.isRetry() || !isTerminationBy(decision.getRun().getCloseEvent(), request)) {
             TerminateHandler.terminateWorkflow(decision, request);
           }
           return TerminateWorkflowExecutionResponse.getDefaultInstance();
@@ -156,8 +156,7 @@ final class ExecutionHandlers {
   }
 
   /** The request has no ID, so a repeated attempt recognizes its own effect by content. */
-  private static boolean isTerminatedBy(RunState run, TerminateWorkflowExecutionRequest request) {
-    HistoryEvent event = run.getCloseEvent();
+  static boolean isTerminationBy(HistoryEvent event, TerminateWorkflowExecutionRequest request) {
     var termination = event.getWorkflowExecutionTerminatedEventAttributes();
     return event.hasWorkflowExecutionTerminatedEventAttributes()
         && termination.getReason().equals(request.getReason())
@@ -167,8 +166,12 @@ final class ExecutionHandlers {
   private static CompletableFuture<DeleteWorkflowExecutionResponse> deleteWorkflow(
       LeaderCall call, DeleteWorkflowExecutionRequest request) {
     Partition partition = call.getPartition();
+    // A site that is not active can lack the run, or have a deletion that has lost.
     return partition
-        .readRun(call.getKey(), request.getWorkflowExecution().getRunId())
+        .getWriteGate()
+        .awaitWritable(call.getKey().namespaceId())
+        .thenCompose(
+            _ -> partition.readRun(call.getKey(), request.getWorkflowExecution().getRunId()))
         .thenCompose(run -> call.makeDecision(decision -> closeRun(decision, run.getRunId())))
         .thenCompose(runId -> partition.deleteRun(call.getKey(), runId))
         .thenApply(deleted -> DeleteWorkflowExecutionResponse.getDefaultInstance());
@@ -218,13 +221,20 @@ final class ExecutionHandlers {
         request.getWaitNewEvent()
             || request.getHistoryEventFilterType()
                 == HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
-    return awaitsResult ? run.hasCloseEvent() : !request.getExecution().getRunId().isEmpty();
+    return run.hasCloseEvent() || (!awaitsResult && !request.getExecution().getRunId().isEmpty());
   }
 
   private static CompletableFuture<GetWorkflowExecutionHistoryReverseResponse> getHistoryReverse(
       LeaderCall call, GetWorkflowExecutionHistoryReverseRequest request) {
     return call.getPartition()
         .getHistoryReader()
-        .readHistoryReverse(call.getKey().namespaceId(), request);
+        .readHistoryReverse(
+            call.getKey().namespaceId(),
+            request,
+            run -> {
+              if (run.hasCloseEvent()) {
+                call.setSourceRun(run);
+              }
+            });
   }
 }

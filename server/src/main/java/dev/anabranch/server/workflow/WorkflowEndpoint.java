@@ -39,7 +39,7 @@ public final class WorkflowEndpoint {
       GroupRouter groupRouter,
       String localSite) {
     branchVerifier = new BranchVerifier(groupRouter, directory);
-    storedRequests = new StoredRequests(localSite, directory, runtime.getClock());
+    storedRequests = new StoredRequests(localSite, directory);
     lagWindowErrors = new LagWindowErrors(directory);
     WorkerCachePolicy cachePolicy = new WorkerCachePolicy(directory);
     AtomicInteger waitingPartitionCount = new AtomicInteger();

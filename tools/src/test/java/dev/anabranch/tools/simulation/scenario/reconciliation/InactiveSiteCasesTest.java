@@ -6,19 +6,26 @@ import static io.temporal.api.enums.v1.HistoryEventFilterType.HISTORY_EVENT_FILT
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
+import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
-import dev.anabranch.protocol.ApiException;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.SimulatedWorker;
+import dev.anabranch.tools.simulation.worker.Step;
 import io.grpc.MethodDescriptor;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
+import io.temporal.api.workflowservice.v1.DescribeActivityExecutionRequest;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequest;
+import io.temporal.api.workflowservice.v1.PauseActivityRequest;
+import io.temporal.api.workflowservice.v1.PollActivityExecutionRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.StartActivityExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.Iterator;
@@ -82,6 +89,114 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
   }
 
   @Test
+  void retriesAreNotRefusedAfterAnotherRunHasBecomeCurrent() {
+    east.startWorker();
+    var start = requests.createStart(WORKFLOW_ID, createInput());
+    var update = requests.createUpdate(WORKFLOW_ID, "amend");
+    var termination = requests.createTerminate(WORKFLOW_ID);
+    List<Runnable> calls =
+        List.of(
+            createCall(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start),
+            createCall(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), update),
+            createCall(WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(), termination));
+    calls.forEach(Runnable::run);
+    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    west.getClient().failOverByForce();
+    scenario.runFor(Duration.ofSeconds(1));
+
+    assertThat(calls).allSatisfy(InactiveSiteCasesTest::assertUnavailable);
+    assertRefused(
+        createCall(
+            WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(),
+            termination.toBuilder().setReason("another request").build()));
+  }
+
+  @Test
+  void retriesWithoutAnIndexAreNotRefusedMinutesLater() {
+    east.getClient().startWorkflow("rival", AWAIT_RELEASE);
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    List<Runnable> calls =
+        List.of(
+            createDeletion(WORKFLOW_ID),
+            createCall(
+                WorkflowServiceGrpc.getCreateScheduleMethod(),
+                requests.createSchedule("yearly", createInput(), Duration.ofDays(365), 1)));
+    calls.forEach(Runnable::run);
+    west.getClient().failOverByForce();
+    scenario.runFor(Duration.ofMinutes(3));
+
+    assertThat(calls).allSatisfy(InactiveSiteCasesTest::assertUnavailable);
+    assertRefused(createDeletion("rival"));
+  }
+
+  @Test
+  void retryOfAnActivityPauseIsNotRefusedMinutesLater() {
+    startReplicatedWithWorker(Step.runActivity(Duration.ofSeconds(5)));
+    east.holdReplication();
+    Runnable pause =
+        createCall(
+            WorkflowServiceGrpc.getPauseActivityMethod(),
+            PauseActivityRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setExecution(RequestFactory.createExecution(WORKFLOW_ID, ""))
+                .setType(Step.ACTIVITY_TYPE)
+                .build());
+    pause.run();
+    west.getClient().failOverByForce();
+    scenario.runFor(Duration.ofMinutes(3));
+
+    assertUnavailable(pause);
+  }
+
+  @Test
+  void isolatedSiteWithholdsTheResultOfAStrandedStandaloneActivity() {
+    var start =
+        StartActivityExecutionRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setActivityId("charge")
+            .setRequestId("start")
+            .setTaskQueue(RequestFactory.TASK_QUEUE)
+            .setStartToCloseTimeout(Durations.fromMinutes(1));
+    start.getActivityTypeBuilder().setName("Charge");
+    east.getClient().call(WorkflowServiceGrpc.getStartActivityExecutionMethod(), start.build());
+    var completion =
+        RespondActivityTaskCompletedRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskToken(pollActivityTask(east).getTaskToken())
+            .setResult(createInput())
+            .build();
+    scenario.awaitReplication();
+    NetworkFault isolation = east.isolate();
+    east.getClient().call(WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(), completion);
+    west.getClient().failOverByForce();
+    var poll =
+        PollActivityExecutionRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setActivityId("charge")
+            .build();
+    var describe =
+        DescribeActivityExecutionRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setActivityId("charge")
+            .setIncludeOutcome(true)
+            .build();
+
+    assertUnavailable(createCall(WorkflowServiceGrpc.getPollActivityExecutionMethod(), poll));
+    assertUnavailable(
+        createCall(WorkflowServiceGrpc.getDescribeActivityExecutionMethod(), describe));
+
+    isolation.heal();
+    scenario.awaitReplication();
+    assertThat(
+            east.getClient()
+                .call(WorkflowServiceGrpc.getPollActivityExecutionMethod(), poll)
+                .getOutcome()
+                .getResult())
+        .isEqualTo(completion.getResult());
+  }
+
+  @Test
   void isolatedSiteWithholdsAResultThatHasLost() {
     String runId = startReplicatedWithWorker(AWAIT_RELEASE);
     NetworkFault isolation = east.isolate();
@@ -92,6 +207,19 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
 
     assertUnavailable(() -> readCloseEventType(east, runId));
     assertUnavailable(() -> readCloseEventType(east, ""));
+    var execution = RequestFactory.createExecution(WORKFLOW_ID, "");
+    var reverse =
+        GetWorkflowExecutionHistoryReverseRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setExecution(execution)
+            .build();
+    List<Runnable> reads =
+        List.of(
+            createCall(
+                WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(),
+                requests.createHistoryRequest(execution)),
+            createCall(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryReverseMethod(), reverse));
+    assertThat(reads).allSatisfy(InactiveSiteCasesTest::assertUnavailable);
 
     isolation.heal();
     scenario.awaitReplication();
@@ -187,9 +315,23 @@ class InactiveSiteCasesTest extends ThreeSiteFixture {
     scenario.runFor(Duration.ofSeconds(3));
     assertUnavailable(() -> east.getClient().callOnce(method, request));
 
-    ApiException refusal =
-        catchApiException(() -> east.getClient().callOnce(method, requestFactory.get()));
-    assertThat(refusal.hasDetail(NamespaceNotActiveFailure.class)).isTrue();
+    assertRefused(createCall(method, requestFactory.get()));
+  }
+
+  /** Returns one attempt of {@code request} at east. */
+  private <Q extends Message> Runnable createCall(
+      MethodDescriptor<Q, ? extends Message> method, Q request) {
+    return () -> east.getClient().callOnce(method, request);
+  }
+
+  private Runnable createDeletion(String workflowId) {
+    return createCall(
+        WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
+        requests.createDelete(RequestFactory.createExecution(workflowId, "")));
+  }
+
+  private static void assertRefused(Runnable call) {
+    assertThat(catchApiException(call).hasDetail(NamespaceNotActiveFailure.class)).isTrue();
   }
 
   private Payloads createInput() {
