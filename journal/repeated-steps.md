@@ -95,4 +95,6 @@ Three sites, 40 to 150 ms with 1% loss, Java workers in their own processes, on 
 | Scenario | Nodes per site | Payments | Ran twice, by the workers' logs | Of those, missing from a site's report | Rows in each report |
 | --- | --- | --- | --- | --- | --- |
 | `payments`, 20 kills | 1 | 7,308 | 302 | 0 | 306 |
+| `payments`, 20 kills, with confirmed history | 3 | 10,146 | 306 | 0 | 316 |
 | `salvage`, 400 completed payments stranded | 1 | 750 | 0 | 0 | 0 |
+| The same, with confirmed history | 3 | 750 | 0 | 0 | 0 |
