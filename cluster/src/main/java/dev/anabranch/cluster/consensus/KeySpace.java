@@ -69,7 +69,9 @@ record KeySpace(int number) {
     return new KeySpace(number + 1).addPrefix(EMPTY_KEY);
   }
 
-  private static KeyValueReader.RowVisitor hidePrefix(KeyValueReader.RowVisitor visitor) {
-    return (key, value) -> visitor.visit(Arrays.copyOfRange(key, PREFIX_BYTES, key.length), value);
+  private static KeyValueReader.SliceVisitor hidePrefix(KeyValueReader.RowVisitor visitor) {
+    return (key, bytes, offset, length) ->
+        visitor.visitSlice(
+            Arrays.copyOfRange(key, PREFIX_BYTES, key.length), bytes, offset, length);
   }
 }

@@ -130,7 +130,7 @@ public final class ExtentReader implements KeyValueReader {
             return order == 0;
           }
         }
-        isStopped = !visitor.visit(key, row.copyValue());
+        isStopped = !visitor.visitSlice(key, row.bytes(), row.valueOffset(), row.valueLength());
       }
       return false;
     }

@@ -10,7 +10,7 @@ import java.util.Arrays;
 public final class KeyBuilder {
   static final int STRING_TERMINATOR = 0;
 
-  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(64);
+  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(96);
 
   /** Returns the least key that is greater than every key that starts with {@code prefix}. */
   public static byte[] getPrefixEnd(byte[] prefix) {

@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.storage;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking reads of keys in unsigned lexicographic order. The caller must not modify a result. */
@@ -17,5 +18,25 @@ public interface KeyValueReader {
   interface RowVisitor {
     /** Returns whether the scan continues. */
     boolean visit(byte[] key, byte[] value);
+
+    /**
+     * Receives a value that is a part of {@code bytes}. A visitor overrides it to avoid the copy.
+     */
+    default boolean visitSlice(byte[] key, byte[] bytes, int offset, int length) {
+      return visit(
+          key, length == bytes.length ? bytes : Arrays.copyOfRange(bytes, offset, offset + length));
+    }
+  }
+
+  /** A visitor that needs no copy of a value. */
+  @FunctionalInterface
+  interface SliceVisitor extends RowVisitor {
+    @Override
+    boolean visitSlice(byte[] key, byte[] bytes, int offset, int length);
+
+    @Override
+    default boolean visit(byte[] key, byte[] value) {
+      return visitSlice(key, value, 0, value.length);
+    }
   }
 }

@@ -45,7 +45,7 @@ final class RocksTuning implements AutoCloseable {
    */
   private static final int MAX_MEMTABLE_COUNT = 3;
 
-  private static final int BLOCK_BYTES = 16 * 1024;
+  private static final int BLOCK_BYTES = 4 * 1024;
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int MIN_LEVEL_0_FILE_COUNT = 10;
   private static final int MAX_LEVEL_0_FILE_COUNT = 14;

@@ -130,7 +130,7 @@ final class WriteBuffer implements KeyValueWriter {
     }
 
     /** Receives the rows of the base, and inserts the buffered rows among them. */
-    private final class Merge implements RowVisitor {
+    private final class Merge implements SliceVisitor {
       private final PeekingIterator<Map.Entry<byte[], Version>> bufferedRows;
       private final int direction;
       private final RowVisitor visitor;
@@ -143,9 +143,9 @@ final class WriteBuffer implements KeyValueWriter {
       }
 
       @Override
-      public boolean visit(byte[] key, byte[] value) {
+      public boolean visitSlice(byte[] key, byte[] bytes, int offset, int length) {
         boolean isHidden = visitBufferedRows(key) || isInDeletedRange(key);
-        isStopped = isStopped || (!isHidden && !visitor.visit(key, value));
+        isStopped = isStopped || (!isHidden && !visitor.visitSlice(key, bytes, offset, length));
         return !isStopped;
       }
 

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
-import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.RunStarted;
@@ -13,6 +13,7 @@ import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -24,8 +25,9 @@ final class EncodedTransition {
   private final byte[] row;
   private final RunState run;
   private final CodedInputStream input;
-  private final List<EncodedEvent> events = new ArrayList<>();
-  private TransitionId id = TransitionIds.NONE;
+  private final List<EncodedEvent> events = new ArrayList<>(4);
+  private final int rowOffset;
+  private byte[] encodedId = {};
   private boolean isInRun;
 
   /** {@code bytes} is a serialized {@link HistoryEvent} that shares the row's array. */
@@ -33,18 +35,23 @@ final class EncodedTransition {
 
   /** {@code row} is a transition between the first and the last event of {@code run}. */
   EncodedTransition(byte[] row, RunState run) {
+    this(row, 0, row.length, run);
+  }
+
+  EncodedTransition(byte[] row, int rowOffset, int rowLength, RunState run) {
+    this.rowOffset = rowOffset;
     this.row = row;
     this.run = run;
-    this.input = CodedInputStream.newInstance(row);
+    this.input = CodedInputStream.newInstance(row, rowOffset, rowLength);
     try {
       readTransition();
     } catch (IOException e) {
-      throw new IllegalStateException("a stored row of " + row.length + " bytes is invalid", e);
+      throw new IllegalStateException("a stored row of " + rowLength + " bytes is invalid", e);
     }
   }
 
   TransitionId getId() {
-    return id;
+    return StoredRows.parseRow(TransitionId.parser(), encodedId);
   }
 
   List<EncodedEvent> getEvents() {
@@ -55,8 +62,8 @@ final class EncodedTransition {
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       switch (WireFormat.getTagFieldNumber(tag)) {
         case Transition.ID_FIELD_NUMBER -> {
-          id = TransitionId.parseFrom(input.readByteArray());
-          isInRun = !TransitionIds.isSame(id, run.getFirstTransitionId());
+          encodedId = input.readByteArray();
+          isInRun = !Arrays.equals(encodedId, run.getFirstTransitionId().toByteArray());
         }
         case Transition.RECORDS_FIELD_NUMBER -> readRecord();
         default -> input.skipField(tag);
@@ -87,7 +94,7 @@ final class EncodedTransition {
       }
       events.add(
           new EncodedEvent(
-              input.readInt64(), UnsafeByteOperations.unsafeWrap(row, offset, length)));
+              input.readInt64(), UnsafeByteOperations.unsafeWrap(row, rowOffset + offset, length)));
     }
     input.skipRawBytes(offset + length - input.getTotalBytesRead());
   }

@@ -1,6 +1,7 @@
 package dev.anabranch.server.partition;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -12,6 +13,7 @@ import io.temporal.api.history.v1.History;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Collects consecutive events of one run from the transitions of a branch. Blocking. */
 final class HistoryScan {
@@ -24,7 +26,8 @@ final class HistoryScan {
   private long nextEventId;
   private long byteCount;
   private boolean isFull;
-  private TransitionId positionId;
+  private final TransitionId startId;
+  private @Nullable EncodedTransition lastTransition;
 
   /** The scan is in reverse if {@code lastEventId} is 0, and then ends at event 1. */
   HistoryScan(
@@ -35,7 +38,7 @@ final class HistoryScan {
       int maxEventCount,
       long maxByteCount) {
     this.run = run;
-    this.positionId = startId;
+    this.startId = startId;
     this.nextEventId = firstEventId;
     this.lastEventId = Math.max(1, lastEventId);
     this.step = lastEventId == 0 ? -1 : 1;
@@ -46,10 +49,12 @@ final class HistoryScan {
   /** Fails with {@code NOT_FOUND} if the events have been deleted since {@code run} was read. */
   HistoryScan readEvents(WorkflowRows rows, Branch branch) {
     boolean reverse = step < 0;
-    rows.scanTransitionRows(
-        reverse ? branch.truncateAfter(positionId).ranges() : branch.getRangesFrom(positionId),
+    rows.visitTransitionRows(
+        reverse ? branch.truncateAfter(startId).ranges() : branch.getRangesFrom(startId),
         reverse,
-        this::addRow);
+        (KeyValueReader.SliceVisitor)
+            (_, bytes, offset, length) ->
+                addTransition(new EncodedTransition(bytes, offset, length, run)));
     if (hasMore() && !isFull) {
       throw Failures.createNotFoundError(rows.getKey(), run.getRunId());
     }
@@ -88,28 +93,27 @@ final class HistoryScan {
 
   /** Returns the transition of the last event collected. */
   TransitionId getPositionId() {
-    return positionId;
+    return lastTransition == null ? startId : lastTransition.getId();
   }
 
-  private boolean addRow(byte[] row) {
-    EncodedTransition transition = new EncodedTransition(row, run);
+  private boolean addTransition(EncodedTransition transition) {
     for (EncodedEvent event :
         step > 0 ? transition.getEvents() : transition.getEvents().reversed()) {
-      if (event.eventId() == nextEventId && !addEvent(event.bytes(), transition.getId())) {
+      if (event.eventId() == nextEventId && !addEvent(event.bytes(), transition)) {
         return false;
       }
     }
     return true;
   }
 
-  private boolean addEvent(ByteString event, TransitionId transitionId) {
+  private boolean addEvent(ByteString event, EncodedTransition transition) {
     byteCount += event.size();
     if (byteCount > maxByteCount && !events.isEmpty()) {
       isFull = true;
       return false;
     }
     events.add(event);
-    positionId = transitionId;
+    lastTransition = transition;
     nextEventId += step;
     isFull = events.size() >= maxEventCount;
     return hasMore() && !isFull;

@@ -2,6 +2,7 @@ package dev.anabranch.server.partition;
 
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.EncodedTransition.EncodedEvent;
 import dev.anabranch.server.replication.SerializedTransition;
@@ -36,8 +37,7 @@ record RecentEvents(ImmutableList<ByteString> events, int byteCount, boolean kee
     }
     List<ByteString> added = new ArrayList<>(4);
     for (EncodedEvent event : new EncodedTransition(transition.bytes(), run).getEvents()) {
-      // A slice would keep the whole transition in the cache.
-      added.add(ByteString.copyFrom(event.bytes().asReadOnlyByteBuffer()));
+      added.add(copyEvent(event.bytes()));
     }
     boolean isSameRun = run.getRunId().equals(transition.message().getRunId());
     RecentEvents extended = (isSameRun ? this : EMPTY).appendEvents(added);
@@ -59,7 +59,10 @@ record RecentEvents(ImmutableList<ByteString> events, int byteCount, boolean kee
     }
     RecentEvents whole =
         new RecentEvents(ImmutableList.of(), 0, true)
-            .appendEvents(firstEvents.subList(0, (int) missingCount))
+            .appendEvents(
+                firstEvents.subList(0, (int) missingCount).stream()
+                    .map(RecentEvents::copyEvent)
+                    .toList())
             .appendEvents(events);
     return whole.isWithinLimits() ? whole : this;
   }
@@ -81,6 +84,11 @@ record RecentEvents(ImmutableList<ByteString> events, int byteCount, boolean kee
         ImmutableList.builderWithExpectedSize(events.size() + added.size());
     return new RecentEvents(
         all.addAll(events).addAll(added).build(), totalByteCount, keepsWholeHistory);
+  }
+
+  /** A slice would keep its whole transition or extent in the cache. */
+  private static ByteString copyEvent(ByteString event) {
+    return UnsafeByteOperations.unsafeWrap(event.toByteArray());
   }
 
   private boolean isWithinLimits() {

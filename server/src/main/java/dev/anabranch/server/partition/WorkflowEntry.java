@@ -25,7 +25,7 @@ public final class WorkflowEntry {
   private static final int LARGE_ENTRY_BYTES = 128 << 10;
   // Parsed protobuf messages take several times their serialized size.
   private static final int HEAP_BYTES_PER_SERIALIZED_BYTE = 4;
-  // An event stays serialized, but can share the array of its stored row.
+  // An event stays serialized, in an object and an array of its own.
   private static final int HEAP_BYTES_PER_EVENT_BYTE = 2;
   private static final int FIXED_HEAP_BYTES = 2048;
   private static final int MAX_STORED_EVENT_BYTES = 2048;

@@ -158,6 +158,12 @@ public final class WorkflowRows {
    */
   public void scanTransitionRows(
       List<TransitionRange> ranges, boolean reverse, Predicate<byte[]> visitor) {
+    visitTransitionRows(ranges, reverse, (_, value) -> visitor.test(value));
+  }
+
+  /** Like {@link #scanTransitionRows}, for a visitor that can take slices. */
+  public void visitTransitionRows(
+      List<TransitionRange> ranges, boolean reverse, KeyValueReader.RowVisitor visitor) {
     TransitionScan scan = new TransitionScan(visitor);
     for (TransitionRange range : reverse ? ranges.reversed() : ranges) {
       byte[] startKey = getTransitionKey(key, range.getFirstId());
@@ -282,17 +288,17 @@ public final class WorkflowRows {
     return !keys.isEmpty();
   }
 
-  private static final class TransitionScan implements KeyValueReader.RowVisitor {
-    private final Predicate<byte[]> visitor;
+  private static final class TransitionScan implements KeyValueReader.SliceVisitor {
+    private final KeyValueReader.RowVisitor visitor;
     private boolean stopped;
 
-    TransitionScan(Predicate<byte[]> visitor) {
+    TransitionScan(KeyValueReader.RowVisitor visitor) {
       this.visitor = visitor;
     }
 
     @Override
-    public boolean visit(byte[] rowKey, byte[] value) {
-      stopped = !visitor.test(value);
+    public boolean visitSlice(byte[] rowKey, byte[] bytes, int offset, int length) {
+      stopped = !visitor.visitSlice(rowKey, bytes, offset, length);
       return !stopped;
     }
   }

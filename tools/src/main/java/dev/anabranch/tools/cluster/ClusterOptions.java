@@ -62,8 +62,7 @@ public record ClusterOptions(
           "-XX:PerMethodTrapLimit=0",
           "-XX:PerBytecodeTrapLimit=0",
           "-XX:FreqInlineSize=100",
-          "-XX:InlineSmallCode=1000",
-          "-XX:MaxInlineLevel=9");
+          "-XX:InlineSmallCode=1000");
 
   public ClusterOptions {
     checkArgument(
