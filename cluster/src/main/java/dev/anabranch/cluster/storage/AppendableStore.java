@@ -16,5 +16,8 @@ public interface AppendableStore extends KeyValueStore {
   interface AppendingWriter extends KeyValueWriter {
     /** Adds {@code suffix} to the value of {@code key}. An absent value counts as empty. */
     void append(byte[] key, byte[] suffix);
+
+    /** Says how large the values were that the batch deletes, so that their space is reclaimed. */
+    default void reportDeletedBytes(long byteCount) {}
   }
 }

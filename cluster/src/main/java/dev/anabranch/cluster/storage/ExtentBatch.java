@@ -53,10 +53,13 @@ final class ExtentBatch implements KeyValueWriter {
   @Override
   public void delete(byte[] key) {
     byte[] extentKey = layout.findExtentKey(key);
-    if (extentKey == null
-        || (key.length > extentKey.length
-            && removeRows(extentKey, key, KeyBuilder.getSuccessor(key)))) {
+    if (extentKey == null) {
       writer.delete(key);
+    } else if (key.length > extentKey.length
+        && removeRows(extentKey, key, KeyBuilder.getSuccessor(key))) {
+      writer.delete(key);
+      byte[] value = base.get(key);
+      writer.reportDeletedBytes(value == null ? 0 : value.length);
     }
   }
 
@@ -134,7 +137,9 @@ final class ExtentBatch implements KeyValueWriter {
   @CanIgnoreReturnValue
   private boolean removeRows(byte[] extentKey, byte[] startKey, byte[] endKey) {
     Extent extent = loadExtent(extentKey);
-    extent.getRows(startKey, endKey).clear();
+    List<Extent.Row> rows = extent.getRows(startKey, endKey);
+    writer.reportDeletedBytes(rows.stream().mapToLong(Extent.Row::valueLength).sum());
+    rows.clear();
     return extent.hasPlainRows();
   }
 

@@ -48,6 +48,7 @@ public final class RocksStore implements AppendableStore, MeterBinder {
   private final StoreDirectory directory;
   private final RocksTuning tuning;
   private final RocksDB database;
+  private final RocksReclaimer reclaimer;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final Set<RocksSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
 
@@ -60,6 +61,7 @@ public final class RocksStore implements AppendableStore, MeterBinder {
     this.directory = directory;
     this.tuning = tuning;
     this.database = database;
+    this.reclaimer = new RocksReclaimer(database);
   }
 
   /**
@@ -157,6 +159,7 @@ public final class RocksStore implements AppendableStore, MeterBinder {
       if (!isClosed) {
         List.copyOf(openSnapshots).forEach(RocksSnapshot::close);
         isClosed = true;
+        reclaimer.close();
         database.close();
         writeOptions.close();
         tuning.close();
@@ -275,6 +278,12 @@ public final class RocksStore implements AppendableStore, MeterBinder {
     public void deleteRange(byte[] startKey, byte[] endKey) {
       checkArgument(Arrays.compareUnsigned(startKey, endKey) <= 0, "endKey precedes startKey");
       addOperation(() -> batch.deleteRange(startKey, endKey));
+      runOnDatabase(() -> reclaimer.addDeletedRange(startKey, endKey));
+    }
+
+    @Override
+    public void reportDeletedBytes(long byteCount) {
+      runOnDatabase(() -> reclaimer.addDeletedBytes(byteCount));
     }
 
     private void addOperation(DatabaseAction operation) {

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Ints;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,6 +85,40 @@ class ExtentStoreTest {
 
     assertThatThrownBy(() -> store.get(createKey(1, 0)))
         .isInstanceOf(StorageCorruptionException.class);
+  }
+
+  @Test
+  void freesTheSpaceOfDeletedRowsWithoutFurtherWrites() throws Exception {
+    ExtentStore store = ExtentStore.open(base, LAYOUT);
+    byte[] value = new byte[1 << 20];
+    new SplittableRandom(1).nextBytes(value);
+    IntStream.range(0, 40)
+        .forEach(index -> store.write(writer -> writer.put(createKey(index, 0), value)));
+    store.flush();
+    assertThat(getTableBytes()).isGreaterThan(40L << 20);
+
+    IntStream.range(1, 40)
+        .forEach(
+            index ->
+                store.write(
+                    writer -> {
+                      writer.delete(createKey(index, 0));
+                      writer.put(createKey(index, 1), new byte[1]);
+                      writer.put(new byte[] {(byte) index}, new byte[1]);
+                    }));
+
+    long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+    while (getTableBytes() > 2 << 20 && System.nanoTime() < deadlineNanos) {
+      Thread.sleep(100);
+    }
+    assertThat(getTableBytes()).isLessThan(2 << 20);
+    assertThat(store.get(createKey(0, 0))).isEqualTo(value);
+  }
+
+  private long getTableBytes() {
+    return Arrays.stream(directory.toFile().listFiles((_, name) -> name.endsWith(".sst")))
+        .mapToLong(File::length)
+        .sum();
   }
 
   private static void writeRows(

@@ -1,0 +1,93 @@
+package dev.anabranch.cluster.storage;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.Range;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Compacts the whole store once the deleted values amount to a quarter of its size. RocksDB
+ * compacts only in response to writes, so an idle node would otherwise keep that space.
+ */
+final class RocksReclaimer implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(RocksReclaimer.class);
+  private static final long MIN_OBSOLETE_BYTES = 16 << 20;
+  private static final int OBSOLETE_SHARE_DIVISOR = 4;
+
+  /** Lets a series of deletions share one compaction. */
+  private static final long DELAY_SECONDS = 5;
+
+  private final RocksDB database;
+  private final CompactRangeOptions options =
+      new CompactRangeOptions().setExclusiveManualCompaction(false);
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("store-reclaimer").daemon().factory());
+  private long obsoleteBytes;
+  private boolean isScheduled;
+
+  RocksReclaimer(RocksDB database) {
+    this.database = database;
+  }
+
+  /**
+   * Counts the deletion of a whole key prefix. Other ranges trim logs, which soon compact anyway.
+   */
+  void addDeletedRange(byte[] startKey, byte[] endKey) throws RocksDBException {
+    if (startKey.length == endKey.length
+        && Arrays.mismatch(startKey, endKey) == startKey.length - 1) {
+      try (Slice start = new Slice(startKey);
+          Slice end = new Slice(endKey)) {
+        addDeletedBytes(
+            database
+                .getApproximateSizes(
+                    List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0]);
+      }
+    }
+  }
+
+  synchronized void addDeletedBytes(long byteCount) throws RocksDBException {
+    obsoleteBytes += byteCount;
+    if (!isScheduled
+        && obsoleteBytes >= MIN_OBSOLETE_BYTES
+        && obsoleteBytes
+            >= database.getLongProperty("rocksdb.live-sst-files-size") / OBSOLETE_SHARE_DIVISOR) {
+      isScheduled = true;
+      var _ = executor.schedule(this::compactStore, DELAY_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
+  /** Cancels a running compaction, and waits until the database is no longer used. */
+  @Override
+  public void close() {
+    options.setCanceled(true);
+    executor.shutdownNow();
+    executor.close();
+    options.close();
+  }
+
+  private void compactStore() {
+    synchronized (this) {
+      obsoleteBytes = 0;
+      isScheduled = false;
+    }
+    try {
+      database.compactRange(database.getDefaultColumnFamily(), null, null, options);
+    } catch (RocksDBException exception) {
+      // After corruption or a disk failure, RocksDB also fails the next write.
+      logger
+          .atLevel(options.canceled() ? Level.DEBUG : Level.WARN)
+          .log("Cannot compact the store: {}", exception.getMessage());
+    }
+  }
+}
