@@ -80,3 +80,29 @@ had filled the 32 MiB queue to a peer, and it dropped 62 frames of other calls. 
 of 2 s, and showed that the test was wrong too: grpc-java enlarges its flow-control window, so the client that "did not read" was receiving responses as
 fast as the nodes could send them. It now has a fixed window. A client that really reads hundreds of megabytes a second does slow a 2-core node, and
 only the rate limit of its namespace bounds that.
+
+## Signals
+
+Signals were always admitted. Each one loads a workflow and adds a step, so past saturation their loads displaced those of running steps.
+The runs below had one node on one core with an 8 MiB workflow cache, `bench --workload cold --size 6000 --driver protocol`, and a busy host. Each
+is one run. The JIT compiler took a quarter of the core for minutes, so only large differences mean anything.
+
+| Rule | Offered steps/s | Saved steps/s | Step p50 | Loads per step |
+| --- | --- | --- | --- | --- |
+| One FIFO queue of loads, which refuses writes after a wait of 500 ms | 3,000 | 269 to 350 | 2 to 14 s | 2.4 to 5.0 |
+| The same | 6,000 | 51 to 329 | 7 to 17 s | |
+| Also `AdaptiveRateLimit` | 2,500 | 0 to 211 | 13 to 82 s | up to 216 |
+| Also detect the saturation of a pinned node, and give writes 24 of 96 loads | 1,200 | 751 to 901 | 0.4 to 0.5 s | 0.75 |
+| The same | 2,500 | 451 to 998 | 0.4 to 0.5 s | 0.8 |
+
+The third row was a wrong guess about the sensor. The JDK's processor load covers the host, and no thread has 70% of a core that twenty threads share,
+so the node saw 50% at saturation and ignored its backlog. Process time divided by `availableProcessors` also gave 50%. The load of the processors in
+the affinity mask is right, and includes other processes. The two changes of the fourth row were not measured apart.
+
+Starts are refused with a probability that follows the delay. For signals the gain of that rule would grow with the offered load and with retries, so their
+limit is a multiple of the recently admitted rate. By calculation, that integrating rule oscillates for starts, each of which adds dozens of steps.
+`AdaptiveRateLimitTest` runs it against a queue at up to ten times its capacity.
+
+80% of the peak is not shown. The lowest 8 s at 2,500 offered were 45% of the highest; the light load that followed also cost 60% more CPU per step than
+in an earlier run, which was not explained. With starts (`--workload warm --size 50`), 1,413 to 1,667 steps/s at twice the saturation load fell to 521 to
+1,003 at six times, where retries caused 8,000 refusals per second. That suggests 50 µs per refusal, and cheaper refusals as the next thing to try.

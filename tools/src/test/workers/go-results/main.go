@@ -1,5 +1,5 @@
 // Command results runs one worker whose activities all return large results at the same time.
-// It fails unless every result is saved on the first attempt of its activity.
+// It fails unless every result is saved without a refusal.
 package main
 
 import (
@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"path"
 	"sync"
 	"time"
 
@@ -16,6 +17,9 @@ import (
 	"go.temporal.io/sdk/temporal"
 	"go.temporal.io/sdk/worker"
 	"go.temporal.io/sdk/workflow"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 const activityName = "createResult"
@@ -62,8 +66,26 @@ func createActivity() func() ([]byte, error) {
 	}
 }
 
+// exitOnRefusedResult sees each attempt of a call, including those that the SDK retries.
+func exitOnRefusedResult(
+	ctx context.Context,
+	method string,
+	request, response any,
+	connection *grpc.ClientConn,
+	invoke grpc.UnaryInvoker,
+	options ...grpc.CallOption,
+) error {
+	err := invoke(ctx, method, request, response, connection, options...)
+	if path.Base(method) == "RespondActivityTaskCompleted" && status.Code(err) == codes.ResourceExhausted {
+		log.Fatalf("a result was refused: %v", err)
+	}
+	return err
+}
+
 func runWorkflows(ctx context.Context) error {
-	connection, err := client.Dial(client.Options{HostPort: *address})
+	options := client.Options{HostPort: *address}
+	options.ConnectionOptions.DialOptions = []grpc.DialOption{grpc.WithChainUnaryInterceptor(exitOnRefusedResult)}
+	connection, err := client.Dial(options)
 	if err != nil {
 		return err
 	}

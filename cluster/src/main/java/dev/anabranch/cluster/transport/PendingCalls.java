@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ final class PendingCalls {
   private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
 
   private final NodeRuntime runtime;
+  private final Executor dataTimeoutExecutor;
   private final long startNanos;
   private final Map<Long, PendingCall<?>> callsById = new HashMap<>();
   private final NavigableSet<PendingCall<?>> callsByDeadline =
@@ -35,6 +37,7 @@ final class PendingCalls {
 
   PendingCalls(NodeRuntime runtime) {
     this.runtime = runtime;
+    this.dataTimeoutExecutor = runtime.createSerialExecutor("call-timeouts");
     this.startNanos = runtime.getClock().getMonotonicNanos();
     // A random first ID keeps a response to an earlier process from matching a call of this one.
     this.nextCallId = runtime.getRandom().nextLong(Long.MAX_VALUE / 2);
@@ -90,7 +93,14 @@ final class PendingCalls {
   }
 
   private void failExpiredCalls(long firedDeadlineNanos) {
-    removeExpiredCalls(firedDeadlineNanos).forEach(call -> call.fail("timeout"));
+    for (PendingCall<?> call : removeExpiredCalls(firedDeadlineNanos)) {
+      if (call.method().trafficClass() == TrafficClass.DATA) {
+        // Thousands expire under overload, and their continuations must not delay leases.
+        dataTimeoutExecutor.execute(() -> call.fail("timeout"));
+      } else {
+        call.fail("timeout");
+      }
+    }
   }
 
   private synchronized List<PendingCall<?>> removeExpiredCalls(long firedDeadlineNanos) {

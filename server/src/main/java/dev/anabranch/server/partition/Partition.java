@@ -1,6 +1,7 @@
 package dev.anabranch.server.partition;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.replication.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
@@ -28,6 +29,9 @@ public interface Partition {
   BackgroundPacer getPacer();
 
   LoadQueue getLoadQueue();
+
+  /** Accounts for {@code run} while a query holds it, or throws {@code RESOURCE_EXHAUSTED}. */
+  MemoryBudget.Reservation chargeQueriedRun(RunState run);
 
   /**
    * Waits until the namespace is writable, runs {@code handler} and then each {@link DecisionHook}

@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** What the partitions of one node share. Thread-safe. */
 public final class PartitionContext {
+  static final long MAX_QUERIED_STATE_BYTES = 96 << 20;
   private static final int MAX_LOAD_COUNT = 96;
 
   /** The remaining loads are for steps in progress, which never queue behind new work. */
@@ -23,6 +24,7 @@ public final class PartitionContext {
       new MemoryBudget(MAX_LOAD_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
   private final MemoryBudget newWorkBudget =
       new MemoryBudget(MAX_NEW_WORK_LOAD_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
+  private final MemoryBudget queryBudget = new MemoryBudget(MAX_QUERIED_STATE_BYTES);
   private final MemoryBudget historyBudget =
       new MemoryBudget(MAX_HISTORY_READ_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
   private final AtomicInteger sessionCount = new AtomicInteger();
@@ -63,6 +65,10 @@ public final class PartitionContext {
 
   MemoryBudget getNewWorkBudget() {
     return newWorkBudget;
+  }
+
+  MemoryBudget getQueryBudget() {
+    return queryBudget;
   }
 
   MemoryBudget getHistoryBudget() {

@@ -2,6 +2,8 @@ package dev.anabranch.server.partition;
 
 import com.google.common.collect.Multimap;
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.MemoryBudget;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.replication.WriteGate;
@@ -98,6 +100,16 @@ public final class WorkflowStore implements Partition {
   @Override
   public LoadQueue getLoadQueue() {
     return loadQueue;
+  }
+
+  @Override
+  public MemoryBudget.Reservation chargeQueriedRun(RunState run) {
+    MemoryBudget budget = context.getQueryBudget();
+    Errors.requireBelowLimit(
+        "bytes of runs with unanswered queries on this node",
+        budget.getReservedBytes(),
+        PartitionContext.MAX_QUERIED_STATE_BYTES);
+    return budget.chargeBytes(run.getSerializedSize());
   }
 
   public PartitionContext getContext() {

@@ -3,6 +3,7 @@ package dev.anabranch.server.workflow;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.engine.state.Decision;
@@ -72,6 +73,7 @@ final class PendingQuery {
   private RunState run = RunState.getDefaultInstance();
   private OptionalLong failoverVersion = OptionalLong.empty();
   private TransitionId confirmedId = TransitionId.getDefaultInstance();
+  private MemoryBudget.@Nullable Reservation runReservation;
   private int intervalCount;
   private @Nullable ScheduledTask offerTimer;
 
@@ -98,7 +100,11 @@ final class PendingQuery {
 
   CompletableFuture<QueryWorkflowResponse> startQuery() {
     ScheduledTask expiry = partition.getSession().getLoop().schedule(timeout, this::expireQuery);
-    result.whenComplete((response, failure) -> expiry.cancel());
+    result.whenComplete(
+        (response, failure) -> {
+          expiry.cancel();
+          releaseRun();
+        });
     continueAfter(
         partition.getWriteGate().awaitWritable(key.namespaceId()),
         _ -> {
@@ -292,6 +298,8 @@ final class PendingQuery {
   }
 
   private void dispatchQuery(RunState currentRun) {
+    releaseRun();
+    runReservation = partition.chargeQueriedRun(currentRun);
     run = currentRun;
     if (QueryChecks.isRejected(run, request.getQueryRejectCondition())) {
       QueryRejected rejection = QueryRejected.newBuilder().setStatus(run.getStatus()).build();
@@ -306,6 +314,12 @@ final class PendingQuery {
       phase = Phase.OFFERED;
       intervalCount = 0;
       offerTask(run.getStickyQueue().getName());
+    }
+  }
+
+  private void releaseRun() {
+    if (runReservation != null) {
+      runReservation.releaseBytes();
     }
   }
 

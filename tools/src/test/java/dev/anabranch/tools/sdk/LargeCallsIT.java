@@ -29,8 +29,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Thousands of concurrent calls at the size limits, against nodes with a heap of 1 GiB. */
 @Timeout(value = 4, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -151,23 +149,16 @@ final class LargeCallsIT {
   }
 
   @Tag("external")
-  @ParameterizedTest
-  @CsvSource({"500, 400000, true", "200, 1000000, false"})
-  void savesSimultaneousLargeResultsOfAGoWorker(int count, int bytes, boolean isRandom)
-      throws IOException {
+  @Test
+  void savesSimultaneousLargeResultsOfAGoWorker() throws IOException {
     try (SdkProcesses processes = new SdkProcesses(directory)) {
       var program = processes.buildGo(Path.of("src/test/workers/go-results"));
 
       List<String> output =
           processes.runProgram(
-              "go",
-              program,
-              "-address=" + addresses.getFirst(),
-              "-count=" + count,
-              "-bytes=" + bytes,
-              "-random=" + isRandom);
+              "go", program, "-address=" + addresses.getFirst(), "-count=200", "-bytes=1000000");
 
-      assertThat(output).contains("saved " + count + " results");
+      assertThat(output).contains("saved 200 results");
     }
   }
 

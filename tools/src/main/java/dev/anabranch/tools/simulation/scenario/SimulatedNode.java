@@ -64,6 +64,10 @@ public final class SimulatedNode {
     return machine.isRunning() && node != null && node.hasJoined();
   }
 
+  public VirtualProcess getProcess() {
+    return requireNonNull(process);
+  }
+
   /** Makes clients leave the running process while it is not ready. By default they stay. */
   public void enableHealthChecks() {
     requireNonNull(node).publishReadiness(requireNonNull(endpoint));
