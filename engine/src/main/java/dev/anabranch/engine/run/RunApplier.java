@@ -76,6 +76,7 @@ public final class RunApplier {
           .clearRun()
           .clearCompletedInputs()
           .clearDetachedChildren()
+          .clearOverrideOriginId()
           .setDeletedRunId(deleted.getRunId());
     }
   }

@@ -73,6 +73,15 @@ public final class VersionRouter {
         workflowId);
   }
 
+  /**
+   * Returns whether a worker of {@code versionId} can take the first task with its start request.
+   * Any worker can if the run is routed to no version.
+   */
+  public static boolean permitsEagerStart(Decision decision, String versionId) {
+    String targetId = selectWorkflowTarget(decision);
+    return targetId.equals(versionId) || targetId.equals(VersionIds.UNVERSIONED);
+  }
+
   /** Returns the version that gets a task of the decision's run on {@code queueName}. */
   public static String selectTarget(
       Decision decision, TaskQueueType type, String queueName, String directive) {

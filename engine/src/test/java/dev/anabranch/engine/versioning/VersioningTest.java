@@ -12,6 +12,8 @@ import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.RunDeleted;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.versioning.QueueRouting;
 import dev.anabranch.protocol.versioning.TaskRouting;
 import io.temporal.api.command.v1.Command;
@@ -125,6 +127,17 @@ class VersioningTest {
     assertThat(changedWinner.reinjectFrom(branch))
         .containsOnly(InputDisposition.INPUT_DISPOSITION_REFUSED);
     assertThat(getDirective(changedWinner)).isEqualTo(VersionRouter.UNPINNED);
+  }
+
+  @Test
+  void deletedRunLeavesNoOverrideState() {
+    setOverride(branch, createPinnedOverride(OLD_VERSION));
+    branch.terminate();
+    var deletion = RunDeleted.newBuilder().setRunId(branch.getRun().getRunId());
+    branch.execute(
+        decision -> decision.appendRecord(TransitionRecord.newBuilder().setRunDeleted(deletion)));
+
+    assertThat(branch.getState().hasOverrideOriginId()).isFalse();
   }
 
   @Test

@@ -24,11 +24,11 @@ import io.temporal.api.taskqueue.v1.TaskQueueVersionInfo;
 import io.temporal.api.taskqueue.v1.TaskQueueVersioningInfo;
 import io.temporal.api.workflowservice.v1.DescribeTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.DescribeTaskQueueResponse;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Merges what the nodes of a site know of a task queue into Temporal's description. */
 public record QueueDescriber(Matcher matcher, NodeClock clock) {
@@ -40,9 +40,10 @@ public record QueueDescriber(Matcher matcher, NodeClock clock) {
       QueueKey queue, TaskRouting routing, DescribeTaskQueueRequest request) {
     if (request.getApiMode() == DescribeTaskQueueMode.DESCRIBE_TASK_QUEUE_MODE_ENHANCED) {
       List<TaskQueueType> types = request.getTaskQueueTypesList();
-      return describeTypes(queue, routing, types.isEmpty() ? DEFAULT_TYPES : types);
+      return describeVersions(queue, routing, types.isEmpty() ? DEFAULT_TYPES : types);
     }
-    return describeType(queue, routing, request.getTaskQueueType())
+    List<String> versionIds = listVersionIds(queue, routing, List.of(request.getTaskQueueType()));
+    return describeType(queue, versionIds, request.getTaskQueueType())
         .thenApply(
             info -> {
               var response =
@@ -63,35 +64,54 @@ public record QueueDescriber(Matcher matcher, NodeClock clock) {
             });
   }
 
-  private CompletableFuture<DescribeTaskQueueResponse> describeTypes(
+  /** Lists each version under its ID. The empty ID stands for workers without versioning. */
+  private CompletableFuture<DescribeTaskQueueResponse> describeVersions(
       QueueKey queue, TaskRouting routing, List<TaskQueueType> types) {
+    var response = completedFuture(DescribeTaskQueueResponse.newBuilder());
+    for (String versionId : listVersionIds(queue, routing, types)) {
+      response =
+          response.thenCombine(
+              describeTypes(queue, versionId, types),
+              (builder, info) -> builder.putVersionsInfo(versionId, info));
+    }
+    return response.thenApply(DescribeTaskQueueResponse.Builder::build);
+  }
+
+  private CompletableFuture<TaskQueueVersionInfo> describeTypes(
+      QueueKey queue, String versionId, List<TaskQueueType> types) {
     var versionInfo = completedFuture(TaskQueueVersionInfo.newBuilder());
     for (TaskQueueType type : types.stream().distinct().toList()) {
       if (type != TaskQueueType.UNRECOGNIZED) {
         versionInfo =
             versionInfo.thenCombine(
-                describeType(queue, routing, type),
+                describeType(queue, List.of(versionId), type),
                 (builder, info) -> builder.putTypesInfo(type.getNumber(), info));
       }
     }
-    // The empty build ID stands for workers without versioning.
-    return versionInfo.thenApply(
-        info -> DescribeTaskQueueResponse.newBuilder().putVersionsInfo("", info.build()).build());
+    return versionInfo.thenApply(TaskQueueVersionInfo.Builder::build);
   }
 
   private CompletableFuture<TaskQueueTypeInfo> describeType(
-      QueueKey queue, TaskRouting routing, TaskQueueType type) {
+      QueueKey queue, List<String> versionIds, TaskQueueType type) {
     if (type == TaskQueueType.TASK_QUEUE_TYPE_NEXUS) {
       return completedFuture(mergeDescriptions(List.of()));
     }
     boolean isActivityQueue = type == TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY;
-    QueueKey unversionedQueue = new QueueKey(queue.namespaceId(), queue.name(), isActivityQueue);
-    List<QueueKey> queues = new ArrayList<>(List.of(unversionedQueue));
-    for (String versionId :
-        VersionRouter.getQueueRouting(routing, type, queue.name()).getVersionIdsList()) {
-      queues.add(unversionedQueue.withVersion(versionId));
-    }
-    return describeQueues(queues);
+    QueueKey typedQueue = new QueueKey(queue.namespaceId(), queue.name(), isActivityQueue);
+    return describeQueues(versionIds.stream().map(typedQueue::withVersion).toList());
+  }
+
+  private static List<String> listVersionIds(
+      QueueKey queue, TaskRouting routing, List<TaskQueueType> types) {
+    Stream<String> versionIds =
+        types.stream()
+            .distinct()
+            .flatMap(
+                type ->
+                    VersionRouter.getQueueRouting(routing, type, queue.name())
+                        .getVersionIdsList()
+                        .stream());
+    return Stream.concat(Stream.of(VersionIds.UNVERSIONED), versionIds).distinct().toList();
   }
 
   /** Returns the pollers and the total backlog of {@code queues}. */

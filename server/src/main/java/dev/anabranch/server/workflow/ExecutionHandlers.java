@@ -79,7 +79,7 @@ final class ExecutionHandlers {
     }
     TaskStarter starter = call.getTaskStarter();
     var firstTask =
-        decision.hasRecords() && VersionRouter.selectWorkflowTarget(decision).equals(eagerVersionId)
+        decision.hasRecords() && VersionRouter.permitsEagerStart(decision, eagerVersionId)
             ? starter.startWorkflowTask(
                 update, request.getIdentity(), request.getRequestId(), /* isSticky= */ false)
             : starter.findWorkflowTask(update, request.getRequestId());

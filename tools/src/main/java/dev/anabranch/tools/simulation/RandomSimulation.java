@@ -44,6 +44,7 @@ public final class RandomSimulation {
   private final List<String> namespaces = new ArrayList<>(List.of(Scenario.NAMESPACE));
   private boolean allowsShortTombstoneRetention = true;
   private boolean reclaimsTombstones;
+  private boolean usesWorkerVersioning;
 
   public RandomSimulation(long seed) {
     this.environment = new VirtualEnvironment(seed);
@@ -58,6 +59,11 @@ public final class RandomSimulation {
   /** Keeps the long retries and large clock shifts that a short retention excludes. */
   void disableShortTombstoneRetention() {
     allowsShortTombstoneRetention = false;
+  }
+
+  /** Adds versioned workers, and changes of their routing, to the seed's workload. */
+  void enableWorkerVersioning() {
+    usesWorkerVersioning = true;
   }
 
   /** Call it after {@link #run}. */
@@ -96,6 +102,9 @@ public final class RandomSimulation {
             .map(namespace -> new Workload(scenario, namespace, retryPeriod))
             .toList();
     FaultSchedule faults = new FaultSchedule(scenario, namespaces, workers, coverage);
+    if (usesWorkerVersioning) {
+      new VersionChanges(scenario).start();
+    }
     workloads.forEach(Workload::start);
     if (random.nextInt(SEEDS_PER_BURST_SEED) == 0) {
       new LoadBursts(scenario, namespaces.getFirst(), workloads.getFirst(), coverage).start();

@@ -61,6 +61,7 @@ public final class InvariantMonitor implements WorkerListener {
             new SingleActiveSiteInvariant(ledger, relays, new ActivationLog(scheduler), sites),
             new DefiniteRefusalInvariant(),
             new SingleEffectInvariant(),
+            new PinnedVersionInvariant(ledger),
             new OrphanDispatchInvariant(),
             new VisibilityInvariant(),
             new WellFormedHistoryInvariant(),

@@ -9,6 +9,7 @@ import static io.temporal.api.enums.v1.VersioningBehavior.VERSIONING_BEHAVIOR_AU
 import static io.temporal.api.enums.v1.VersioningBehavior.VERSIONING_BEHAVIOR_PINNED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.engine.versioning.VersionIds;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.tools.simulation.scenario.Scenario;
@@ -16,6 +17,7 @@ import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.SimulatedWorker;
 import dev.anabranch.tools.simulation.worker.Step;
 import dev.anabranch.tools.simulation.worker.WorkerOptions;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
@@ -202,6 +204,26 @@ class VersionRoutingTest extends VersioningFixture {
     assertThat(resetEvent.getWorkflowTaskFailedEventAttributes().getBaseRunId())
         .isEqualTo(firstRunId);
     assertThat(listBuildIds(east, WORKFLOW_ID)).containsExactly("good", "good");
+  }
+
+  @Test
+  void eagerStartIsDeniedToAWorkerOfAnotherVersionThanTheCurrentOne() {
+    assertThat(startsEagerly("without-routing", "2")).isTrue();
+    startWorker(west, "1", VERSIONING_BEHAVIOR_PINNED);
+    setCurrentVersion("1");
+
+    assertThat(startsEagerly("other-version", "2")).isFalse();
+    assertThat(startsEagerly("current-version", "1")).isTrue();
+  }
+
+  private boolean startsEagerly(String workflowId, String buildId) {
+    var request =
+        scenario.getRequests().createStart(workflowId, Payloads.getDefaultInstance()).toBuilder()
+            .setRequestEagerExecution(true)
+            .setEagerWorkerDeploymentOptions(VersionIds.toOptions(REQUESTS.getVersionId(buildId)));
+    return east.getClient()
+        .call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), request.build())
+        .hasEagerWorkflowTask();
   }
 
   private long countClosedRuns() {

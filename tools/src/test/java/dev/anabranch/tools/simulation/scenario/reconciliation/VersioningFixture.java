@@ -18,6 +18,10 @@ import java.util.List;
 abstract class VersioningFixture extends ThreeSiteFixture {
   static final DeploymentRequests REQUESTS = new DeploymentRequests(Scenario.NAMESPACE, "shipping");
 
+  VersioningFixture() {
+    west.getClient().pollUntil("the namespace", west.getClient()::listRuns, List::isEmpty);
+  }
+
   static SimulatedWorker startWorker(
       SimulatedSite site, String buildId, VersioningBehavior behavior) {
     return site.startWorker(
