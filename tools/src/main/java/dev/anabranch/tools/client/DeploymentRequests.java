@@ -1,7 +1,6 @@
 package dev.anabranch.tools.client;
 
-import dev.anabranch.engine.state.Runs;
-import dev.anabranch.engine.versioning.VersionIds;
+import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.DescribeWorkerDeploymentRequest;
 import io.temporal.api.workflowservice.v1.SetWorkerDeploymentCurrentVersionRequest;
@@ -22,7 +21,7 @@ public record DeploymentRequests(String namespace, String deploymentName) {
   }
 
   public String getVersionId(String buildId) {
-    return VersionIds.createId(deploymentName, buildId);
+    return deploymentName + ":" + buildId;
   }
 
   /** The version needs no workers yet. */
@@ -59,13 +58,15 @@ public record DeploymentRequests(String namespace, String deploymentName) {
     var request =
         UpdateWorkflowExecutionOptionsRequest.newBuilder()
             .setNamespace(namespace)
-            .setWorkflowExecution(Runs.toExecution(workflowId, ""));
+            .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId));
     request.getUpdateMaskBuilder().addPaths("versioning_override");
     request
         .getWorkflowExecutionOptionsBuilder()
         .getVersioningOverrideBuilder()
         .getPinnedBuilder()
-        .setVersion(VersionIds.toVersion(getVersionId(buildId)));
+        .getVersionBuilder()
+        .setDeploymentName(deploymentName)
+        .setBuildId(buildId);
     return request.build();
   }
 }

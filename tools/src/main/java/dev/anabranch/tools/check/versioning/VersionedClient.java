@@ -4,7 +4,6 @@ import static io.temporal.api.enums.v1.RoutingConfigUpdateState.ROUTING_CONFIG_U
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.tools.check.CheckRun;
 import dev.anabranch.tools.check.record.SdkPayloads;
@@ -14,6 +13,7 @@ import dev.anabranch.tools.cluster.Polling;
 import io.temporal.api.common.v1.WorkflowType;
 import io.temporal.api.deployment.v1.WorkerDeploymentInfo;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlockingStub;
 import io.temporal.common.VersioningBehavior;
@@ -163,7 +163,7 @@ public final class VersionedClient {
             .setNamespace(requests.namespace())
             .setWorkflowId(workflowId)
             .setWorkflowType(WorkflowType.newBuilder().setName(workflowType))
-            .setTaskQueue(Runs.toNormalQueue(VersionedWorkflow.TASK_QUEUE))
+            .setTaskQueue(TaskQueue.newBuilder().setName(VersionedWorkflow.TASK_QUEUE))
             .setRequestId(UUID.randomUUID().toString())
             .setSignalName(signalName)
             .build();
