@@ -58,6 +58,12 @@ final class LogReceiver {
     return received.outcome.thenCompose(this::respondAfterCommit);
   }
 
+  /** Like {@link #receiveSegment}, but a duplicate waits for the outcome of the queued original. */
+  CompletableFuture<ShipResponse> receiveHedgedSegment(LogSegment segment) {
+    long lastSequence = segment.getEnd().getSequence();
+    return lastSequence <= getQueuedSequence() ? awaitSegment(lastSequence) : receiveSegment(segment);
+  }
+
   /** Responds as to the segment that holds {@code lastSequence}, or at once if none waits. */
   CompletableFuture<ShipResponse> awaitSegment(long lastSequence) {
     return waitingSegments.stream()

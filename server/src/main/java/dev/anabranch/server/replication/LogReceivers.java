@@ -34,8 +34,9 @@ final class LogReceivers {
         MessageCodec.decompressMessage(LogSegment.parser(), request.getCompressedSegment());
     OriginLog log =
         logs.getOrCreateLog(request.getNamespaceId(), segment.getEnd().getFailoverVersion());
-    return getReceiver(log)
-        .receiveSegment(segment)
+    LogReceiver receiver = getReceiver(log);
+    CompletableFuture<ShipResponse> outcome = request.getHedged() ? receiver.receiveHedgedSegment(segment) : receiver.receiveSegment(segment);
+    return outcome
         .thenApply(response -> addAcceptedSequence(log, response));
   }
 

@@ -1,5 +1,7 @@
 package dev.anabranch.server.replication;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.replication.AwaitSegmentRequest;
 import dev.anabranch.protocol.replication.LogSegment;
@@ -18,12 +20,15 @@ import java.util.concurrent.CompletableFuture;
  * time, or needs them at once (R6).
  */
 final class LogShipper {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogShipper.class);
+
   /** Trades lag for fewer calls and commits at the standby. */
   private static final long BATCH_INTERVAL_MILLIS = 50;
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final int SEGMENT_BYTES = 128 << 10;
+  private static final int MAX_HEDGE_BYTES = 16 << 10;
   private static final int MAX_IN_FLIGHT_CALLS = 32;
   private static final int INITIAL_IN_FLIGHT_BYTES = 2 * SEGMENT_BYTES;
   private static final int MAX_IN_FLIGHT_BYTES = 1 << 20;
@@ -128,6 +133,32 @@ final class LogShipper {
     return Duration.ofMillis(BATCH_INTERVAL_MILLIS - elapsedMillis);
   }
 
+  private CompletableFuture<ShipResponse> callShip(LogSegment segment, boolean isHedged) {
+    ShipRequest request =
+        ShipRequest.newBuilder().setNamespaceId(log.getNamespaceId()).setCompressedSegment(log.compressSegment(segment)).setHedged(isHedged).build();
+    return session.callPeer(peer.getSite(), ReplicationMethods.SHIP, request, CALL_TIMEOUT);
+  }
+
+  /**
+   * Sends all unacknowledged entries again. The transport uses the next connection, so a request
+   * that waits for them does not wait for the retransmission of one lost packet.
+   */
+  private void sendHedge() {
+    session.continueWith(
+        log.readSegment(acknowledged.getSequence() + 1, MAX_HEDGE_BYTES),
+        segment -> {
+          if (segment.getEntriesCount() > 0) {
+            session.continueWith(callShip(segment, true), response -> peer.recordShipResponse(log, response), LogShipper::logHedgeFailure);
+          }
+        },
+        LogShipper::logHedgeFailure);
+  }
+
+  /** The pipeline delivers the same entries, and handles its own failures. */
+  private static void logHedgeFailure(ApiException error) {
+    LOGGER.debug("The second copy of a segment failed: {}", error.getMessage());
+  }
+
   private CompletableFuture<ShipResponse> callAwaitSegment(long lastSequence) {
     AwaitSegmentRequest request =
         AwaitSegmentRequest.newBuilder()
@@ -192,15 +223,11 @@ final class LogShipper {
       sentSequence = lastSequence;
       inFlightCalls++;
       inFlightBytes += segmentBytes;
-      ShipRequest request =
-          ShipRequest.newBuilder()
-              .setNamespaceId(log.getNamespaceId())
-              .setCompressedSegment(log.compressSegment(segment))
-              .build();
-      awaitResponse(
-          session.callPeer(peer.getSite(), ReplicationMethods.SHIP, request, CALL_TIMEOUT),
-          lastSequence,
-          segmentBytes);
+      boolean isHedged = isOrigin && firstSequence <= awaitedSequence && segment.getEnd().getByteCount() - acknowledged.getByteCount() <= MAX_HEDGE_BYTES;
+      awaitResponse(callShip(segment, isHedged), lastSequence, segmentBytes);
+      if (isHedged) {
+        sendHedge();
+      }
       if (segmentBytes >= SEGMENT_BYTES) {
         pauseShipping(peer.chargeBacklogRead(log, segment));
       } else {
