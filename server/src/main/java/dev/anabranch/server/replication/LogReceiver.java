@@ -61,7 +61,9 @@ final class LogReceiver {
   /** Like {@link #receiveSegment}, but a duplicate waits for the outcome of the queued original. */
   CompletableFuture<ShipResponse> receiveHedgedSegment(LogSegment segment) {
     long lastSequence = segment.getEnd().getSequence();
-    return lastSequence <= getQueuedSequence() ? awaitSegment(lastSequence) : receiveSegment(segment);
+    return lastSequence <= getQueuedSequence()
+        ? awaitSegment(lastSequence)
+        : receiveSegment(segment);
   }
 
   /** Responds as to the segment that holds {@code lastSequence}, or at once if none waits. */

@@ -35,9 +35,11 @@ final class LogReceivers {
     OriginLog log =
         logs.getOrCreateLog(request.getNamespaceId(), segment.getEnd().getFailoverVersion());
     LogReceiver receiver = getReceiver(log);
-    CompletableFuture<ShipResponse> outcome = request.getHedged() ? receiver.receiveHedgedSegment(segment) : receiver.receiveSegment(segment);
-    return outcome
-        .thenApply(response -> addAcceptedSequence(log, response));
+    CompletableFuture<ShipResponse> outcome =
+        request.getHedged()
+            ? receiver.receiveHedgedSegment(segment)
+            : receiver.receiveSegment(segment);
+    return outcome.thenApply(response -> addAcceptedSequence(log, response));
   }
 
   CompletableFuture<ShipResponse> awaitSegment(AwaitSegmentRequest request) {

@@ -1,7 +1,5 @@
 package dev.anabranch.server.replication;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.replication.AwaitSegmentRequest;
 import dev.anabranch.protocol.replication.LogSegment;
@@ -10,6 +8,8 @@ import dev.anabranch.protocol.replication.ShipResponse;
 import dev.anabranch.protocol.replication.Watermark;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends one origin log to one peer site, as pipelined segments. The receiver answers each with its
@@ -135,7 +135,11 @@ final class LogShipper {
 
   private CompletableFuture<ShipResponse> callShip(LogSegment segment, boolean isHedged) {
     ShipRequest request =
-        ShipRequest.newBuilder().setNamespaceId(log.getNamespaceId()).setCompressedSegment(log.compressSegment(segment)).setHedged(isHedged).build();
+        ShipRequest.newBuilder()
+            .setNamespaceId(log.getNamespaceId())
+            .setCompressedSegment(log.compressSegment(segment))
+            .setHedged(isHedged)
+            .build();
     return session.callPeer(peer.getSite(), ReplicationMethods.SHIP, request, CALL_TIMEOUT);
   }
 
@@ -148,7 +152,10 @@ final class LogShipper {
         log.readSegment(acknowledged.getSequence() + 1, MAX_HEDGE_BYTES),
         segment -> {
           if (segment.getEntriesCount() > 0) {
-            session.continueWith(callShip(segment, true), response -> peer.recordShipResponse(log, response), LogShipper::logHedgeFailure);
+            session.continueWith(
+                callShip(segment, true),
+                response -> peer.recordShipResponse(log, response),
+                LogShipper::logHedgeFailure);
           }
         },
         LogShipper::logHedgeFailure);
@@ -223,7 +230,10 @@ final class LogShipper {
       sentSequence = lastSequence;
       inFlightCalls++;
       inFlightBytes += segmentBytes;
-      boolean isHedged = isOrigin && firstSequence <= awaitedSequence && segment.getEnd().getByteCount() - acknowledged.getByteCount() <= MAX_HEDGE_BYTES;
+      boolean isHedged =
+          isOrigin
+              && firstSequence <= awaitedSequence
+              && segment.getEnd().getByteCount() - acknowledged.getByteCount() <= MAX_HEDGE_BYTES;
       awaitResponse(callShip(segment, isHedged), lastSequence, segmentBytes);
       if (isHedged) {
         sendHedge();

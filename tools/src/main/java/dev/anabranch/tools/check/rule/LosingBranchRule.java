@@ -10,6 +10,7 @@ import io.temporal.api.history.v1.HistoryEvent;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Each dispatched step is scheduled in the final history, or else its branch was still winning at
@@ -21,19 +22,24 @@ final class LosingBranchRule implements Rule {
 
   @Override
   public List<String> findViolations(CheckRecord record) {
+    List<ActivePeriod> periods = ActivePeriods.listActivePeriods(record);
+    return findLostDispatches(record)
+        .filter(step -> periods.stream().noneMatch(period -> hasLostLater(record, step, period)))
+        .map(step -> "dispatched from a branch that had already lost: " + step)
+        .toList();
+  }
+
+  /** Returns the dispatched steps that no final history schedules. */
+  static Stream<StepDispatch> findLostDispatches(CheckRecord record) {
     Set<ScheduledStep> winningSteps = new HashSet<>();
     for (FinalRun run : record.getFinalRuns()) {
       addScheduledSteps(run, winningSteps);
     }
-    List<ActivePeriod> periods = ActivePeriods.listActivePeriods(record);
     return record.getObservations(StepDispatch.class).stream()
         .filter(
             step ->
                 !winningSteps.contains(
-                    new ScheduledStep(step.runId(), step.input(), step.scheduledMillis())))
-        .filter(step -> periods.stream().noneMatch(period -> hasLostLater(record, step, period)))
-        .map(step -> "dispatched from a branch that had already lost: " + step)
-        .toList();
+                    new ScheduledStep(step.runId(), step.input(), step.scheduledMillis())));
   }
 
   private static void addScheduledSteps(FinalRun run, Set<ScheduledStep> steps) {

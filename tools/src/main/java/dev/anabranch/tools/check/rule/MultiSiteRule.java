@@ -8,19 +8,14 @@ import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.tools.check.record.CheckRecord;
-import dev.anabranch.tools.check.record.FinalRun;
 import dev.anabranch.tools.check.record.Observation.SavedStep;
 import dev.anabranch.tools.check.record.Observation.StepDispatch;
 import dev.anabranch.tools.check.record.Observation.Write;
 import dev.anabranch.tools.check.record.PublishedReports.SiteRollback;
-import dev.anabranch.tools.check.record.SdkPayloads;
 import dev.anabranch.tools.check.record.StepText;
-import io.temporal.api.history.v1.HistoryEvent;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -28,8 +23,6 @@ import java.util.function.Predicate;
  * nor runs again, at any site. In a multi-site namespace no acknowledged write rolls back either.
  */
 final class MultiSiteRule implements Rule {
-  private record ScheduledStep(String runId, String input, long scheduledMillis) {}
-
   @Override
   public List<String> findViolations(CheckRecord record) {
     NamespaceSettings settings = record.reports().namespace().getNamespace().getSettings();
@@ -49,37 +42,19 @@ final class MultiSiteRule implements Rule {
   }
 
   private static List<String> findWrongDispatches(CheckRecord record) {
-    Set<ScheduledStep> winningSteps = listWinningSteps(record);
     ImmutableListMultimap<String, SavedStep> savedSteps =
         Multimaps.index(
             record.getObservations(SavedStep.class),
             saved -> SavedStepsRule.getStepKey(saved.dispatch()));
     List<String> violations = new ArrayList<>();
+    LosingBranchRule.findLostDispatches(record)
+        .forEach(dispatch -> violations.add(dispatch + " started on a branch that lost"));
     for (StepDispatch dispatch : record.getObservations(StepDispatch.class)) {
-      if (!winningSteps.contains(
-          new ScheduledStep(dispatch.runId(), dispatch.input(), dispatch.scheduledMillis()))) {
-        violations.add(dispatch + " started on a branch that lost");
-      }
       savedSteps.get(SavedStepsRule.getStepKey(dispatch)).stream()
           .filter(saved -> SavedStepsRule.isRepetition(saved, dispatch))
           .forEach(saved -> violations.add(saved + " ran again as " + dispatch));
     }
     return violations;
-  }
-
-  private static Set<ScheduledStep> listWinningSteps(CheckRecord record) {
-    Set<ScheduledStep> steps = new HashSet<>();
-    for (FinalRun run : record.getFinalRuns()) {
-      for (HistoryEvent event : run.events()) {
-        if (event.hasActivityTaskScheduledEventAttributes()) {
-          String input =
-              SdkPayloads.decodeText(event.getActivityTaskScheduledEventAttributes().getInput());
-          steps.add(
-              new ScheduledStep(run.runId(), input, Timestamps.toMillis(event.getEventTime())));
-        }
-      }
-    }
-    return steps;
   }
 
   /**
