@@ -122,10 +122,10 @@ final class OriginLogs {
     return Watermarks.containsAll(listCommittedWatermarks(namespaceId), positions);
   }
 
-  /** Returns whether this site and a site at {@code positions} have committed the same entries. */
-  boolean isAtPositions(String namespaceId, List<Watermark> positions) {
-    return hasCommitted(namespaceId, positions)
-        && Watermarks.containsAll(positions, listCommittedWatermarks(namespaceId));
+  /** Returns whether this site and a site at {@code watermarks} have committed the same entries. */
+  boolean isAtPositions(String namespaceId, List<Watermark> watermarks) {
+    return hasCommitted(namespaceId, watermarks)
+        && Watermarks.containsAll(watermarks, listCommittedWatermarks(namespaceId));
   }
 
   /**

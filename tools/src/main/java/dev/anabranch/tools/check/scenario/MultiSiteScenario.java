@@ -99,8 +99,9 @@ public record MultiSiteScenario(Durability durability, int faultCount, Path dire
       workers.killWithSite(standby);
       waitForCharges();
       restartSite(standby);
+      List<Fault> faults = List.of(Fault.values());
       for (int index = 0; index < faultCount; index++) {
-        injectFault(Fault.values()[index % Fault.values().length], index + 1);
+        injectFault(faults.get(index % faults.size()), index + 1);
       }
     }
 
