@@ -74,7 +74,9 @@ final class RocksTuning implements AutoCloseable {
           RATE_REFILL_MICROS,
           RateLimiter.DEFAULT_FAIRNESS,
           RateLimiterMode.WRITES_ONLY,
-          /* autoTune= */ true);
+          // A rate that was tuned down on a quiet node delays the flushes of a burst, which stops
+          // writes.
+          /* autoTune= */ false);
   private final Options options = createOptionsWithInsertHints();
 
   RocksTuning(long memoryBudgetBytes) {
