@@ -34,7 +34,10 @@ final class PerformanceProbe {
 
   private static final int MAX_UNANSWERED_ROUND_COUNT = 4;
 
-  private record CallCount(long timeNanos, long count) {}
+  /** A new process is slow until its code is compiled, which needs the load. About 30 s. */
+private static final int WARM_UP_ROUND_COUNT = 170;
+
+private record CallCount(long timeNanos, long count) {}
 
   private final NodeRuntime runtime;
   private final NodeClock clock;
@@ -91,7 +94,7 @@ final class PerformanceProbe {
     return NodePerformance.newBuilder()
         .setRoundTripMicros(getMicros(roundTrips))
         .setSchedulingDelayMicros(getMicros(schedulingDelays))
-        .setQueueDelayMicros(getMicros(queueDelays))
+        .setQueueDelayMicros(roundCount > WARM_UP_ROUND_COUNT ? getMicros(queueDelays) : 0)
         .setSyncMicros(getMicros(syncs))
         .setCallsPerSecond((callCounter.getAsLong() - oldest.count()) / elapsedSeconds)
         .setUtilization(runtime.getUtilization())

@@ -1,5 +1,6 @@
 package dev.anabranch.server.failover;
 
+import io.micrometer.core.instrument.Gauge;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.EventLoop;
@@ -44,7 +45,7 @@ public final class FailoverModule {
     transport.register(
         LeaseProtocol.REPORT,
         (_, delta) -> CompletableFuture.supplyAsync(() -> voter.createReport(delta), controlLoop));
-    TimeGauge.builder(
+    Gauge.builder("anabranch.failover.last.timestamp.seconds", this::getLastFailoverSeconds).register(runtime.getMeterRegistry()); TimeGauge.builder(
             "anabranch.lease.remaining", authority::getRemainingLeaseNanos, TimeUnit.NANOSECONDS)
         .strongReference(true)
         .register(runtime.getMeterRegistry());
@@ -70,4 +71,7 @@ public final class FailoverModule {
   public FailoverClient createFailoverClient() {
     return new FailoverClient(context);
   }
+
+/** Returns when the latest failover attempt of any namespace ended, or 0. */
+private long getLastFailoverSeconds() { return context.cache().listNamespaces().stream().flatMap(namespace -> namespace.getFailoversList().stream()).mapToLong(failover -> failover.getEndTime().getSeconds()).max().orElse(0); }
 }

@@ -1,5 +1,8 @@
 package dev.anabranch.server.frontend;
 
+import io.micrometer.core.instrument.Timer;
+import dev.anabranch.server.metrics.LatencyTimers;
+import io.micrometer.core.instrument.Tags;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -27,7 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class ApiDispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApiDispatcher.class);
 
-  private final MeterRegistry meterRegistry;
+  private final MeterRegistry meterRegistry; private final Map<String, Timer> timers = new ConcurrentHashMap<>();
   private final ScanLimiter scanLimiter = new ScanLimiter();
   private final Map<String, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
   private final Map<String, AtomicReferenceArray<Counter>> counters = new ConcurrentHashMap<>();
@@ -108,7 +111,7 @@ public final class ApiDispatcher {
 
   private <T> CompletableFuture<T> serveCall(
       MethodDescriptor<?, ?> method, Supplier<CompletableFuture<T>> call) {
-    CompletableFuture<T> outcome;
+    Timer.Sample sample = Timer.start(meterRegistry); CompletableFuture<T> outcome;
     try {
       outcome = call.get();
     } catch (RuntimeException failure) {
@@ -118,8 +121,7 @@ public final class ApiDispatcher {
     }
     CompletableFuture<T> result = new CompletableFuture<>();
     outcome.whenComplete(
-        (response, failure) -> {
-          if (failure == null) {
+        (response, failure) -> { sample.stop(getTimer(method)); if (failure == null) {
             countCall(method, Code.OK);
             result.complete(response);
           } else {
@@ -158,7 +160,11 @@ public final class ApiDispatcher {
     return ApiException.fromFailure(failure);
   }
 
-  private void countCall(MethodDescriptor<?, ?> method, Code code) {
+  private Timer getTimer(MethodDescriptor<?, ?> method) {
+return timers.computeIfAbsent(method.getFullMethodName(), _ -> LatencyTimers.createTimer(meterRegistry, "anabranch.frontend.latency", Tags.of("method", String.valueOf(method.getBareMethodName()))));
+}
+
+private void countCall(MethodDescriptor<?, ?> method, Code code) {
     AtomicReferenceArray<Counter> countersByCode =
         counters.computeIfAbsent(
             method.getFullMethodName(), name -> new AtomicReferenceArray<>(Code.values().length));

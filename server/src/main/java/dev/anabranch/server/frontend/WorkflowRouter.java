@@ -1,5 +1,7 @@
 package dev.anabranch.server.frontend;
 
+import dev.anabranch.server.metrics.SlowStepLog;
+import dev.anabranch.server.metrics.SlowStepLog.Stage;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -67,7 +69,7 @@ public final class WorkflowRouter {
   private final NamespaceDirectory directory;
   private final SiteSelector siteSelector;
   private final Matcher matcher;
-  private final AdmissionController admission;
+  private final AdmissionController admission; private final SlowStepLog slowCalls;
 
   public WorkflowRouter(
       NodeRuntime runtime,
@@ -81,7 +83,7 @@ public final class WorkflowRouter {
     this.groupRouter = groupRouter;
     this.directory = directory;
     this.siteSelector = new SiteSelector(topology.getLocalNode().site(), directory, authority);
-    this.matcher = matcher;
+    this.matcher = matcher; this.slowCalls = new SlowStepLog(runtime.getClock(), Stage.LEADER_CALL);
     this.admission =
         new AdmissionController(
             runtime.getClock(),
@@ -303,7 +305,7 @@ public final class WorkflowRouter {
         return;
       }
       admission.recordLatency(method, latencyNanos - reply.getConfirmationWaitNanos());
-      deliverTasks(claims, reply);
+      if (!method.isLongPoll()) { slowCalls.recordDuration(key, runtime.getClock().getMonotonicNanos() - startNanos); } deliverTasks(claims, reply);
       result.complete(reply);
     }
 

@@ -33,6 +33,8 @@ public interface Partition {
   /** Accounts for {@code run} while a query holds it, or throws {@code RESOURCE_EXHAUSTED}. */
   MemoryBudget.Reservation chargeQueriedRun(RunState run);
 
+StepMetrics getStepMetrics();
+
   /**
    * Waits until the namespace is writable, runs {@code handler} and then each {@link DecisionHook}
    * on the workflow's state, and stores their records as one transition. Completes after the commit

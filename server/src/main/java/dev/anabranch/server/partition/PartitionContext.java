@@ -19,7 +19,7 @@ public final class PartitionContext {
   private final NamespaceDirectory directory;
   private final PartitionOptions options;
   private final PartitionMetrics metrics;
-  private final PacingBudget pacingBudget;
+  private final StepMetrics stepMetrics; private final PacingBudget pacingBudget;
   private final MemoryBudget loadBudget =
       new MemoryBudget(MAX_LOAD_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
   private final MemoryBudget newWorkBudget =
@@ -35,7 +35,7 @@ public final class PartitionContext {
     this.directory = directory;
     this.options = options;
     this.metrics = new PartitionMetrics(runtime.getMeterRegistry());
-    this.pacingBudget = new PacingBudget(runtime.getClock(), runtime.getDataLoops().size());
+    this.stepMetrics = new StepMetrics(runtime.getMeterRegistry(), runtime.getClock(), directory); this.pacingBudget = new PacingBudget(runtime.getClock(), runtime.getDataLoops().size());
     runtime.getMeterRegistry().gauge("anabranch.pacing.rate", pacingBudget, PacingBudget::getRate);
   }
 
@@ -59,7 +59,9 @@ public final class PartitionContext {
     return runtime.getClock().getWallClockMillis();
   }
 
-  MemoryBudget getLoadBudget() {
+  StepMetrics getStepMetrics() { return stepMetrics; }
+
+MemoryBudget getLoadBudget() {
     return loadBudget;
   }
 

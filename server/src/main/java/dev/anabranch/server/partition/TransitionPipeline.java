@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.server.metrics.SlowStepLog.Stage;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
@@ -71,14 +72,14 @@ public final class TransitionPipeline {
 
   private <R> CompletableFuture<R> submitUpdate(
       WorkflowKey key, List<String> inputIds, Function<WorkflowTransaction, R> handler) {
-    return queues.submitOperation(
+    long submitNanos = context.getRuntime().getClock().getMonotonicNanos(); return queues.submitOperation(
         key,
         inputIds,
         (entry, inputs) -> {
           if (!gate.isWritable(key.namespaceId())) {
             return updateWorkflow(key, inputIds, handler);
           }
-          long startNanos = context.getRuntime().getClock().getMonotonicNanos();
+          context.getStepMetrics().recordStage(Stage.LOAD, key, submitNanos); long startNanos = context.getRuntime().getClock().getMonotonicNanos();
           return beginTransaction(
               entry,
               inputs,
@@ -91,7 +92,7 @@ public final class TransitionPipeline {
     CompletableFuture<R> measuredOutcome =
         outcome.thenApply(
             result -> {
-              context.getPacingBudget().recordLiveCommit(startNanos);
+              context.getPacingBudget().recordLiveCommit(startNanos); context.getStepMetrics().recordStage(Stage.COMMIT, update.getKey(), startNanos);
               return result;
             });
     return update

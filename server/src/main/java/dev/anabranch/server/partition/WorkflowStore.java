@@ -54,7 +54,7 @@ public final class WorkflowStore implements Partition {
     TimerIndex timerIndex = new TimerIndex(session, context, timerWatermarks);
     headWriter = new HeadWriter(session, context, cache, timerIndex, slots);
     writer = new WorkflowWriter(session, context, cache, waiters, timerIndex, headWriter);
-    heads = new HeadOperations(session, writer, headWriter);
+    writer.addListener((change, _) -> context.getStepMetrics().recordOutcomes(change)); heads = new HeadOperations(session, writer, headWriter);
     queues = new OperationQueues(session, context, cache, writer);
     pipeline = new TransitionPipeline(session, context, gate, queues, writer);
     timerService = new TimerService(this, timerIndex);
@@ -97,7 +97,9 @@ public final class WorkflowStore implements Partition {
     return pacer;
   }
 
-  @Override
+  @Override public StepMetrics getStepMetrics() { return context.getStepMetrics(); }
+
+@Override
   public LoadQueue getLoadQueue() {
     return loadQueue;
   }
