@@ -8,6 +8,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
           description: "Restart it. Its replicas are rebuilt elsewhere after membership.dead-node-timeout."
+      - alert: AnabranchNodeSlow
+        expr: max_over_time(anabranch_membership_slow[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} was evicted for its slow {{ $labels.resource }}"
+          description: "It returns by itself once it is as fast as its peers. Otherwise repair it, or run `anabranch node remove`."
+      - alert: AnabranchFailover
+        expr: time() - max(anabranch_failover_last_timestamp_seconds) < 900
+        labels: {severity: warning}
+        annotations:
+          summary: "A failover completed or aborted {{ $value | humanizeDuration }} ago"
+          description: "Run `anabranch namespace describe` for its cause and its lag window."
       - alert: AnabranchGroupWithoutLeader
         expr: max by (site) (anabranch_membership_replicas{state="leaderless"}) > 0
         for: 1m

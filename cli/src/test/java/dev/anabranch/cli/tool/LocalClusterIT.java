@@ -171,6 +171,31 @@ class LocalClusterIT {
   }
 
   @Test
+  void slowdownIsListedUntilHeal() throws IOException {
+    JsonNode slowed =
+        runCommand("cluster", "slow", "east-1", "--delay=1ms", "--dir", directory, "--json")
+            .requireJson();
+    JsonNode healed = runCommand("cluster", "heal", "--dir", directory, "--json").requireJson();
+
+    assertThat(slowed.at("/slowdowns/0/node").asText()).isEqualTo("east-1");
+    assertThat(healed.get("slowdowns")).isEmpty();
+    cluster.waitUntilReady("east-1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--resource=network, --relay-node-links",
+    "--resource=disk, --emulate-disks",
+    "--delay=0, the delay is 0 ms"
+  })
+  void refusesSlowdownThatItCannotInject(String option, String expectedText) {
+    CommandResult result = runCommand("cluster", "slow", "east-1", option, "--dir", directory);
+
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.errorOutput()).contains(expectedText);
+  }
+
+  @Test
   void refusesToCutNodeWhoseLinksAreNotRelayed() {
     CommandResult result = runCommand("cluster", "isolate", "east-1", "--dir", directory);
     assertThat(result.exitCode()).isOne();

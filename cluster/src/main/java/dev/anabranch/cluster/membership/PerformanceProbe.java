@@ -35,9 +35,9 @@ final class PerformanceProbe {
   private static final int MAX_UNANSWERED_ROUND_COUNT = 4;
 
   /** A new process is slow until its code is compiled, which needs the load. About 30 s. */
-private static final int WARM_UP_ROUND_COUNT = 170;
+  private static final int WARM_UP_ROUND_COUNT = 170;
 
-private record CallCount(long timeNanos, long count) {}
+  private record CallCount(long timeNanos, long count) {}
 
   private final NodeRuntime runtime;
   private final NodeClock clock;

@@ -1,6 +1,5 @@
 package dev.anabranch.server.failover;
 
-import io.micrometer.core.instrument.Gauge;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.EventLoop;
@@ -10,6 +9,7 @@ import dev.anabranch.server.config.NodeConfig.InitialNamespace;
 import dev.anabranch.server.namespace.DirectoryCache;
 import dev.anabranch.server.namespace.DirectoryClient;
 import dev.anabranch.server.namespace.NamespaceAuthority;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.TimeGauge;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +45,9 @@ public final class FailoverModule {
     transport.register(
         LeaseProtocol.REPORT,
         (_, delta) -> CompletableFuture.supplyAsync(() -> voter.createReport(delta), controlLoop));
-    Gauge.builder("anabranch.failover.last.timestamp.seconds", this::getLastFailoverSeconds).register(runtime.getMeterRegistry()); TimeGauge.builder(
+    Gauge.builder("anabranch.failover.last.timestamp.seconds", this::getLastFailoverSeconds)
+        .register(runtime.getMeterRegistry());
+    TimeGauge.builder(
             "anabranch.lease.remaining", authority::getRemainingLeaseNanos, TimeUnit.NANOSECONDS)
         .strongReference(true)
         .register(runtime.getMeterRegistry());
@@ -72,6 +74,12 @@ public final class FailoverModule {
     return new FailoverClient(context);
   }
 
-/** Returns when the latest failover attempt of any namespace ended, or 0. */
-private long getLastFailoverSeconds() { return context.cache().listNamespaces().stream().flatMap(namespace -> namespace.getFailoversList().stream()).mapToLong(failover -> failover.getEndTime().getSeconds()).max().orElse(0); }
+  /** Returns when the latest failover attempt of any namespace ended, or 0. */
+  private long getLastFailoverSeconds() {
+    return context.cache().listNamespaces().stream()
+        .flatMap(namespace -> namespace.getFailoversList().stream())
+        .mapToLong(failover -> failover.getEndTime().getSeconds())
+        .max()
+        .orElse(0);
+  }
 }

@@ -1,8 +1,5 @@
 package dev.anabranch.server.frontend;
 
-import io.micrometer.core.instrument.Timer;
-import dev.anabranch.server.metrics.LatencyTimers;
-import io.micrometer.core.instrument.Tags;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -10,9 +7,12 @@ import com.google.protobuf.Message;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.server.metrics.LatencyTimers;
 import io.grpc.MethodDescriptor;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
 public final class ApiDispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApiDispatcher.class);
 
-  private final MeterRegistry meterRegistry; private final Map<String, Timer> timers = new ConcurrentHashMap<>();
+  private final MeterRegistry meterRegistry;
+  private final Map<String, Timer> timers = new ConcurrentHashMap<>();
   private final ScanLimiter scanLimiter = new ScanLimiter();
   private final Map<String, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
   private final Map<String, AtomicReferenceArray<Counter>> counters = new ConcurrentHashMap<>();
@@ -111,7 +112,8 @@ public final class ApiDispatcher {
 
   private <T> CompletableFuture<T> serveCall(
       MethodDescriptor<?, ?> method, Supplier<CompletableFuture<T>> call) {
-    Timer.Sample sample = Timer.start(meterRegistry); CompletableFuture<T> outcome;
+    Timer.Sample sample = Timer.start(meterRegistry);
+    CompletableFuture<T> outcome;
     try {
       outcome = call.get();
     } catch (RuntimeException failure) {
@@ -121,7 +123,9 @@ public final class ApiDispatcher {
     }
     CompletableFuture<T> result = new CompletableFuture<>();
     outcome.whenComplete(
-        (response, failure) -> { sample.stop(getTimer(method)); if (failure == null) {
+        (response, failure) -> {
+          sample.stop(getTimer(method));
+          if (failure == null) {
             countCall(method, Code.OK);
             result.complete(response);
           } else {
@@ -161,10 +165,16 @@ public final class ApiDispatcher {
   }
 
   private Timer getTimer(MethodDescriptor<?, ?> method) {
-return timers.computeIfAbsent(method.getFullMethodName(), _ -> LatencyTimers.createTimer(meterRegistry, "anabranch.frontend.latency", Tags.of("method", String.valueOf(method.getBareMethodName()))));
-}
+    return timers.computeIfAbsent(
+        method.getFullMethodName(),
+        _ ->
+            LatencyTimers.createTimer(
+                meterRegistry,
+                "anabranch.frontend.latency",
+                Tags.of("method", String.valueOf(method.getBareMethodName()))));
+  }
 
-private void countCall(MethodDescriptor<?, ?> method, Code code) {
+  private void countCall(MethodDescriptor<?, ?> method, Code code) {
     AtomicReferenceArray<Counter> countersByCode =
         counters.computeIfAbsent(
             method.getFullMethodName(), name -> new AtomicReferenceArray<>(Code.values().length));

@@ -1,7 +1,5 @@
 package dev.anabranch.server.frontend;
 
-import dev.anabranch.server.metrics.SlowStepLog;
-import dev.anabranch.server.metrics.SlowStepLog.Stage;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -22,6 +20,8 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.PollClaim;
 import dev.anabranch.server.matching.QueueKey;
+import dev.anabranch.server.metrics.SlowStepLog;
+import dev.anabranch.server.metrics.SlowStepLog.Stage;
 import dev.anabranch.server.namespace.NamespaceAuthority;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.store.WorkflowKey;
@@ -69,7 +69,8 @@ public final class WorkflowRouter {
   private final NamespaceDirectory directory;
   private final SiteSelector siteSelector;
   private final Matcher matcher;
-  private final AdmissionController admission; private final SlowStepLog slowCalls;
+  private final AdmissionController admission;
+  private final SlowStepLog slowCalls;
 
   public WorkflowRouter(
       NodeRuntime runtime,
@@ -83,7 +84,8 @@ public final class WorkflowRouter {
     this.groupRouter = groupRouter;
     this.directory = directory;
     this.siteSelector = new SiteSelector(topology.getLocalNode().site(), directory, authority);
-    this.matcher = matcher; this.slowCalls = new SlowStepLog(runtime.getClock(), Stage.LEADER_CALL);
+    this.matcher = matcher;
+    this.slowCalls = new SlowStepLog(runtime.getClock(), Stage.LEADER_CALL);
     this.admission =
         new AdmissionController(
             runtime.getClock(),
@@ -305,7 +307,10 @@ public final class WorkflowRouter {
         return;
       }
       admission.recordLatency(method, latencyNanos - reply.getConfirmationWaitNanos());
-      if (!method.isLongPoll()) { slowCalls.recordDuration(key, runtime.getClock().getMonotonicNanos() - startNanos); } deliverTasks(claims, reply);
+      if (!method.isLongPoll()) {
+        slowCalls.recordDuration(key, runtime.getClock().getMonotonicNanos() - startNanos);
+      }
+      deliverTasks(claims, reply);
       result.complete(reply);
     }
 

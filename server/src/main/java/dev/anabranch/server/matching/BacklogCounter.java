@@ -1,27 +1,30 @@
 package dev.anabranch.server.matching;
 
-import com.google.common.collect.HashMultiset;
-import dev.anabranch.cluster.consensus.LeaderSession;
-import java.util.Map;
-import com.google.common.collect.Multiset;
-import dev.anabranch.server.store.PartitionTable;
-import dev.anabranch.server.namespace.NamespaceDirectory;
-import java.util.HashMap;
-import dev.anabranch.server.metrics.TaskQueueMetrics.QueueMeters;
-import org.jspecify.annotations.Nullable;
-import dev.anabranch.cluster.runtime.Futures;
-import com.google.protobuf.ByteString;
-import dev.anabranch.cluster.storage.KeyValueReader;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.anabranch.server.metrics.TaskQueueMetrics;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.server.metrics.TaskQueueMetrics;
+import dev.anabranch.server.metrics.TaskQueueMetrics.QueueMeters;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.store.PartitionTable;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Adds the backlog rows of one partition to the node's gauges during a session. Confined to the
  * partition's loop, except for one scan.
  *
- * <p>The count is the rows at the start of the session plus the changes since. The scan's snapshot can
- * include some of those changes, so the first change of a row decides whether it existed at the start.
+ * <p>The count is the rows at the start of the session plus the changes since. The scan's snapshot
+ * can include some of those changes, so the first change of a row decides whether it existed at the
+ * start.
  */
 final class BacklogCounter {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
@@ -37,14 +40,19 @@ final class BacklogCounter {
   private @Nullable Map<ByteString, FirstChange> firstChanges = new ConcurrentHashMap<>();
 
   BacklogCounter(LeaderSession session, TaskQueueMetrics metrics, NamespaceDirectory directory) {
-    this.session = session; this.metrics = metrics; this.directory = directory;
+    this.session = session;
+    this.metrics = metrics;
+    this.directory = directory;
     startScan();
   }
 
   /** {@code increment} is 1 for a new row and -1 for a deleted one. */
   void recordChange(BacklogRow row, int increment) {
     QueueMeters meters = getMeters(row);
-    if (firstChanges != null) { firstChanges.putIfAbsent(ByteString.copyFrom(row.key()), new FirstChange(meters, increment < 0)); }
+    if (firstChanges != null) {
+      firstChanges.putIfAbsent(
+          ByteString.copyFrom(row.key()), new FirstChange(meters, increment < 0));
+    }
     addRows(meters, increment);
   }
 
@@ -56,24 +64,40 @@ final class BacklogCounter {
 
   /** The labels need the names of the namespaces. */
   private void startScan() {
-    if (!directory.isLoaded()) { scheduleScan(); return; }
+    if (!directory.isLoaded()) {
+      scheduleScan();
+      return;
+    }
     Map<ByteString, FirstChange> changes = requireNonNull(firstChanges);
-    Futures.handleOnLoop(session.getLoop(),
-      session.readScan(reader -> countInitialRows(reader, new HashMap<>(changes))),
-      counts -> { firstChanges = null; counts.forEachEntry(this::addRows); },
-      _ -> scheduleScan());
+    Futures.handleOnLoop(
+        session.getLoop(),
+        session.readScan(reader -> countInitialRows(reader, new HashMap<>(changes))),
+        counts -> {
+          firstChanges = null;
+          counts.forEachEntry(this::addRows);
+        },
+        _ -> scheduleScan());
   }
 
-  private void scheduleScan() { session.getLoop().schedule(RETRY_DELAY, this::startScan); }
+  private void scheduleScan() {
+    session.getLoop().schedule(RETRY_DELAY, this::startScan);
+  }
 
-  private Multiset<QueueMeters> countInitialRows(KeyValueReader reader, Map<ByteString, FirstChange> changes) {
+  private Multiset<QueueMeters> countInitialRows(
+      KeyValueReader reader, Map<ByteString, FirstChange> changes) {
     Multiset<QueueMeters> counts = HashMultiset.create();
-    changes.values().stream().filter(FirstChange::isRemoval).forEach(change -> counts.add(change.meters()));
-    reader.scan(PartitionTable.TASK_BACKLOG.startKey().build(), PartitionTable.TASK_BACKLOG.startKey().buildPrefixEnd(),
-      (key, value) -> {
-        if (!changes.containsKey(ByteString.copyFrom(key))) { counts.add(getMeters(BacklogRow.parseRow(key, value))); }
-        return true;
-      });
+    changes.values().stream()
+        .filter(FirstChange::isRemoval)
+        .forEach(change -> counts.add(change.meters()));
+    reader.scan(
+        PartitionTable.TASK_BACKLOG.startKey().build(),
+        PartitionTable.TASK_BACKLOG.startKey().buildPrefixEnd(),
+        (key, value) -> {
+          if (!changes.containsKey(ByteString.copyFrom(key))) {
+            counts.add(getMeters(BacklogRow.parseRow(key, value)));
+          }
+          return true;
+        });
     return counts;
   }
 
@@ -85,6 +109,7 @@ final class BacklogCounter {
   }
 
   private QueueMeters getMeters(BacklogRow row) {
-    return metrics.getMeters(row.queue().namespaceId(), row.hint().getNormalQueue(), row.queue().isActivityQueue());
+    return metrics.getMeters(
+        row.queue().namespaceId(), row.hint().getNormalQueue(), row.queue().isActivityQueue());
   }
 }

@@ -11,9 +11,11 @@ import dev.anabranch.protocol.matching.AssignTasksResponse;
 import dev.anabranch.protocol.matching.QueueDescription;
 import dev.anabranch.protocol.matching.QueueId;
 import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.protocol.matching.TaskAnnouncement;
 import dev.anabranch.protocol.matching.TaskBatch;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.server.namespace.NamespaceAuthority;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +44,14 @@ public final class Matcher {
       GroupRouter router,
       NamespaceAuthority authority) {
     RendezvousSelector selector = new RendezvousSelector(topology, transport, runtime.getClock());
-    context = new MatchingContext(runtime, topology, transport, authority, selector);
+    context =
+        new MatchingContext(
+            runtime,
+            topology,
+            transport,
+            authority,
+            selector,
+            new OverdueQueues(runtime.getClock()));
     leaderClient = new LeaderClient(context, router);
     backlogWaits = new BacklogWaits(runtime.getClock(), context::isSaturated);
     rendezvous = new Rendezvous(context);
@@ -69,6 +78,10 @@ public final class Matcher {
   public @Nullable PollClaim reservePoll(QueueKey key) {
     PollQueue queue = queues.get(key);
     return queue == null ? null : queue.reservePoll();
+  }
+
+  public OverdueQueues getOverdueQueues() {
+    return context.overdueQueues();
   }
 
   public BacklogWaits getBacklogWaits() {
@@ -156,8 +169,12 @@ public final class Matcher {
   }
 
   private CompletableFuture<AnnounceTasksResponse> receiveAnnouncement(
-      NodeId source, QueueId queueId) {
-    PollQueue queue = queues.get(QueueKey.fromProto(queueId));
+      NodeId source, TaskAnnouncement announcement) {
+    QueueKey key = QueueKey.fromProto(announcement.getQueue());
+    if (announcement.getOverdueMillis() > 0) {
+      context.overdueQueues().markOverdue(key, Duration.ofMillis(announcement.getOverdueMillis()));
+    }
+    PollQueue queue = queues.get(key);
     boolean hasRecentPoller = queue != null && queue.receiveAnnouncement(source);
     return CompletableFuture.completedFuture(
         AnnounceTasksResponse.newBuilder().setHasRecentPoller(hasRecentPoller).build());

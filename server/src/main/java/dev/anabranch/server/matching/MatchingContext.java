@@ -16,7 +16,8 @@ record MatchingContext(
     Topology topology,
     Transport transport,
     NamespaceAuthority authority,
-    RendezvousSelector selector) {
+    RendezvousSelector selector,
+    OverdueQueues overdueQueues) {
   /**
    * Nodes at their peak throughput measured 65 to 95%, because their threads wait for each other.
    */

@@ -16,6 +16,7 @@ import dev.anabranch.protocol.matching.QueueId;
 import dev.anabranch.protocol.matching.ReleaseTaskRequest;
 import dev.anabranch.protocol.matching.StartTaskRequest;
 import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.protocol.matching.TaskAnnouncement;
 import dev.anabranch.protocol.matching.TaskBatch;
 import dev.anabranch.protocol.matching.TaskOffer;
 import java.time.Duration;
@@ -39,8 +40,8 @@ public final class MatchingMethods {
       createMethod("fetch", FetchTasksRequest.parser(), TaskBatch.parser());
   static final PeerMethod<TaskBatch, AssignTasksResponse> ASSIGN_TASKS =
       createMethod("assign", TaskBatch.parser(), AssignTasksResponse.parser());
-  static final PeerMethod<QueueId, AnnounceTasksResponse> ANNOUNCE_TASKS =
-      createMethod("announce", QueueId.parser(), AnnounceTasksResponse.parser());
+  static final PeerMethod<TaskAnnouncement, AnnounceTasksResponse> ANNOUNCE_TASKS =
+      createMethod("announce", TaskAnnouncement.parser(), AnnounceTasksResponse.parser());
   static final PeerMethod<QueueId, QueueDescription> DESCRIBE_QUEUE =
       createMethod("describe", QueueId.parser(), QueueDescription.parser());
 

@@ -67,6 +67,10 @@ final class PollQueue {
   private boolean hasBacklog;
   private int fetchedBacklogCount;
   private int reportedBacklogCount;
+
+  /** Set if this is a sticky queue that has had a backlog. */
+  private @Nullable QueueKey normalQueue;
+
   private boolean wasLastPollCancelled;
   private boolean isRemoved;
   private long lastActivityNanos;
@@ -171,8 +175,14 @@ final class PollQueue {
     return endedPoll.hasStartedBy(context.getNowNanos() - SURPLUS_POLL_WAIT_NANOS) ? -1 : 0;
   }
 
+  /**
+   * A worker that knows of a sticky backlog polls only that queue, which can starve its normal one.
+   */
   synchronized int reportBacklogCount() {
-    reportedBacklogCount = fetchedHints.getCount() + (hasBacklog ? fetchedBacklogCount : 0);
+    int backlogCount = fetchedHints.getCount() + (hasBacklog ? fetchedBacklogCount : 0);
+    boolean isNormalQueueOverdue =
+        normalQueue != null && context.overdueQueues().isOverdue(normalQueue);
+    reportedBacklogCount = isNormalQueueOverdue ? 0 : backlogCount;
     return reportedBacklogCount;
   }
 
@@ -379,6 +389,9 @@ final class PollQueue {
       hasBacklog = batch.getHasBacklog() && !sources.isEmpty();
       fetchedBacklogCount = batch.getBacklogCount();
       if (batch.getHintsCount() > 0) {
+        if (!batch.getHints(0).getNormalQueue().equals(key.name())) {
+          normalQueue = TaskHints.getNormalQueue(key.namespaceId(), batch.getHints(0));
+        }
         fetchedHints.addHints(source, batch.getHintsList(), context.getNowNanos());
         context.getLoop(key).schedule(FetchedHints.TIMEOUT, this::returnUnusedHints);
       }

@@ -7,12 +7,14 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.matching.AssignTasksResponse;
 import dev.anabranch.protocol.matching.FetchTasksRequest;
 import dev.anabranch.protocol.matching.QueueDescription;
+import dev.anabranch.protocol.matching.TaskAnnouncement;
 import dev.anabranch.protocol.matching.TaskBatch;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.matching.TaskOffer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.TreeMap;
@@ -127,8 +129,9 @@ final class RendezvousQueue {
 
   private void assignTasks() {
     while (!offerNanosByHint.isEmpty() && !idleNodes.isEmpty()) {
-      NodeId node = idleNodes.firstEntry().getKey();
-      IdleNode idleNode = idleNodes.firstEntry().getValue();
+      Map.Entry<NodeId, IdleNode> entry = selectIdleNode();
+      NodeId node = entry.getKey();
+      IdleNode idleNode = entry.getValue();
       TaskBatch batch = takeBatch(idleNode.pollCount);
       if (batch.getHintsCount() == 0) {
         scheduleRefill();
@@ -149,6 +152,16 @@ final class RendezvousQueue {
     if (!offerNanosByHint.isEmpty() && !isAnnouncing) {
       announceTasks(MIN_ANNOUNCE_INTERVAL);
     }
+  }
+
+  /** Workers that stay on a slow node get only the tasks that no other poll can take. */
+  private Map.Entry<NodeId, IdleNode> selectIdleNode() {
+    for (Map.Entry<NodeId, IdleNode> entry : idleNodes.entrySet()) {
+      if (!context.topology().isEvicted(entry.getKey())) {
+        return entry;
+      }
+    }
+    return idleNodes.firstEntry();
   }
 
   private void finishAssignment(
@@ -190,6 +203,7 @@ final class RendezvousQueue {
       isAbandoned = false;
       return;
     }
+    TaskAnnouncement announcement = createAnnouncement(interval);
     CompletableFuture<Boolean> hasPollers = CompletableFuture.completedFuture(false);
     Topology topology = context.topology();
     List<NodeId> liveNodes = topology.getLiveNodes();
@@ -199,7 +213,7 @@ final class RendezvousQueue {
           context
               .transport()
               .call(
-                  node, MatchingMethods.ANNOUNCE_TASKS, key.toProto(), MatchingMethods.CALL_TIMEOUT)
+                  node, MatchingMethods.ANNOUNCE_TASKS, announcement, MatchingMethods.CALL_TIMEOUT)
               .handle((response, failure) -> failure == null && response.getHasRecentPoller());
       if (liveNodes.contains(node)) {
         hasPollers = hasPollers.thenCombine(nodeHasPollers, Boolean::logicalOr);
@@ -208,16 +222,29 @@ final class RendezvousQueue {
     hasPollers.thenAccept(result -> loop.execute(() -> finishAnnouncement(result, interval)));
   }
 
+  private static Duration doubleInterval(Duration interval) {
+    return Comparators.min(interval.multipliedBy(2), MAX_ANNOUNCE_INTERVAL);
+  }
+
+  private TaskAnnouncement createAnnouncement(Duration interval) {
+    Duration timeUntilNext = doubleInterval(interval).plus(MatchingMethods.CALL_TIMEOUT);
+    long waitMillis =
+        context.runtime().getClock().getWallClockMillis()
+            - offerNanosByHint.firstKey().getReadyTimeMillis();
+    return TaskAnnouncement.newBuilder()
+        .setQueue(key.toProto())
+        .setOverdueMillis(
+            waitMillis < OverdueQueues.MAX_WAIT.toMillis() ? 0 : timeUntilNext.toMillis())
+        .build();
+  }
+
   private void finishAnnouncement(boolean hasPollers, Duration interval) {
     isAbandoned = !hasPollers;
     if (isAbandoned) {
       redirectStickyTasks();
     }
     boolean isStalled = !hasPollers && !offerNanosByHint.isEmpty();
-    Duration nextInterval =
-        isStalled
-            ? Comparators.min(interval.multipliedBy(2), MAX_ANNOUNCE_INTERVAL)
-            : MIN_ANNOUNCE_INTERVAL;
+    Duration nextInterval = isStalled ? doubleInterval(interval) : MIN_ANNOUNCE_INTERVAL;
     loop.schedule(nextInterval, () -> announceTasks(nextInterval));
   }
 
@@ -229,9 +256,7 @@ final class RendezvousQueue {
             .toList();
     for (TaskHint hint : stickyHints) {
       offerNanosByHint.remove(hint);
-      QueueKey normalQueue =
-          QueueKey.forWorkflowTasks(key.namespaceId(), hint.getNormalQueue())
-              .withVersion(hint.getTargetVersionId());
+      QueueKey normalQueue = TaskHints.getNormalQueue(key.namespaceId(), hint);
       context.selector().offerTasks(normalQueue, List.of(hint), 0);
     }
   }

@@ -9,6 +9,7 @@ import dev.anabranch.engine.state.DispatchableTasks;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.versioning.TaskRouting;
+import dev.anabranch.server.metrics.TaskQueueMetrics;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.namespace.Subscription;
 import dev.anabranch.server.partition.StateChange;
@@ -57,13 +58,19 @@ public final class TaskBacklog implements StateListener {
   /** Ordered by last change. */
   private final SequencedMap<BacklogRoute, QueueBacklog> queues = new LinkedHashMap<>();
 
+  private final BacklogCounter counter;
   private final Counter indexedTasks;
   private final AtomicInteger nodeOfferedCount;
   private int reportedCount;
   private boolean isSweepScheduled;
 
   public TaskBacklog(
-      Matcher matcher, LeaderSession session, WriteGate writeGate, NamespaceDirectory directory) {
+      Matcher matcher,
+      LeaderSession session,
+      WriteGate writeGate,
+      NamespaceDirectory directory,
+      TaskQueueMetrics metrics) {
+    this.counter = new BacklogCounter(session, metrics, directory);
     this.context = matcher.getContext();
     this.nodeOfferedCount = matcher.getOfferedTaskCount();
     this.session = session;
@@ -86,10 +93,12 @@ public final class TaskBacklog implements StateListener {
     Set<BacklogRoute> changedQueues = new LinkedHashSet<>();
     for (BacklogRow row : subtractTasks(change.key(), oldTasks, newTasks)) {
       writer.delete(row.key());
+      counter.recordChange(row, -1);
       changeWindow(row, changedQueues, queue -> queue.removeRow(row.key()));
     }
     for (BacklogRow row : subtractTasks(change.key(), newTasks, oldTasks)) {
       writer.put(row.key(), row.encodeValue());
+      counter.recordChange(row, 1);
       indexedTasks.increment();
       changeWindow(row, changedQueues, queue -> queue.addRow(row));
     }
@@ -117,6 +126,7 @@ public final class TaskBacklog implements StateListener {
   /** Call it when the session has closed. */
   public void close() {
     directorySubscription.cancel();
+    counter.close();
     reportOfferedCount(0);
   }
 

@@ -19,4 +19,10 @@ final class TaskHints {
   static String getQueueName(TaskHint hint) {
     return hint.getStickyQueue().isEmpty() ? hint.getNormalQueue() : hint.getStickyQueue();
   }
+
+  /** Returns the normal queue of the workflow task that {@code hint} names. */
+  static QueueKey getNormalQueue(String namespaceId, TaskHint hint) {
+    return QueueKey.forWorkflowTasks(namespaceId, hint.getNormalQueue())
+        .withVersion(hint.getTargetVersionId());
+  }
 }

@@ -1,10 +1,11 @@
 package dev.anabranch.server.metrics;
 
+import com.google.common.base.Suppliers;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.concurrent.ConcurrentHashMap;
-import com.google.common.base.Suppliers;
+
 /** Meters for keys that users choose. Keys beyond a limit share one set of meters. Thread-safe. */
 final class BoundedMeters<K, M> {
   /** The label value of the shared meters. */
@@ -28,6 +29,8 @@ final class BoundedMeters<K, M> {
   }
 
   private synchronized M addKey(K key) {
-    return metersByKey.size() < MAX_KEY_COUNT ? metersByKey.computeIfAbsent(key, factory) : metersByKey.getOrDefault(key, overflowMeters.get());
+    return metersByKey.size() < MAX_KEY_COUNT
+        ? metersByKey.computeIfAbsent(key, factory)
+        : metersByKey.getOrDefault(key, overflowMeters.get());
   }
 }

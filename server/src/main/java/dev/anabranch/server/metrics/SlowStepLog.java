@@ -1,13 +1,14 @@
 package dev.anabranch.server.metrics;
 
-import dev.anabranch.cluster.runtime.NodeClock;
-import org.slf4j.Logger;
 import com.google.protobuf.ByteString;
-import org.slf4j.LoggerFactory;
 import com.google.protobuf.TextFormat;
+import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.server.store.WorkflowKey;
-import java.util.concurrent.TimeUnit;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Logs the steps that spend over a second in one stage, at most once in 10 s. Thread-safe. */
 public final class SlowStepLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(SlowStepLog.class);
@@ -34,18 +35,30 @@ public final class SlowStepLog {
   private long omittedCount;
 
   public SlowStepLog(NodeClock clock, Stage stage) {
-    this.clock = clock; this.stage = stage; this.nextLogNanos = clock.getMonotonicNanos();
+    this.clock = clock;
+    this.stage = stage;
+    this.nextLogNanos = clock.getMonotonicNanos();
   }
 
   public void recordDuration(WorkflowKey workflow, long durationNanos) {
-    if (durationNanos > THRESHOLD_NANOS) { recordSlowStep(workflow, durationNanos); }
+    if (durationNanos > THRESHOLD_NANOS) {
+      recordSlowStep(workflow, durationNanos);
+    }
   }
 
   private synchronized void recordSlowStep(WorkflowKey workflow, long durationNanos) {
     long nowNanos = clock.getMonotonicNanos();
-    if (nowNanos - nextLogNanos < 0) { omittedCount++; return; }
-    LOGGER.warn("Slow step: stage {} took {} ms for workflow \"{}\" in namespace {}; {} more since the last report",
-      stage, TimeUnit.NANOSECONDS.toMillis(durationNanos), TextFormat.escapeBytes(ByteString.copyFromUtf8(workflow.workflowId())), workflow.namespaceId(), omittedCount);
+    if (nowNanos - nextLogNanos < 0) {
+      omittedCount++;
+      return;
+    }
+    LOGGER.warn(
+        "Slow step: stage {} took {} ms for workflow \"{}\" in namespace {}; {} more since the last report",
+        stage,
+        TimeUnit.NANOSECONDS.toMillis(durationNanos),
+        TextFormat.escapeBytes(ByteString.copyFromUtf8(workflow.workflowId())),
+        workflow.namespaceId(),
+        omittedCount);
     nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
     omittedCount = 0;
   }

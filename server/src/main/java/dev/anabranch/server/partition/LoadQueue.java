@@ -1,11 +1,11 @@
 package dev.anabranch.server.partition;
 
-import dev.anabranch.server.metrics.SlowStepLog.Stage;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
+import dev.anabranch.server.metrics.SlowStepLog.Stage;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.enums.v1.ResourceExhaustedCause;
@@ -27,7 +27,8 @@ public final class LoadQueue {
   private static final int MAX_QUEUED_LOAD_COUNT = 65_536;
 
   private final LeaderSession session;
-  private final StepMetrics stepMetrics; private final WorkflowCache cache;
+  private final StepMetrics stepMetrics;
+  private final WorkflowCache cache;
   private final NodeClock clock;
   private final MemoryBudget nodeBudget;
   private final ReadLimiter limiter;
@@ -38,7 +39,8 @@ public final class LoadQueue {
 
   LoadQueue(LeaderSession session, PartitionContext context, WorkflowCache cache) {
     this.session = session;
-    this.stepMetrics = context.getStepMetrics(); this.cache = cache;
+    this.stepMetrics = context.getStepMetrics();
+    this.cache = cache;
     this.clock = context.getRuntime().getClock();
     this.nodeBudget = context.getLoadBudget();
     this.limiter = new ReadLimiter(session, nodeBudget);
@@ -63,7 +65,8 @@ public final class LoadQueue {
     CompletableFuture<R> result = new CompletableFuture<>();
     Supplier<CompletableFuture<Boolean>> load =
         () -> {
-          stepMetrics.recordStage(Stage.LOAD_QUEUE, key, arrivalNanos); if (timeoutMillis > 0) {
+          stepMetrics.recordStage(Stage.LOAD_QUEUE, key, arrivalNanos);
+          if (timeoutMillis > 0) {
             requireWaitBelow(arrivalNanos, timeoutMillis);
           }
           Futures.forwardResult(call.get(), result);

@@ -33,7 +33,7 @@ public interface Partition {
   /** Accounts for {@code run} while a query holds it, or throws {@code RESOURCE_EXHAUSTED}. */
   MemoryBudget.Reservation chargeQueriedRun(RunState run);
 
-StepMetrics getStepMetrics();
+  StepMetrics getStepMetrics();
 
   /**
    * Waits until the namespace is writable, runs {@code handler} and then each {@link DecisionHook}

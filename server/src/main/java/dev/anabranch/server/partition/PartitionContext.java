@@ -19,7 +19,8 @@ public final class PartitionContext {
   private final NamespaceDirectory directory;
   private final PartitionOptions options;
   private final PartitionMetrics metrics;
-  private final StepMetrics stepMetrics; private final PacingBudget pacingBudget;
+  private final StepMetrics stepMetrics;
+  private final PacingBudget pacingBudget;
   private final MemoryBudget loadBudget =
       new MemoryBudget(MAX_LOAD_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
   private final MemoryBudget newWorkBudget =
@@ -35,7 +36,8 @@ public final class PartitionContext {
     this.directory = directory;
     this.options = options;
     this.metrics = new PartitionMetrics(runtime.getMeterRegistry());
-    this.stepMetrics = new StepMetrics(runtime.getMeterRegistry(), runtime.getClock(), directory); this.pacingBudget = new PacingBudget(runtime.getClock(), runtime.getDataLoops().size());
+    this.stepMetrics = new StepMetrics(runtime.getMeterRegistry(), runtime.getClock(), directory);
+    this.pacingBudget = new PacingBudget(runtime.getClock(), runtime.getDataLoops().size());
     runtime.getMeterRegistry().gauge("anabranch.pacing.rate", pacingBudget, PacingBudget::getRate);
   }
 
@@ -59,9 +61,11 @@ public final class PartitionContext {
     return runtime.getClock().getWallClockMillis();
   }
 
-  StepMetrics getStepMetrics() { return stepMetrics; }
+  StepMetrics getStepMetrics() {
+    return stepMetrics;
+  }
 
-MemoryBudget getLoadBudget() {
+  MemoryBudget getLoadBudget() {
     return loadBudget;
   }
 

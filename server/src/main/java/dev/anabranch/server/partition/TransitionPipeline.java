@@ -1,6 +1,5 @@
 package dev.anabranch.server.partition;
 
-import dev.anabranch.server.metrics.SlowStepLog.Stage;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
@@ -15,6 +14,7 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.attribute.SearchAttributeTypes;
+import dev.anabranch.server.metrics.SlowStepLog.Stage;
 import dev.anabranch.server.replication.SerializedTransition;
 import dev.anabranch.server.replication.WriteGate;
 import dev.anabranch.server.store.Failures;
@@ -72,14 +72,16 @@ public final class TransitionPipeline {
 
   private <R> CompletableFuture<R> submitUpdate(
       WorkflowKey key, List<String> inputIds, Function<WorkflowTransaction, R> handler) {
-    long submitNanos = context.getRuntime().getClock().getMonotonicNanos(); return queues.submitOperation(
+    long submitNanos = context.getRuntime().getClock().getMonotonicNanos();
+    return queues.submitOperation(
         key,
         inputIds,
         (entry, inputs) -> {
           if (!gate.isWritable(key.namespaceId())) {
             return updateWorkflow(key, inputIds, handler);
           }
-          context.getStepMetrics().recordStage(Stage.LOAD, key, submitNanos); long startNanos = context.getRuntime().getClock().getMonotonicNanos();
+          context.getStepMetrics().recordStage(Stage.LOAD, key, submitNanos);
+          long startNanos = context.getRuntime().getClock().getMonotonicNanos();
           return beginTransaction(
               entry,
               inputs,
@@ -92,7 +94,8 @@ public final class TransitionPipeline {
     CompletableFuture<R> measuredOutcome =
         outcome.thenApply(
             result -> {
-              context.getPacingBudget().recordLiveCommit(startNanos); context.getStepMetrics().recordStage(Stage.COMMIT, update.getKey(), startNanos);
+              context.getPacingBudget().recordLiveCommit(startNanos);
+              context.getStepMetrics().recordStage(Stage.COMMIT, update.getKey(), startNanos);
               return result;
             });
     return update

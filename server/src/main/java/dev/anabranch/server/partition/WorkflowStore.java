@@ -54,7 +54,8 @@ public final class WorkflowStore implements Partition {
     TimerIndex timerIndex = new TimerIndex(session, context, timerWatermarks);
     headWriter = new HeadWriter(session, context, cache, timerIndex, slots);
     writer = new WorkflowWriter(session, context, cache, waiters, timerIndex, headWriter);
-    writer.addListener((change, _) -> context.getStepMetrics().recordOutcomes(change)); heads = new HeadOperations(session, writer, headWriter);
+    writer.addListener((change, _) -> context.getStepMetrics().recordOutcomes(change));
+    heads = new HeadOperations(session, writer, headWriter);
     queues = new OperationQueues(session, context, cache, writer);
     pipeline = new TransitionPipeline(session, context, gate, queues, writer);
     timerService = new TimerService(this, timerIndex);
@@ -97,9 +98,12 @@ public final class WorkflowStore implements Partition {
     return pacer;
   }
 
-  @Override public StepMetrics getStepMetrics() { return context.getStepMetrics(); }
+  @Override
+  public StepMetrics getStepMetrics() {
+    return context.getStepMetrics();
+  }
 
-@Override
+  @Override
   public LoadQueue getLoadQueue() {
     return loadQueue;
   }

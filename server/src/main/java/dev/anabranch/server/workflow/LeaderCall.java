@@ -9,6 +9,7 @@ import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.matching.OverdueQueues;
 import dev.anabranch.server.partition.ConfirmationWait;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
@@ -119,6 +120,10 @@ public final class LeaderCall {
   /** Returns the request ID of the tasks that are started for the response itself. */
   String getCallId() {
     return call.getCallId();
+  }
+
+  OverdueQueues getOverdueQueues() {
+    return leader.matcher().getOverdueQueues();
   }
 
   TaskStarter getTaskStarter() {

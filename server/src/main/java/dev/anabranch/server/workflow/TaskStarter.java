@@ -257,7 +257,8 @@ final class TaskStarter {
       return refusePoller(update, task);
     }
     Decision decision = update.getDecision();
-    String claimId = poller.getClaimId(); partition.getStepMetrics().recordTaskStart(update.getKey(), task);
+    String claimId = poller.getClaimId();
+    partition.getStepMetrics().recordTaskStart(update.getKey(), task);
     if (task.type() == TaskQueueType.TASK_QUEUE_TYPE_ACTIVITY) {
       Optional<PollActivityTaskQueueResponse> activity =
           ActivityTaskHandler.startAttempt(

@@ -26,7 +26,12 @@ record WorkflowLeader(
       NodeRuntime runtime,
       AtomicInteger waitingPartitionCount) {
     TaskBacklog backlog =
-        new TaskBacklog(matcher, partition.getSession(), partition.getWriteGate(), directory);
+        new TaskBacklog(
+            matcher,
+            partition.getSession(),
+            partition.getWriteGate(),
+            directory,
+            partition.getStepMetrics().getTaskQueues());
     QueryRegistry queries = new QueryRegistry(matcher, cachePolicy, directory, runtime.getClock());
     MultiSiteDispatcher dispatcher =
         new MultiSiteDispatcher(partition, backlog, waitingPartitionCount);

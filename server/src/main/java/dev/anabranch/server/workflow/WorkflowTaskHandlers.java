@@ -17,6 +17,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
@@ -87,7 +88,7 @@ final class WorkflowTaskHandlers {
     if (!call.isRelayed() && request.getSerializedSize() <= MAX_EAGER_ACTIVITY_BYTES) {
       update.salvageSteps();
       for (long eventId : completion.eagerActivityEventIds()) {
-        if (isActivityRoutedTo(update.getDecision(), eventId, versionId)) {
+        if (canStartEagerly(call, update.getDecision(), eventId, versionId)) {
           ActivityTaskHandler.startAttempt(
                   update.getDecision(), eventId, request.getIdentity(), call.getCallId())
               .ifPresent(response::addActivityTasks);
@@ -106,17 +107,19 @@ final class WorkflowTaskHandlers {
         .thenApply(task -> addWorkflowTask(response, task));
   }
 
-  private static boolean isActivityRoutedTo(
-      Decision decision, long scheduledEventId, String versionId) {
+  private static boolean canStartEagerly(
+      LeaderCall call, Decision decision, long scheduledEventId, String versionId) {
     RunState run = decision.getRun();
     PendingActivity activity = Activities.findActivity(run, scheduledEventId);
     if (activity == null) {
       return false;
     }
     String queueName = activity.getAttributes().getTaskQueue().getName();
-    return versionId.equals(
-        VersionRouter.selectTarget(
-            decision, TASK_QUEUE_TYPE_ACTIVITY, queueName, VersionRouter.getDirective(run)));
+    QueueKey queue = QueueKey.forActivities(call.getKey().namespaceId(), queueName);
+    return !call.getOverdueQueues().isOverdue(queue.withVersion(versionId))
+        && versionId.equals(
+            VersionRouter.selectTarget(
+                decision, TASK_QUEUE_TYPE_ACTIVITY, queueName, VersionRouter.getDirective(run)));
   }
 
   /**

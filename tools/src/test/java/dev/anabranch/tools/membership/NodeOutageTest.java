@@ -1,18 +1,20 @@
 package dev.anabranch.tools.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.anabranch.tools.simulation.client.ApiChannel;
-import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
-import dev.anabranch.tools.simulation.scenario.SimulatedNode;
+
 import dev.anabranch.server.frontend.CallHeaders;
-import java.util.stream.IntStream;
-import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.environment.Route;
-import java.time.Duration;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class NodeOutageTest {
   private static final int WORKFLOW_COUNT = 40;
 
@@ -20,23 +22,41 @@ class NodeOutageTest {
   @ValueSource(booleans = {true, false})
   void pausedOrDisconnectedNodeDelaysNoWriteByThreeSeconds(boolean isPaused) {
     for (int seed = 0; seed < 12; seed++) {
-      assertThat(measureLongestWrite(seed, isPaused)).as("seed %d", seed).isLessThan(Duration.ofSeconds(3));
+      assertThat(measureLongestWrite(seed, isPaused))
+          .as("seed %d", seed)
+          .isLessThan(Duration.ofSeconds(3));
     }
   }
 
   private static Duration measureLongestWrite(int seed, boolean isPaused) {
-    Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withSeed(seed).withSites(List.of("east")).withPartitionCount(12));
+    Scenario scenario =
+        Scenario.start(
+            ScenarioOptions.DEFAULT
+                .withSeed(seed)
+                .withSites(List.of("east"))
+                .withPartitionCount(12));
     List<SimulatedNode> nodes = scenario.getNodes();
-    ApiChannel channel = nodes.get((seed + 1) % nodes.size()).getDirectAddress().openChannel(CallHeaders.JAVA_SDK);
+    ApiChannel channel =
+        nodes.get((seed + 1) % nodes.size()).getDirectAddress().openChannel(CallHeaders.JAVA_SDK);
     scenario.runFor(Duration.ofMillis(10_000 + 37L * seed));
     SimulatedNode failedNode = nodes.get(seed % nodes.size());
-    if (isPaused) { failedNode.getMachine().pauseProcess(); } else { scenario.getNetwork().cutRoutes(Route.matchNode(failedNode.getNodeId())); }
+    if (isPaused) {
+      failedNode.getMachine().pauseProcess();
+    } else {
+      scenario.getNetwork().cutRoutes(Route.matchNode(failedNode.getNodeId()));
+    }
     long startNanos = scenario.getScheduler().getNowNanos();
     var script = scenario.getScripts().registerScript(List.of());
     IntStream.range(0, WORKFLOW_COUNT)
-      .mapToObj(index -> scenario.getRequests().createStart("shipment-" + index, script))
-      .map(request -> channel.call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), request, ApiChannel.CALL_TIMEOUT))
-      .toList().forEach(scenario.getScheduler()::awaitResult);
+        .mapToObj(index -> scenario.getRequests().createStart("shipment-" + index, script))
+        .map(
+            request ->
+                channel.call(
+                    WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
+                    request,
+                    ApiChannel.CALL_TIMEOUT))
+        .toList()
+        .forEach(scenario.getScheduler()::awaitResult);
     return Duration.ofNanos(scenario.getScheduler().getNowNanos() - startNanos);
   }
 }

@@ -33,6 +33,8 @@ import io.temporal.api.errordetails.v1.NamespaceNotFoundFailure;
 import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.workflowservice.v1.DescribeNamespaceRequest;
 import io.temporal.api.workflowservice.v1.DescribeNamespaceResponse;
+import io.temporal.api.workflowservice.v1.GetSystemInfoRequest;
+import io.temporal.api.workflowservice.v1.GetSystemInfoResponse;
 import io.temporal.api.workflowservice.v1.ListWorkersRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedResponse;
@@ -88,6 +90,36 @@ class GrpcListenerTest {
   void stopListener() {
     channel.shutdownNow();
     listener.close();
+  }
+
+  @Test
+  void closingConnectionsMovesNewCallsAndFinishesOpenOnes() throws Exception {
+    var response = new CompletableFuture<DescribeNamespaceResponse>();
+    var firstAddress = new CompletableFuture<String>();
+    dispatcher.register(
+        WorkflowServiceGrpc.getDescribeNamespaceMethod(),
+        (_, context) -> {
+          firstAddress.complete(String.valueOf(context.getClientAddress()));
+          return response;
+        });
+    dispatcher.register(
+        WorkflowServiceGrpc.getGetSystemInfoMethod(),
+        (_, context) ->
+            CompletableFuture.completedFuture(
+                GetSystemInfoResponse.newBuilder()
+                    .setServerVersion(String.valueOf(context.getClientAddress()))
+                    .build()));
+    var openCall =
+        WorkflowServiceGrpc.newFutureStub(channel).describeNamespace(createRequest("freight"));
+    String address = firstAddress.get();
+
+    listener.closeConnections();
+
+    while (address.equals(firstAddress.get())) {
+      address = stub.getSystemInfo(GetSystemInfoRequest.getDefaultInstance()).getServerVersion();
+    }
+    response.complete(DescribeNamespaceResponse.getDefaultInstance());
+    assertThat(openCall.get()).isEqualTo(response.get());
   }
 
   @Test
