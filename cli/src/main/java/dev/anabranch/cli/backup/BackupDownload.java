@@ -46,7 +46,10 @@ final class BackupDownload {
   BackupSummary downloadBackup() throws IOException {
     BackupManifest manifest =
         callWithRetries(call -> call.openBackup(OpenBackupRequest.getDefaultInstance()));
-    try {
+    if (manifest.getUsesDirectoryCopy()) {
+progressPrinter.accept("The global metadata group is unavailable. Using this site's copy of the namespaces.");
+}
+try {
       for (SnapshotInfo snapshot : manifest.getSnapshotsList()) {
         downloadGroup(manifest, snapshot);
       }

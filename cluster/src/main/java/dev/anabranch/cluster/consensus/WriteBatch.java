@@ -16,7 +16,7 @@ import java.util.List;
  *
  * <p>No write depends on a stored value, so replaying entries over newer rows is harmless.
  */
-final class WriteBatch implements KeyValueWriter {
+public final class WriteBatch implements KeyValueWriter {
   private static final byte PUT = 1;
   private static final byte DELETE = 2;
   private static final byte DELETE_RANGE = 3;
@@ -66,12 +66,12 @@ final class WriteBatch implements KeyValueWriter {
     return writes.isEmpty();
   }
 
-  long getEncodedBytes() {
+  public long getEncodedBytes() {
     return encodedBytes;
   }
 
   /** Returns the encoded writes and empties the batch. */
-  ByteString drainEncoded() {
+  public ByteString drainEncoded() {
     byte[] encoded = new byte[Math.toIntExact(encodedBytes)];
     CodedOutputStream output = CodedOutputStream.newInstance(encoded);
     try {

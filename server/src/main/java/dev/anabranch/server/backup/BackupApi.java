@@ -1,5 +1,7 @@
 package dev.anabranch.server.backup;
 
+import com.google.rpc.Code;
+import dev.anabranch.server.namespace.DirectoryCache;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.raft.GroupMembers;
@@ -33,7 +35,8 @@ import java.util.stream.IntStream;
  *
  * <p>All partitions are opened before any is resumed, so the backup has no workflow that has
  * received a message which its sender has not sent, nor one that lacks a message which its sender
- * considers delivered. The global group follows, so it knows every failover version in them.
+ * considers delivered. The global group follows, so it knows every failover version in them. If
+ * that group is unavailable, a {@link DirectoryCopySnapshot} replaces it.
  */
 public final class BackupApi {
   private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(5);
@@ -44,18 +47,20 @@ public final class BackupApi {
   private final GroupRouter router;
   private final Topology topology;
   private final String deployment;
+private final SnapshotService snapshotService;
+private final DirectoryCache directory;
 
   public BackupApi(
       NodeRuntime runtime,
       Transport transport,
       GroupRouter router,
       Topology topology,
-      String deployment) {
+      String deployment, SnapshotService snapshotService, DirectoryCache directory) {
     this.runtime = runtime;
     this.transport = transport;
     this.router = router;
     this.topology = topology;
-    this.deployment = deployment;
+    this.deployment = deployment; this.snapshotService = snapshotService; this.directory = directory;
   }
 
   public void registerCalls(ApiDispatcher api) {
@@ -83,15 +88,27 @@ public final class BackupApi {
         IntStream.range(0, topology.getPartitionCount())
             .mapToObj(partition -> id.setPartition(partition).build())
             .toList();
-    List<SnapshotId> globalIds = List.of(id.setGlobalMetadata(true).build());
+    SnapshotId globalId = id.setGlobalMetadata(true).build();
     return openTogether(partitionIds)
         .thenApply(manifest::addAllSnapshots)
-        .thenCompose(_ -> openTogether(globalIds))
-        .thenApply(snapshots -> manifest.addAllSnapshots(snapshots).build())
+        .thenCompose(_ -> addDirectory(manifest, globalId))
         .exceptionallyCompose(failure -> abandonBackup(backupId, failure));
   }
 
-  private CompletableFuture<List<SnapshotInfo>> openTogether(List<SnapshotId> ids) {
+  private CompletableFuture<BackupManifest> addDirectory(BackupManifest.Builder manifest, SnapshotId id) {
+  return openTogether(List.of(id)).thenApply(manifest::addAllSnapshots)
+     .exceptionally(failure -> manifest.addSnapshots(openDirectoryCopy(id, ApiException.fromFailure(failure))).setUsesDirectoryCopy(true))
+     .thenApply(BackupManifest.Builder::build);
+}
+
+/** Rethrows {@code groupError} unless the group is unavailable and this node has a copy. */
+private SnapshotInfo openDirectoryCopy(SnapshotId id, ApiException groupError) {
+  boolean isUnavailable = groupError.getCode() == Code.UNAVAILABLE || groupError.getCode() == Code.DEADLINE_EXCEEDED;
+  if (!isUnavailable || !directory.isLoaded()) { throw groupError; }
+  return snapshotService.addSnapshot(id, new DirectoryCopySnapshot(directory.getSnapshot()));
+}
+
+private CompletableFuture<List<SnapshotInfo>> openTogether(List<SnapshotId> ids) {
     return collectResults(ids.stream().map(this::openSnapshot).toList())
         .thenCompose(
             snapshots -> collectResults(snapshots.stream().map(this::resumeGroup).toList()));

@@ -1,5 +1,6 @@
 package dev.anabranch.server.backup;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -40,7 +41,9 @@ public final class RestoreSource implements InitialState {
       BackupFiles files, NodeConfig config, boolean areAllSitesLost) throws IOException {
     BackupManifest manifest = files.readManifest();
     checkEqual("deployment", manifest.getDeployment(), config.deployment());
-    checkEqual("site", manifest.getSite(), config.site());
+    // The first site founds the global group, and the last running site can have been another one.
+    boolean restoresOnlyDirectory = areAllSitesLost && manifest.getUsesDirectoryCopy() && config.site().equals(config.getSiteNames().getFirst()) && !config.site().equals(manifest.getSite());
+    if (!restoresOnlyDirectory) { checkEqual("site", manifest.getSite(), config.site()); }
     checkEqual("partitions", manifest.getPartitionCount(), config.partitions());
     var source = new RestoreSource(files);
     for (SnapshotInfo snapshot : manifest.getSnapshotsList()) {
@@ -48,7 +51,10 @@ public final class RestoreSource implements InitialState {
         source.snapshots.put(BackupFiles.getGroup(snapshot.getId()), snapshot);
       }
     }
-    for (int partition = 0; partition < config.partitions(); partition++) {
+    if (restoresOnlyDirectory) {
+ source.snapshots.keySet().retainAll(Set.of(GroupId.GLOBAL_METADATA));
+ return source; }
+for (int partition = 0; partition < config.partitions(); partition++) {
       if (!source.snapshots.containsKey(GroupId.forPartition(partition))) {
         throw new IOException("the backup's manifest lacks partition " + partition);
       }

@@ -1,5 +1,6 @@
 package dev.anabranch.server.namespace;
 
+import java.util.function.BiConsumer;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
@@ -44,13 +45,19 @@ public final class DirectoryStore {
     if (staged.getRevision() == previous.getRevision()) {
       return;
     }
-    for (NamespaceRecord namespace : delta.getNamespacesList()) {
-      session.put(
-          MetadataTable.NAMESPACE.startKey().addString(namespace.getId()).build(),
-          namespace.toByteArray());
-    }
+    delta.getNamespacesList().forEach(namespace -> writeNamespace(namespace, session::put));
+    writeHeader(delta, session::put);
+  }
+
+  /** Passes the key and value of the row of {@code namespace} to {@code rowWriter}. */
+  public static void writeNamespace(NamespaceRecord namespace, BiConsumer<byte[], byte[]> rowWriter) {
+    rowWriter.accept(MetadataTable.NAMESPACE.startKey().addString(namespace.getId()).build(), namespace.toByteArray());
+  }
+
+  /** Passes the row with the revision and the sites of {@code delta} to {@code rowWriter}. */
+  public static void writeHeader(DirectoryDelta delta, BiConsumer<byte[], byte[]> rowWriter) {
     DirectoryDelta header = delta.toBuilder().clearBaseRevision().clearNamespaces().build();
-    session.put(MetadataTable.DIRECTORY_HEADER.startKey().build(), header.toByteArray());
+    rowWriter.accept(MetadataTable.DIRECTORY_HEADER.startKey().build(), header.toByteArray());
   }
 
   /** Completes when everything staged so far is part of {@link #getCommitted}. */

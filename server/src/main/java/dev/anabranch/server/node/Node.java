@@ -123,8 +123,9 @@ public final class Node implements AutoCloseable {
     wireJobs(runtime.getClock(), partitionHost);
     new AdminModule(runtime, router, topology, failover, config.deployment()).registerCalls(api);
     new NodeApi(membership).registerHandlers(api);
-    new SnapshotService(runtime, transport, replicaHost).registerHandlers(router);
-    new BackupApi(runtime, transport, router, topology, config.deployment()).registerCalls(api);
+    SnapshotService snapshotService = new SnapshotService(runtime, transport, replicaHost);
+snapshotService.registerHandlers(router);
+    new BackupApi(runtime, transport, router, topology, config.deployment(), snapshotService, failover.getDirectory()).registerCalls(api);
     consoleGateway = new ConsoleGateway(runtime.getClock(), transport, topology, api);
   }
 

@@ -1,0 +1,64 @@
+package dev.anabranch.server.backup;
+
+import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+import dev.anabranch.server.namespace.DirectorySnapshot;
+import dev.anabranch.server.namespace.DirectoryStore;
+import dev.anabranch.server.namespace.FailoverVersions;
+import dev.anabranch.cluster.consensus.GroupSnapshot;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.consensus.StateChunk;
+import dev.anabranch.cluster.consensus.WriteBatch;
+/** A node's copy of the directory, as the rows of the global metadata group. */
+final class DirectoryCopySnapshot implements GroupSnapshot {
+  private static final int MAX_CHUNK_BYTES = 1 << 20;
+
+  /**
+   * The copy can lack failovers whose transitions are in a backup. The rows skip the versions of
+   * 1,000 failovers, so that a restored deployment issues none of them again.
+   */
+  private static final long VERSION_OFFSET = 1_000L * FailoverVersions.INCREMENT;
+
+  private final DirectorySnapshot directory;
+
+  DirectoryCopySnapshot(DirectorySnapshot directory) {
+    this.directory = directory;
+  }
+
+  /** Exceeds 1, the index of the entry with which the other founders start. */
+  @Override
+  public long getAppliedIndex() {
+    return directory.getRevision() + 1;
+  }
+
+  @Override
+  public CompletableFuture<Void> resumeGroup() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** {@code startKey} is a namespace ID, or empty for the first chunk. */
+  @Override
+  public CompletableFuture<StateChunk> readChunk(ByteString startKey) {
+    WriteBatch rows = new WriteBatch();
+    if (startKey.isEmpty()) {
+      DirectoryStore.writeHeader(directory.createDelta(0), rows::put);
+    }
+    String firstNamespaceId = startKey.toStringUtf8();
+    StateChunk.Builder chunk = StateChunk.newBuilder().setLast(true);
+    for (NamespaceRecord namespace : directory.listNamespaces()) {
+      if (namespace.getId().compareTo(firstNamespaceId) < 0) {
+        continue;
+      }
+      if (rows.getEncodedBytes() >= MAX_CHUNK_BYTES) {
+        chunk.setLast(false).setNextKey(namespace.getIdBytes());
+        break;
+      }
+      long version = namespace.getFailoverVersion() + VERSION_OFFSET;
+      DirectoryStore.writeNamespace(namespace.toBuilder().setFailoverVersion(version).build(), rows::put);
+    }
+    return CompletableFuture.completedFuture(chunk.setWrites(rows.drainEncoded()).build());
+  }
+
+  @Override
+  public void close() {}
+}
