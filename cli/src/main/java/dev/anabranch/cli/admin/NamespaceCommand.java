@@ -107,11 +107,14 @@ public final class NamespaceCommand {
 
   @Command(
       name = "update",
-      description = "Change a namespace's settings.",
+      description = "Change a namespace's settings or sites.",
       footer = {"", "Example:", "  anabranch namespace update default --forward-writes=true"})
   static final class UpdateCommand implements Runnable {
     @Parameters(paramLabel = "NAME", description = "The namespace.")
     private String name;
+
+@Option(names = "--sites", split = ",", paramLabel = "SITE", description = "All sites that must store it. The change completes in the background.")
+private List<String> sites = new ArrayList<>();
 
     @Mixin private SettingsOptions settings;
     @Mixin private AdminOptions admin;
@@ -120,7 +123,7 @@ public final class NamespaceCommand {
     public void run() {
       UpdateNamespaceRequest request =
           UpdateNamespaceRequest.newBuilder()
-              .setNamespace(name)
+              .setNamespace(name).addAllSites(sites)
               .setSettings(settings.buildUpdate())
               .build();
       admin.callAndPrint(stub -> stub.updateNamespace(request), NamespacePrinter::printRecord);

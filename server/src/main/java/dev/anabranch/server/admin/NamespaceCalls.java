@@ -1,5 +1,7 @@
 package dev.anabranch.server.admin;
 
+import dev.anabranch.server.namespace.NamespaceSites;
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -37,11 +39,12 @@ final class NamespaceCalls {
   private final NamespaceOperations operations;
   private final FailoverClient failoverClient;
   private final String localSite;
+private final List<String> deploymentSites;
 
-  NamespaceCalls(NamespaceOperations operations, FailoverClient failoverClient, String localSite) {
+  NamespaceCalls(NamespaceOperations operations, FailoverClient failoverClient, String localSite, List<String> deploymentSites) {
     this.operations = operations;
     this.failoverClient = failoverClient;
-    this.localSite = localSite;
+    this.localSite = localSite; this.deploymentSites = deploymentSites;
   }
 
   void registerCalls(ApiDispatcher api) {
@@ -121,23 +124,22 @@ final class NamespaceCalls {
       NamespaceRecord namespace, UpdateNamespaceRequest request, CallContext context) {
     List<String> sites =
         NamespaceTranslator.readSites(request.getReplicationConfig().getClustersList());
-    if ((request.getPromoteNamespace() && !namespace.getReplicated())
-        || (!sites.isEmpty()
-            && !new TreeSet<>(sites).equals(new TreeSet<>(namespace.getSitesList())))) {
-      throw new ApiException(
-          Code.UNIMPLEMENTED,
-          "The sites of namespace %s were fixed at its creation: %s."
-              .formatted(namespace.getName(), namespace.getSitesList()));
-    }
+if (sites.isEmpty() && request.getPromoteNamespace() && !namespace.getReplicated()) {
+sites = operations.excludeRetiredSites(deploymentSites);
+if (sites.size() < 2) {
+throw new ApiException(Code.FAILED_PRECONDITION, "A global namespace needs a second site, and the deployment has only " + sites + ".");
+}
+}
     SettingsUpdate settings = NamespaceTranslator.readSettings(request, namespace.getSettings());
     String targetSite = request.getReplicationConfig().getActiveClusterName();
-    if (!settings.equals(SettingsUpdate.getDefaultInstance())) {
-      if (!targetSite.isEmpty() && !targetSite.equals(namespace.getActiveSite())) {
-        throw Errors.createInvalidArgument(
-            "A failover and a change of settings need separate calls.");
-      }
-      return operations.updateSettings(namespace, settings, context);
-    }
+Set<String> expectedSites = Set.copyOf(NamespaceSites.completeChange(namespace).getSitesList());
+boolean changesSites = !sites.isEmpty() && !Set.copyOf(sites).equals(expectedSites);
+if (changesSites || !settings.equals(SettingsUpdate.getDefaultInstance())) {
+if (!targetSite.isEmpty() && !targetSite.equals(namespace.getActiveSite())) {
+throw Errors.createInvalidArgument("A failover and a change of settings or clusters need separate calls.");
+}
+return operations.updateNamespace(namespace, settings, changesSites ? sites : List.of(), context);
+}
     if (targetSite.isEmpty()) {
       return completedFuture(namespace);
     }

@@ -1,5 +1,7 @@
 package dev.anabranch.server.admin;
 
+import dev.anabranch.server.namespace.DirectoryCache;
+import java.util.Set;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.FormatVersions;
@@ -27,13 +29,13 @@ import java.util.random.RandomGenerator;
 final class NamespaceOperations {
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(1);
 
-  private final NamespaceDirectory directory;
+  private final DirectoryCache directory;
   private final DirectoryClient client;
   private final RandomGenerator random;
   private final String localSite;
 
   NamespaceOperations(
-      NamespaceDirectory directory,
+      DirectoryCache directory,
       DirectoryClient client,
       RandomGenerator random,
       String localSite) {
@@ -91,10 +93,23 @@ final class NamespaceOperations {
 
   CompletableFuture<NamespaceRecord> updateSettings(
       NamespaceRecord namespace, SettingsUpdate settings, CallContext context) {
+return updateNamespace(namespace, settings, List.of(), context);
+}
+
+/** Returns those of {@code sites} that are not retired. */
+List<String> excludeRetiredSites(List<String> sites) {
+return sites.stream().filter(site -> !directory.getSnapshot().getSite(site).getRetired()).toList();
+}
+
+/** Also starts a change to {@code sites}, unless that list is empty. */
+CompletableFuture<NamespaceRecord> updateNamespace(NamespaceRecord namespace, SettingsUpdate settings, List<String> sites, CallContext context) {
+boolean changesSites = !sites.isEmpty() && !Set.copyOf(sites).equals(Set.copyOf(namespace.getSitesList()));
+if (changesSites) { requireVersion2("A change of sites"); }
     UpdateNamespaceCommand.Builder command =
         UpdateNamespaceCommand.newBuilder()
             .setNamespaceId(namespace.getId())
             .setSettings(requireSupportedSettings(settings));
+if (directory.getFormatVersion() >= FormatVersions.VERSION_2) { command.addAllSites(sites); }
     return changeNamespace(
         namespace.getId(), DirectoryCommand.newBuilder().setUpdateNamespace(command), context);
   }
@@ -121,13 +136,16 @@ final class NamespaceOperations {
         settings.hasSalvageByInputActivityTypes()
             || settings.hasMultiSiteActivityTypes()
             || settings.hasDurability();
-    if (needsVersion2 && directory.getFormatVersion() < FormatVersions.VERSION_2) {
+    if (needsVersion2) { requireVersion2("The setting"); }
+return settings;
+}
+
+private void requireVersion2(String subject) {
+if (directory.getFormatVersion() < FormatVersions.VERSION_2) {
       throw new ApiException(
           Code.FAILED_PRECONDITION,
-          "The setting needs format version 2, and the deployment has version %d. Upgrade every site first."
-              .formatted(directory.getFormatVersion()));
-    }
-    return settings;
+          "%s needs format version 2, and the deployment has version %d. Upgrade every site first."
+              .formatted(subject, directory.getFormatVersion())); }
   }
 
   private CompletableFuture<NamespaceRecord> changeNamespace(

@@ -1,5 +1,6 @@
 package dev.anabranch.server.failover;
 
+import dev.anabranch.server.namespace.NamespaceSites;
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_AUTOMATIC;
 import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_DRAINING;
 import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_REVOKING;
@@ -39,6 +40,7 @@ final class FailoverCoordinator {
   private final VoterMonitor monitor;
   private final FailoverEditor editor;
   private final ReplicationProbe probe;
+private final SiteChangeCoordinator siteChanges;
 
   /** By namespace ID: the last attempt for which this session has called the partitions. */
   private final Map<String, Long> startedAttemptIds = new HashMap<>();
@@ -51,12 +53,12 @@ final class FailoverCoordinator {
       DirectoryWriter writer,
       VoterMonitor monitor,
       FailoverEditor editor,
-      ReplicationProbe probe) {
+      ReplicationProbe probe, SiteChangeCoordinator siteChanges) {
     this.loop = loop;
     this.writer = writer;
     this.monitor = monitor;
     this.editor = editor;
-    this.probe = probe;
+    this.probe = probe; this.siteChanges = siteChanges;
   }
 
   /** Checks every namespace now, and once per interval until the session closes. */
@@ -70,6 +72,7 @@ final class FailoverCoordinator {
       if (namespace.hasPendingFailover()) {
         advanceAttempt(namespace);
       }
+if (namespace.hasSiteChange()) { siteChanges.advanceChange(namespace); }
     }
     boolean hasPendingFailover =
         writer.getStaged().listLiveNamespaces().stream()
@@ -197,7 +200,7 @@ final class FailoverCoordinator {
   }
 
   private List<String> listHealthyStandbys(NamespaceRecord namespace) {
-    return namespace.getSitesList().stream()
+    return namespace.getSitesList().stream().filter(site -> !NamespaceSites.isJoining(namespace, site))
         .filter(site -> !site.equals(namespace.getActiveSite()) && monitor.isHealthy(site))
         .toList();
   }

@@ -1,5 +1,6 @@
 package dev.anabranch.server.failover;
 
+import dev.anabranch.server.namespace.NamespaceSites;
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_FORCED;
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_GRACEFUL;
 import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_DRAINING;
@@ -60,7 +61,7 @@ final class FailoverRequests {
    */
   private CompletableFuture<?> requireCompleteCopy(NamespaceRecord namespace, String targetSite) {
     List<String> otherLiveSites =
-        namespace.getSitesList().stream()
+        namespace.getSitesList().stream().filter(site -> !NamespaceSites.isJoining(namespace, site))
             .filter(site -> !site.equals(targetSite) && !monitor.hasLapsed(site, Duration.ZERO))
             .toList();
     return probe
@@ -138,7 +139,10 @@ final class FailoverRequests {
           "Site '%s' does not store namespace %s. Its sites are %s.",
           targetSite, namespace.getName(), namespace.getSitesList());
     }
-    FailoverRecord pending = namespace.getPendingFailover();
+    if (NamespaceSites.isJoining(namespace, targetSite)) {
+throw new ApiException(Code.FAILED_PRECONDITION, "Site %s is still joining namespace %s, so it cannot become active.".formatted(targetSite, namespace.getName()));
+}
+FailoverRecord pending = namespace.getPendingFailover();
     boolean isActive = namespace.getActiveSite().equals(targetSite);
     boolean supersedesDrain =
         command.getForce() && !isActive && pending.getState() == FAILOVER_STATE_DRAINING;

@@ -49,7 +49,8 @@ final class GlobalMetadataLeader implements GroupLeader {
             context.runtime().getControlLoop(), writer, monitor, failoverEditor, probe);
     loop.execute(new FormatUpgrader(context, loop, writer)::pollNodes);
     if (context.isMultiSite()) {
-      loop.execute(new FailoverCoordinator(loop, writer, monitor, failoverEditor, probe)::runTick);
+      SiteChangeCoordinator siteChanges = new SiteChangeCoordinator(context, loop, writer);
+loop.execute(new FailoverCoordinator(loop, writer, monitor, failoverEditor, probe, siteChanges)::runTick);
     }
   }
 

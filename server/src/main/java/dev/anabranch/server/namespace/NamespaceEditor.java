@@ -37,7 +37,7 @@ public final class NamespaceEditor {
     }
     requireAvailableName(directory, command.getName());
     checkKnownSite(deploymentSites, command.getActiveSite());
-    List<String> sites = resolveSites(command);
+    List<String> sites = resolveSites(command.getSitesList());
     if (!sites.contains(command.getActiveSite())
         || directory.getSite(command.getActiveSite()).getRetired()) {
       throw Errors.createInvalidArgument(
@@ -62,17 +62,19 @@ public final class NamespaceEditor {
         namespace.addSites(site);
       }
     }
-    requireSecondSiteIfNeeded(namespace);
+    requireSecondSiteIfNeeded(namespace.build());
     change.putNamespace(namespace);
   }
 
   public void updateNamespace(DirectoryChange change, UpdateNamespaceCommand command) {
     NamespaceRecord namespace = change.getNamespace(command.getNamespaceId());
+if (command.getSitesCount() > 0) { namespace = NamespaceSites.requestSites(change, namespace, resolveSites(command.getSitesList())); }
     NamespaceRecord.Builder updated =
         namespace.toBuilder()
             .setSettings(
                 SettingsEditor.applyUpdate(namespace.getSettings(), command.getSettings()));
-    requireSecondSiteIfNeeded(updated);
+    requireSecondSiteIfNeeded(NamespaceSites.cancelChange(updated.build()));
+requireSecondSiteIfNeeded(NamespaceSites.completeChange(updated.build()));
     change.putNamespace(updated);
   }
 
@@ -90,7 +92,7 @@ public final class NamespaceEditor {
             .clearSettings());
   }
 
-  private static void requireSecondSiteIfNeeded(NamespaceRecord.Builder namespace) {
+  private static void requireSecondSiteIfNeeded(NamespaceRecord namespace) {
     if (!namespace.getReplicated() && MultiSiteSteps.isEnabled(namespace.getSettings())) {
       throw Errors.createInvalidArgument(
           "Multi-site durability needs a second site, and namespace %s has only %s.",
@@ -124,9 +126,8 @@ public final class NamespaceEditor {
     }
   }
 
-  /** Returns the command's sites in the deployment's order. */
-  private List<String> resolveSites(CreateNamespaceCommand command) {
-    List<String> requestedSites = command.getSitesList();
+  /** Returns {@code requestedSites} in the deployment's order, or all sites if it is empty. */
+  private List<String> resolveSites(List<String> requestedSites) {
     for (String site : requestedSites) {
       checkKnownSite(deploymentSites, site);
     }

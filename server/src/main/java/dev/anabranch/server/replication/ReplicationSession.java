@@ -1,5 +1,6 @@
 package dev.anabranch.server.replication;
 
+import dev.anabranch.server.namespace.NamespaceSites;
 import com.google.protobuf.MessageLite;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.ScheduledTask;
@@ -33,10 +34,10 @@ record ReplicationSession(LeaderSession leader, ReplicationContext context) {
     return namespace == null || namespace.getDeleted() ? null : namespace;
   }
 
-  /** Returns whether {@code site} is known to store the namespace. */
+  /** Returns whether {@code site} is known to store the namespace. At a site that was removed from the namespace it is always false, which stops all replication from there. */
   boolean isStoredAt(String namespaceId, String site) {
     NamespaceRecord namespace = findLiveNamespace(namespaceId);
-    return namespace != null && namespace.getSitesList().contains(site);
+    return namespace != null && namespace.getSitesList().contains(site) && NamespaceSites.isMember(namespace, getLocalSite());
   }
 
   long getWallClockMillis() {

@@ -1,5 +1,6 @@
 package dev.anabranch.server.replication;
 
+import dev.anabranch.server.namespace.NamespaceSites;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -12,6 +13,9 @@ import java.util.stream.Stream;
  *
  * <p>Retired sites count toward the total, because a transition that one of them helped to confirm
  * is at fewer of the others. All remaining sites together are always a quorum.
+ *
+ * <p>During a site change, a confirmation needs a quorum of the previous sites and one of the target
+ * sites. An activation therefore needs only the previous sites, and the change can be cancelled.
  */
 final class SiteQuorums {
   private SiteQuorums() {}
@@ -19,7 +23,10 @@ final class SiteQuorums {
   /** Returns the last sequence that a majority of the sites has accepted. */
   static long getConfirmedSequence(
       NamespaceRecord namespace, ToLongFunction<String> acceptedSequenceOfSite) {
-    long[] ascendingSequences =
+    if (namespace.hasSiteChange()) {
+return Math.min(getConfirmedSequence(NamespaceSites.cancelChange(namespace), acceptedSequenceOfSite), getConfirmedSequence(NamespaceSites.completeChange(namespace), acceptedSequenceOfSite));
+}
+long[] ascendingSequences =
         Stream.concat(namespace.getSitesList().stream(), namespace.getRetiredSitesList().stream())
             .mapToLong(acceptedSequenceOfSite)
             .sorted()
@@ -31,8 +38,8 @@ final class SiteQuorums {
     return Math.max(majoritySequence, commonSequence);
   }
 
-  static boolean isConfirmationQuorum(NamespaceRecord namespace, long siteCount) {
-    return siteCount >= Math.min(getMajorityCount(namespace), namespace.getSitesCount());
+  static boolean isConfirmationQuorum(NamespaceRecord namespace, Predicate<String> isAccepting) {
+return getConfirmedSequence(namespace, site -> isAccepting.test(site) ? 1 : 0) > 0;
   }
 
   /**
@@ -42,7 +49,10 @@ final class SiteQuorums {
    */
   static boolean isActivationQuorum(
       NamespaceRecord namespace, Set<String> fencedSites, Predicate<String> isIntact) {
-    long intactCount = fencedSites.stream().filter(isIntact).count();
+    if (namespace.hasSiteChange()) {
+return isActivationQuorum(NamespaceSites.cancelChange(namespace), fencedSites, isIntact);
+}
+long intactCount = fencedSites.stream().filter(site -> NamespaceSites.isMember(namespace, site)).filter(isIntact).count();
     return intactCount + getMajorityCount(namespace) > getSiteCount(namespace)
         || fencedSites.containsAll(namespace.getSitesList());
   }

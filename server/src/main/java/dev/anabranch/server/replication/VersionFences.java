@@ -1,5 +1,9 @@
 package dev.anabranch.server.replication;
 
+import java.util.List;
+import dev.anabranch.protocol.replication.NamespaceWatermarks;
+import dev.anabranch.protocol.replication.SiteChangeBarrier;
+import dev.anabranch.protocol.replication.Watermark;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.ApiException;
@@ -52,7 +56,30 @@ final class VersionFences {
         && getReplacementIncarnation(namespace) != getFence(namespaceId).getRecoveredIncarnation();
   }
 
-  boolean isAccepting(String namespaceId) {
+  /** Returns whether an earlier leader knew of a site change that this node's directory lacks. */
+boolean isRecordStale(String namespaceId) {
+return session.context().directory().getRevision() < getFence(namespaceId).getMinNamespaceRevision();
+}
+
+/** Responds once no leader of this partition can use the sites from before the change. */
+CompletableFuture<NamespaceWatermarks> handleBarrier(SiteChangeBarrier barrier) {
+String namespaceId = barrier.getNamespaceId();
+List<Watermark> required = barrier.getRequiredWatermarksList();
+boolean hasRevision = session.context().directory().getRevision() >= barrier.getRevision();
+boolean hasEntries = required.isEmpty() || (isAccepting(namespaceId) && logs.hasCommitted(namespaceId, required));
+if (!hasRevision || !hasEntries) {
+throw new ApiException(Code.UNAVAILABLE, "Site %s has not caught up with namespace %s.".formatted(session.getLocalSite(), namespaceId));
+}
+VersionFence fence = getFence(namespaceId);
+if (fence.getMinNamespaceRevision() < barrier.getRevision()) {
+storeFence(namespaceId, fence.toBuilder().setMinNamespaceRevision(barrier.getRevision()).build());
+}
+NamespaceWatermarks.Builder response = NamespaceWatermarks.newBuilder().setNamespaceId(namespaceId);
+logs.listLogs(namespaceId).forEach(log -> response.addWatermarks(log.getStaged()));
+return session.leader().confirmLeadership().thenApply(_ -> response.build());
+}
+
+boolean isAccepting(String namespaceId) {
     return isDiskStateKnown() && !isRecovering(namespaceId);
   }
 

@@ -35,7 +35,7 @@ public final class Watermarks {
   }
 
   /** Returns whether the first entry of {@code version}, its activation, is stored. */
-  static boolean hasActivation(List<Watermark> watermarks, long version) {
+  public static boolean hasActivation(List<Watermark> watermarks, long version) {
     return getOrStart(watermarks, version).getSequence() > 0;
   }
 
