@@ -1,5 +1,6 @@
 package dev.anabranch.server.node;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.anabranch.cluster.transport.NodeId;
@@ -60,6 +61,19 @@ final class StartupChecksTest {
   }
 
   @Test
+void acceptsAnAppendedSiteButNoOtherChangeOfTheSites() throws IOException {
+NodeConfig original = createBuilder().build();
+DataDirectory.openDirectory(original).close();
+List<NodeConfig.Site> sites = new ArrayList<>(original.sites());
+sites.add(new NodeConfig.Site("north", List.of(createNode("n1", 4))));
+NodeConfig reordered = createBuilder().setValue("sites", sites.reversed()).build();
+
+assertThatThrownBy(() -> DataDirectory.openDirectory(reordered)).hasMessageContaining("but this node has sites: north,west,east");
+DataDirectory.openDirectory(createBuilder().setValue("sites", sites).build()).close();
+assertThatThrownBy(() -> DataDirectory.openDirectory(original)).hasMessageContaining("has sites: east,west,north");
+}
+
+@Test
   void refusesADataDirectoryOfANewerFormat() throws IOException {
     Files.writeString(directory.resolve("identity.properties"), "format=3");
 

@@ -91,7 +91,7 @@ final class Handshake {
     }
     NodeId source = getSource(hello);
     checkEqual(source, "deployment", hello.getDeployment(), options.deployment());
-    checkEqual(source, "sites", hello.getSitesList(), options.sites());
+    checkSites(source, hello.getSitesList());
     checkEqual(source, "partitions", hello.getPartitionCount(), options.partitionCount());
     NodeId target = new NodeId(hello.getTargetSite(), hello.getTargetName());
     if (!target.equals(options.localNode())) {
@@ -160,7 +160,15 @@ final class Handshake {
         : "versions %d to %d".formatted(range.getMinVersion(), range.getMaxVersion());
   }
 
-  private void checkEqual(NodeId source, String key, Object peerValue, Object localValue)
+  /** While a site is being appended to the deployment, one list is a prefix of the other. */
+private void checkSites(NodeId source, List<String> peerSites) throws RefusedPeerException {
+int commonCount = Math.min(peerSites.size(), options.sites().size());
+if (!peerSites.subList(0, commonCount).equals(options.sites().subList(0, commonCount))) {
+checkEqual(source, "sites", peerSites, options.sites());
+}
+}
+
+private void checkEqual(NodeId source, String key, Object peerValue, Object localValue)
       throws RefusedPeerException {
     if (!peerValue.equals(localValue)) {
       throw new RefusedPeerException(

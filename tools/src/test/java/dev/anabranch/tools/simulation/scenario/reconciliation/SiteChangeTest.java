@@ -1,5 +1,7 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
+import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.ApiException;
 import com.google.rpc.Code;
@@ -34,7 +36,7 @@ private static final List<String> SITES = List.of("east", "central", "west", "no
 private static final Duration SEVERAL_EXCHANGES = Duration.ofSeconds(10);
 private static final Duration SEVERAL_TRIMS = Duration.ofSeconds(70);
 
-private final Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withNodesPerSite(1).withSites(SITES));
+private final Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withNodesPerSite(1).withSites(SITES).withConfigValue("reconciliation.tombstone-retention", "1m"));
 private final ScenarioClient east = scenario.createClient("east", NAMESPACE);
 private final ScenarioClient central = scenario.createClient("central", NAMESPACE);
 private final ScenarioClient west = scenario.createClient("west", NAMESPACE);
@@ -57,7 +59,7 @@ scenario.finish();
 
 @Test
 void replicatedNamespaceNeedsALeaseUntilItHasOneSiteAgain() {
-createNamespace("east");
+createNamespace(SettingsUpdate.newBuilder().setAutomaticFailover(false), "east");
 changeSites("east", "west");
 
 NetworkFault isolation = scenario.getSite("east").isolate();
@@ -177,6 +179,22 @@ west.failOverGracefully();
 
 assertThat(countSignals(west)).isEqualTo(1);
 finishAtAllSites();
+}
+
+@ParameterizedTest
+@ValueSource(ints = {10, 300})
+void workflowThatWasDeletedDuringTheAbsenceOfASiteDoesNotReturn(int absenceSeconds) {
+createNamespace("east", "west");
+changeSites("east");
+east.call(WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(), DeleteWorkflowExecutionRequest.newBuilder().setNamespace(NAMESPACE).setWorkflowExecution(RequestFactory.createExecution(WORKFLOW_ID, "")).build());
+scenario.runFor(Duration.ofSeconds(absenceSeconds));
+
+changeSites("east", "west");
+west.failOverGracefully();
+scenario.runFor(SEVERAL_EXCHANGES);
+
+assertThat(east.listRuns()).isEmpty();
+assertThat(west.listRuns()).isEmpty();
 }
 
 @Test
