@@ -113,8 +113,12 @@ public final class NamespaceCommand {
     @Parameters(paramLabel = "NAME", description = "The namespace.")
     private String name;
 
-@Option(names = "--sites", split = ",", paramLabel = "SITE", description = "All sites that must store it. The change completes in the background.")
-private List<String> sites = new ArrayList<>();
+    @Option(
+        names = "--sites",
+        split = ",",
+        paramLabel = "SITE",
+        description = "All sites that must store it. The change completes in the background.")
+    private List<String> sites = new ArrayList<>();
 
     @Mixin private SettingsOptions settings;
     @Mixin private AdminOptions admin;
@@ -123,7 +127,8 @@ private List<String> sites = new ArrayList<>();
     public void run() {
       UpdateNamespaceRequest request =
           UpdateNamespaceRequest.newBuilder()
-              .setNamespace(name).addAllSites(sites)
+              .setNamespace(name)
+              .addAllSites(sites)
               .setSettings(settings.buildUpdate())
               .build();
       admin.callAndPrint(stub -> stub.updateNamespace(request), NamespacePrinter::printRecord);

@@ -35,9 +35,15 @@ final class NamespacePrinter {
     printField(output, "Active site", namespace.getActiveSite());
     printField(output, "Failover version", namespace.getFailoverVersion());
     printField(output, "Sites", String.join(", ", namespace.getSitesList()));
-    printField(output, "Joining sites", String.join(", ", namespace.getSiteChange().getJoiningSitesList()));
-printField(output, "Leaving sites", String.join(", ", namespace.getSiteChange().getLeavingSitesList()));
-printField(output, "Retired sites", String.join(", ", namespace.getRetiredSitesList()));
+    printField(
+        output,
+        "Joining sites",
+        String.join(", ", namespace.getSiteChange().getJoiningSitesList()));
+    printField(
+        output,
+        "Leaving sites",
+        String.join(", ", namespace.getSiteChange().getLeavingSitesList()));
+    printField(output, "Retired sites", String.join(", ", namespace.getRetiredSitesList()));
     printField(output, "Retention", formatDuration(settings.getRetention()));
     if (namespace.getReplicated()) {
       printField(output, "Forward writes", settings.getForwardWrites() ? "on" : "off");

@@ -47,9 +47,10 @@ final class BackupDownload {
     BackupManifest manifest =
         callWithRetries(call -> call.openBackup(OpenBackupRequest.getDefaultInstance()));
     if (manifest.getUsesDirectoryCopy()) {
-progressPrinter.accept("The global metadata group is unavailable. Using this site's copy of the namespaces.");
-}
-try {
+      progressPrinter.accept(
+          "The global metadata group is unavailable. Using this site's copy of the namespaces.");
+    }
+    try {
       for (SnapshotInfo snapshot : manifest.getSnapshotsList()) {
         downloadGroup(manifest, snapshot);
       }

@@ -50,7 +50,8 @@ public final class AdminModule {
   }
 
   public void registerCalls(ApiDispatcher api) {
-    new NamespaceCalls(operations, failoverClient, topology.getLocalNode().site(), topology.getSites())
+    new NamespaceCalls(
+            operations, failoverClient, topology.getLocalNode().site(), topology.getSites())
         .registerCalls(api);
     new ClusterCalls(topology, deploymentName).registerCalls(api);
     registerNamespaceAdministration(api);
@@ -67,7 +68,8 @@ public final class AdminModule {
                 .resolveNamespace(request.getNamespace())
                 .thenCompose(
                     namespace ->
-                        operations.updateNamespace(namespace, request.getSettings(), request.getSitesList(), context)));
+                        operations.updateNamespace(
+                            namespace, request.getSettings(), request.getSitesList(), context)));
     api.register(
         AdminServiceGrpc.getListNamespacesMethod(),
         (_, _) ->

@@ -1,7 +1,5 @@
 package dev.anabranch.server.admin;
 
-import dev.anabranch.server.namespace.NamespaceSites;
-import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +14,7 @@ import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.server.failover.FailoverClient;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
+import dev.anabranch.server.namespace.NamespaceSites;
 import io.temporal.api.operatorservice.v1.DeleteNamespaceRequest;
 import io.temporal.api.operatorservice.v1.DeleteNamespaceResponse;
 import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
@@ -29,7 +28,7 @@ import io.temporal.api.workflowservice.v1.UpdateNamespaceRequest;
 import io.temporal.api.workflowservice.v1.UpdateNamespaceResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Temporal's calls that register, describe, list, update and delete namespaces. */
@@ -39,12 +38,17 @@ final class NamespaceCalls {
   private final NamespaceOperations operations;
   private final FailoverClient failoverClient;
   private final String localSite;
-private final List<String> deploymentSites;
+  private final List<String> deploymentSites;
 
-  NamespaceCalls(NamespaceOperations operations, FailoverClient failoverClient, String localSite, List<String> deploymentSites) {
+  NamespaceCalls(
+      NamespaceOperations operations,
+      FailoverClient failoverClient,
+      String localSite,
+      List<String> deploymentSites) {
     this.operations = operations;
     this.failoverClient = failoverClient;
-    this.localSite = localSite; this.deploymentSites = deploymentSites;
+    this.localSite = localSite;
+    this.deploymentSites = deploymentSites;
   }
 
   void registerCalls(ApiDispatcher api) {
@@ -124,22 +128,26 @@ private final List<String> deploymentSites;
       NamespaceRecord namespace, UpdateNamespaceRequest request, CallContext context) {
     List<String> sites =
         NamespaceTranslator.readSites(request.getReplicationConfig().getClustersList());
-if (sites.isEmpty() && request.getPromoteNamespace() && !namespace.getReplicated()) {
-sites = operations.excludeRetiredSites(deploymentSites);
-if (sites.size() < 2) {
-throw new ApiException(Code.FAILED_PRECONDITION, "A global namespace needs a second site, and the deployment has only " + sites + ".");
-}
-}
+    if (sites.isEmpty() && request.getPromoteNamespace() && !namespace.getReplicated()) {
+      sites = operations.excludeRetiredSites(deploymentSites);
+      if (sites.size() < 2) {
+        throw new ApiException(
+            Code.FAILED_PRECONDITION,
+            "A global namespace needs a second site, and the deployment has only " + sites + ".");
+      }
+    }
     SettingsUpdate settings = NamespaceTranslator.readSettings(request, namespace.getSettings());
     String targetSite = request.getReplicationConfig().getActiveClusterName();
-Set<String> expectedSites = Set.copyOf(NamespaceSites.completeChange(namespace).getSitesList());
-boolean changesSites = !sites.isEmpty() && !Set.copyOf(sites).equals(expectedSites);
-if (changesSites || !settings.equals(SettingsUpdate.getDefaultInstance())) {
-if (!targetSite.isEmpty() && !targetSite.equals(namespace.getActiveSite())) {
-throw Errors.createInvalidArgument("A failover and a change of settings or clusters need separate calls.");
-}
-return operations.updateNamespace(namespace, settings, changesSites ? sites : List.of(), context);
-}
+    Set<String> expectedSites = Set.copyOf(NamespaceSites.completeChange(namespace).getSitesList());
+    boolean changesSites = !sites.isEmpty() && !Set.copyOf(sites).equals(expectedSites);
+    if (changesSites || !settings.equals(SettingsUpdate.getDefaultInstance())) {
+      if (!targetSite.isEmpty() && !targetSite.equals(namespace.getActiveSite())) {
+        throw Errors.createInvalidArgument(
+            "A failover and a change of settings or clusters need separate calls.");
+      }
+      return operations.updateNamespace(
+          namespace, settings, changesSites ? sites : List.of(), context);
+    }
     if (targetSite.isEmpty()) {
       return completedFuture(namespace);
     }

@@ -1,7 +1,5 @@
 package dev.anabranch.server.admin;
 
-import dev.anabranch.server.namespace.DirectoryCache;
-import java.util.Set;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.FormatVersions;
@@ -15,6 +13,7 @@ import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.protocol.namespace.SiteRecord;
 import dev.anabranch.protocol.namespace.UpdateNamespaceCommand;
 import dev.anabranch.server.frontend.CallContext;
+import dev.anabranch.server.namespace.DirectoryCache;
 import dev.anabranch.server.namespace.DirectoryClient;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.namespace.NamespaceEditor;
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
@@ -35,10 +35,7 @@ final class NamespaceOperations {
   private final String localSite;
 
   NamespaceOperations(
-      DirectoryCache directory,
-      DirectoryClient client,
-      RandomGenerator random,
-      String localSite) {
+      DirectoryCache directory, DirectoryClient client, RandomGenerator random, String localSite) {
     this.directory = directory;
     this.client = client;
     this.random = random;
@@ -93,23 +90,31 @@ final class NamespaceOperations {
 
   CompletableFuture<NamespaceRecord> updateSettings(
       NamespaceRecord namespace, SettingsUpdate settings, CallContext context) {
-return updateNamespace(namespace, settings, List.of(), context);
-}
+    return updateNamespace(namespace, settings, List.of(), context);
+  }
 
-/** Returns those of {@code sites} that are not retired. */
-List<String> excludeRetiredSites(List<String> sites) {
-return sites.stream().filter(site -> !directory.getSnapshot().getSite(site).getRetired()).toList();
-}
+  /** Returns those of {@code sites} that are not retired. */
+  List<String> excludeRetiredSites(List<String> sites) {
+    return sites.stream()
+        .filter(site -> !directory.getSnapshot().getSite(site).getRetired())
+        .toList();
+  }
 
-/** Also starts a change to {@code sites}, unless that list is empty. */
-CompletableFuture<NamespaceRecord> updateNamespace(NamespaceRecord namespace, SettingsUpdate settings, List<String> sites, CallContext context) {
-boolean changesSites = !sites.isEmpty() && !Set.copyOf(sites).equals(Set.copyOf(namespace.getSitesList()));
-if (changesSites) { requireVersion2("A change of sites"); }
+  /** Also starts a change to {@code sites}, unless that list is empty. */
+  CompletableFuture<NamespaceRecord> updateNamespace(
+      NamespaceRecord namespace, SettingsUpdate settings, List<String> sites, CallContext context) {
+    boolean changesSites =
+        !sites.isEmpty() && !Set.copyOf(sites).equals(Set.copyOf(namespace.getSitesList()));
+    if (changesSites) {
+      requireVersion2("A change of sites");
+    }
     UpdateNamespaceCommand.Builder command =
         UpdateNamespaceCommand.newBuilder()
             .setNamespaceId(namespace.getId())
             .setSettings(requireSupportedSettings(settings));
-if (directory.getFormatVersion() >= FormatVersions.VERSION_2) { command.addAllSites(sites); }
+    if (directory.getFormatVersion() >= FormatVersions.VERSION_2) {
+      command.addAllSites(sites);
+    }
     return changeNamespace(
         namespace.getId(), DirectoryCommand.newBuilder().setUpdateNamespace(command), context);
   }
@@ -136,16 +141,19 @@ if (directory.getFormatVersion() >= FormatVersions.VERSION_2) { command.addAllSi
         settings.hasSalvageByInputActivityTypes()
             || settings.hasMultiSiteActivityTypes()
             || settings.hasDurability();
-    if (needsVersion2) { requireVersion2("The setting"); }
-return settings;
-}
+    if (needsVersion2) {
+      requireVersion2("The setting");
+    }
+    return settings;
+  }
 
-private void requireVersion2(String subject) {
-if (directory.getFormatVersion() < FormatVersions.VERSION_2) {
+  private void requireVersion2(String subject) {
+    if (directory.getFormatVersion() < FormatVersions.VERSION_2) {
       throw new ApiException(
           Code.FAILED_PRECONDITION,
           "%s needs format version 2, and the deployment has version %d. Upgrade every site first."
-              .formatted(subject, directory.getFormatVersion())); }
+              .formatted(subject, directory.getFormatVersion()));
+    }
   }
 
   private CompletableFuture<NamespaceRecord> changeNamespace(

@@ -1,8 +1,7 @@
 package dev.anabranch.server.backup;
 
-import com.google.rpc.Code;
-import dev.anabranch.server.namespace.DirectoryCache;
 import com.google.protobuf.util.Timestamps;
+import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.raft.GroupMembers;
 import dev.anabranch.cluster.membership.GroupRouter;
@@ -23,6 +22,7 @@ import dev.anabranch.protocol.backup.SnapshotInfo;
 import dev.anabranch.protocol.consensus.Member;
 import dev.anabranch.protocol.consensus.StateChunk;
 import dev.anabranch.server.frontend.ApiDispatcher;
+import dev.anabranch.server.namespace.DirectoryCache;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -47,20 +47,24 @@ public final class BackupApi {
   private final GroupRouter router;
   private final Topology topology;
   private final String deployment;
-private final SnapshotService snapshotService;
-private final DirectoryCache directory;
+  private final SnapshotService snapshotService;
+  private final DirectoryCache directory;
 
   public BackupApi(
       NodeRuntime runtime,
       Transport transport,
       GroupRouter router,
       Topology topology,
-      String deployment, SnapshotService snapshotService, DirectoryCache directory) {
+      String deployment,
+      SnapshotService snapshotService,
+      DirectoryCache directory) {
     this.runtime = runtime;
     this.transport = transport;
     this.router = router;
     this.topology = topology;
-    this.deployment = deployment; this.snapshotService = snapshotService; this.directory = directory;
+    this.deployment = deployment;
+    this.snapshotService = snapshotService;
+    this.directory = directory;
   }
 
   public void registerCalls(ApiDispatcher api) {
@@ -95,20 +99,29 @@ private final DirectoryCache directory;
         .exceptionallyCompose(failure -> abandonBackup(backupId, failure));
   }
 
-  private CompletableFuture<BackupManifest> addDirectory(BackupManifest.Builder manifest, SnapshotId id) {
-  return openTogether(List.of(id)).thenApply(manifest::addAllSnapshots)
-     .exceptionally(failure -> manifest.addSnapshots(openDirectoryCopy(id, ApiException.fromFailure(failure))).setUsesDirectoryCopy(true))
-     .thenApply(BackupManifest.Builder::build);
-}
+  private CompletableFuture<BackupManifest> addDirectory(
+      BackupManifest.Builder manifest, SnapshotId id) {
+    return openTogether(List.of(id))
+        .thenApply(manifest::addAllSnapshots)
+        .exceptionally(
+            failure ->
+                manifest
+                    .addSnapshots(openDirectoryCopy(id, ApiException.fromFailure(failure)))
+                    .setUsesDirectoryCopy(true))
+        .thenApply(BackupManifest.Builder::build);
+  }
 
-/** Rethrows {@code groupError} unless the group is unavailable and this node has a copy. */
-private SnapshotInfo openDirectoryCopy(SnapshotId id, ApiException groupError) {
-  boolean isUnavailable = groupError.getCode() == Code.UNAVAILABLE || groupError.getCode() == Code.DEADLINE_EXCEEDED;
-  if (!isUnavailable || !directory.isLoaded()) { throw groupError; }
-  return snapshotService.addSnapshot(id, new DirectoryCopySnapshot(directory.getSnapshot()));
-}
+  /** Rethrows {@code groupError} unless the group is unavailable and this node has a copy. */
+  private SnapshotInfo openDirectoryCopy(SnapshotId id, ApiException groupError) {
+    boolean isUnavailable =
+        groupError.getCode() == Code.UNAVAILABLE || groupError.getCode() == Code.DEADLINE_EXCEEDED;
+    if (!isUnavailable || !directory.isLoaded()) {
+      throw groupError;
+    }
+    return snapshotService.addSnapshot(id, new DirectoryCopySnapshot(directory.getSnapshot()));
+  }
 
-private CompletableFuture<List<SnapshotInfo>> openTogether(List<SnapshotId> ids) {
+  private CompletableFuture<List<SnapshotInfo>> openTogether(List<SnapshotId> ids) {
     return collectResults(ids.stream().map(this::openSnapshot).toList())
         .thenCompose(
             snapshots -> collectResults(snapshots.stream().map(this::resumeGroup).toList()));

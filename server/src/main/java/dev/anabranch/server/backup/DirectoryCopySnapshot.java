@@ -1,14 +1,15 @@
 package dev.anabranch.server.backup;
 
 import com.google.protobuf.ByteString;
-import java.util.concurrent.CompletableFuture;
+import dev.anabranch.cluster.consensus.GroupSnapshot;
+import dev.anabranch.cluster.consensus.WriteBatch;
+import dev.anabranch.protocol.consensus.StateChunk;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.DirectorySnapshot;
 import dev.anabranch.server.namespace.DirectoryStore;
 import dev.anabranch.server.namespace.FailoverVersions;
-import dev.anabranch.cluster.consensus.GroupSnapshot;
-import dev.anabranch.protocol.namespace.NamespaceRecord;
-import dev.anabranch.protocol.consensus.StateChunk;
-import dev.anabranch.cluster.consensus.WriteBatch;
+import java.util.concurrent.CompletableFuture;
+
 /** A node's copy of the directory, as the rows of the global metadata group. */
 final class DirectoryCopySnapshot implements GroupSnapshot {
   private static final int MAX_CHUNK_BYTES = 1 << 20;
@@ -54,7 +55,8 @@ final class DirectoryCopySnapshot implements GroupSnapshot {
         break;
       }
       long version = namespace.getFailoverVersion() + VERSION_OFFSET;
-      DirectoryStore.writeNamespace(namespace.toBuilder().setFailoverVersion(version).build(), rows::put);
+      DirectoryStore.writeNamespace(
+          namespace.toBuilder().setFailoverVersion(version).build(), rows::put);
     }
     return CompletableFuture.completedFuture(chunk.setWrites(rows.drainEncoded()).build());
   }

@@ -1,6 +1,5 @@
 package dev.anabranch.server.backup;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +12,7 @@ import dev.anabranch.server.config.NodeConfig;
 import java.io.IOException;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -42,8 +42,14 @@ public final class RestoreSource implements InitialState {
     BackupManifest manifest = files.readManifest();
     checkEqual("deployment", manifest.getDeployment(), config.deployment());
     // The first site founds the global group, and the last running site can have been another one.
-    boolean restoresOnlyDirectory = areAllSitesLost && manifest.getUsesDirectoryCopy() && config.site().equals(config.getSiteNames().getFirst()) && !config.site().equals(manifest.getSite());
-    if (!restoresOnlyDirectory) { checkEqual("site", manifest.getSite(), config.site()); }
+    boolean restoresOnlyDirectory =
+        areAllSitesLost
+            && manifest.getUsesDirectoryCopy()
+            && config.site().equals(config.getSiteNames().getFirst())
+            && !config.site().equals(manifest.getSite());
+    if (!restoresOnlyDirectory) {
+      checkEqual("site", manifest.getSite(), config.site());
+    }
     checkEqual("partitions", manifest.getPartitionCount(), config.partitions());
     var source = new RestoreSource(files);
     for (SnapshotInfo snapshot : manifest.getSnapshotsList()) {
@@ -52,9 +58,10 @@ public final class RestoreSource implements InitialState {
       }
     }
     if (restoresOnlyDirectory) {
- source.snapshots.keySet().retainAll(Set.of(GroupId.GLOBAL_METADATA));
- return source; }
-for (int partition = 0; partition < config.partitions(); partition++) {
+      source.snapshots.keySet().retainAll(Set.of(GroupId.GLOBAL_METADATA));
+      return source;
+    }
+    for (int partition = 0; partition < config.partitions(); partition++) {
       if (!source.snapshots.containsKey(GroupId.forPartition(partition))) {
         throw new IOException("the backup's manifest lacks partition " + partition);
       }

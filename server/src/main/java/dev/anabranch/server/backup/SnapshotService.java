@@ -1,7 +1,7 @@
 package dev.anabranch.server.backup;
 
-import dev.anabranch.cluster.consensus.GroupSnapshot;
 import dev.anabranch.cluster.consensus.GroupKind;
+import dev.anabranch.cluster.consensus.GroupSnapshot;
 import dev.anabranch.cluster.consensus.ReplicaHost;
 import dev.anabranch.cluster.consensus.raft.GroupMembers;
 import dev.anabranch.cluster.membership.GroupLeader;
@@ -75,13 +75,19 @@ public final class SnapshotService {
   }
 
   private CompletableFuture<SnapshotInfo> openSnapshot(SnapshotId id) {
-    return replicaHost.openSnapshot(BackupFiles.getGroup(id)).thenApply(snapshot -> addSnapshot(id, snapshot));
+    return replicaHost
+        .openSnapshot(BackupFiles.getGroup(id))
+        .thenApply(snapshot -> addSnapshot(id, snapshot));
   }
 
   /** Takes ownership of {@code snapshot}, and serves its chunks until the backup closes. */
   SnapshotInfo addSnapshot(SnapshotId id, GroupSnapshot snapshot) {
     snapshots.addSnapshot(id, snapshot);
-    return SnapshotInfo.newBuilder().setId(id).setNode(GroupMembers.encodeMember(transport.getLocalNode())).setAppliedIndex(snapshot.getAppliedIndex()).build();
+    return SnapshotInfo.newBuilder()
+        .setId(id)
+        .setNode(GroupMembers.encodeMember(transport.getLocalNode()))
+        .setAppliedIndex(snapshot.getAppliedIndex())
+        .build();
   }
 
   private CompletableFuture<HoldBackupResponse> holdBackup(HoldBackupRequest request) {

@@ -1,6 +1,5 @@
 package dev.anabranch.server.failover;
 
-import dev.anabranch.server.namespace.NamespaceSites;
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_AUTOMATIC;
 import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_DRAINING;
 import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_REVOKING;
@@ -11,6 +10,7 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.DirectoryChange;
+import dev.anabranch.server.namespace.NamespaceSites;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,7 +40,7 @@ final class FailoverCoordinator {
   private final VoterMonitor monitor;
   private final FailoverEditor editor;
   private final ReplicationProbe probe;
-private final SiteChangeCoordinator siteChanges;
+  private final SiteChangeCoordinator siteChanges;
 
   /** By namespace ID: the last attempt for which this session has called the partitions. */
   private final Map<String, Long> startedAttemptIds = new HashMap<>();
@@ -53,12 +53,14 @@ private final SiteChangeCoordinator siteChanges;
       DirectoryWriter writer,
       VoterMonitor monitor,
       FailoverEditor editor,
-      ReplicationProbe probe, SiteChangeCoordinator siteChanges) {
+      ReplicationProbe probe,
+      SiteChangeCoordinator siteChanges) {
     this.loop = loop;
     this.writer = writer;
     this.monitor = monitor;
     this.editor = editor;
-    this.probe = probe; this.siteChanges = siteChanges;
+    this.probe = probe;
+    this.siteChanges = siteChanges;
   }
 
   /** Checks every namespace now, and once per interval until the session closes. */
@@ -72,7 +74,9 @@ private final SiteChangeCoordinator siteChanges;
       if (namespace.hasPendingFailover()) {
         advanceAttempt(namespace);
       }
-if (namespace.hasSiteChange()) { siteChanges.advanceChange(namespace); }
+      if (namespace.hasSiteChange()) {
+        siteChanges.advanceChange(namespace);
+      }
     }
     boolean hasPendingFailover =
         writer.getStaged().listLiveNamespaces().stream()
@@ -200,7 +204,8 @@ if (namespace.hasSiteChange()) { siteChanges.advanceChange(namespace); }
   }
 
   private List<String> listHealthyStandbys(NamespaceRecord namespace) {
-    return namespace.getSitesList().stream().filter(site -> !NamespaceSites.isJoining(namespace, site))
+    return namespace.getSitesList().stream()
+        .filter(site -> !NamespaceSites.isJoining(namespace, site))
         .filter(site -> !site.equals(namespace.getActiveSite()) && monitor.isHealthy(site))
         .toList();
   }

@@ -1,6 +1,5 @@
 package dev.anabranch.server.failover;
 
-import dev.anabranch.server.namespace.NamespaceEditor;
 import com.google.protobuf.Timestamp;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.runtime.NodeClock;
@@ -10,6 +9,7 @@ import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.DirectoryChange;
 import dev.anabranch.server.namespace.FailoverVersions;
+import dev.anabranch.server.namespace.NamespaceEditor;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,9 +36,9 @@ final class FailoverEditor {
 
   /** Records {@code attempt}, which has a kind and a target. It supersedes a pending attempt. */
   void startAttempt(DirectoryChange change, String namespaceId, FailoverRecord.Builder attempt) {
-// This node's configuration can predate the target site.
-NamespaceEditor.checkKnownSite(deploymentSites, attempt.getTargetSite());
-if (change.getNamespace(namespaceId).hasPendingFailover()) {
+    // This node's configuration can predate the target site.
+    NamespaceEditor.checkKnownSite(deploymentSites, attempt.getTargetSite());
+    if (change.getNamespace(namespaceId).hasPendingFailover()) {
       abortAttempt(change, namespaceId, "superseded by attempt " + change.getRevision());
     }
     NamespaceRecord namespace = change.getNamespace(namespaceId);

@@ -1,6 +1,5 @@
 package dev.anabranch.server.failover;
 
-import dev.anabranch.server.namespace.NamespaceSites;
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_FORCED;
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_GRACEFUL;
 import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_DRAINING;
@@ -15,6 +14,7 @@ import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.StartFailoverCommand;
 import dev.anabranch.server.namespace.DirectoryChange;
+import dev.anabranch.server.namespace.NamespaceSites;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -61,7 +61,8 @@ final class FailoverRequests {
    */
   private CompletableFuture<?> requireCompleteCopy(NamespaceRecord namespace, String targetSite) {
     List<String> otherLiveSites =
-        namespace.getSitesList().stream().filter(site -> !NamespaceSites.isJoining(namespace, site))
+        namespace.getSitesList().stream()
+            .filter(site -> !NamespaceSites.isJoining(namespace, site))
             .filter(site -> !site.equals(targetSite) && !monitor.hasLapsed(site, Duration.ZERO))
             .toList();
     return probe
@@ -140,9 +141,12 @@ final class FailoverRequests {
           targetSite, namespace.getName(), namespace.getSitesList());
     }
     if (NamespaceSites.isJoining(namespace, targetSite)) {
-throw new ApiException(Code.FAILED_PRECONDITION, "Site %s is still joining namespace %s, so it cannot become active.".formatted(targetSite, namespace.getName()));
-}
-FailoverRecord pending = namespace.getPendingFailover();
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "Site %s is still joining namespace %s, so it cannot become active."
+              .formatted(targetSite, namespace.getName()));
+    }
+    FailoverRecord pending = namespace.getPendingFailover();
     boolean isActive = namespace.getActiveSite().equals(targetSite);
     boolean supersedesDrain =
         command.getForce() && !isActive && pending.getState() == FAILOVER_STATE_DRAINING;

@@ -50,7 +50,9 @@ final class GlobalMetadataLeader implements GroupLeader {
     loop.execute(new FormatUpgrader(context, loop, writer)::pollNodes);
     if (context.isMultiSite()) {
       SiteChangeCoordinator siteChanges = new SiteChangeCoordinator(context, loop, writer);
-loop.execute(new FailoverCoordinator(loop, writer, monitor, failoverEditor, probe, siteChanges)::runTick);
+      loop.execute(
+          new FailoverCoordinator(loop, writer, monitor, failoverEditor, probe, siteChanges)
+              ::runTick);
     }
   }
 

@@ -1,30 +1,31 @@
 package dev.anabranch.server.failover;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.time.Duration;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
-import dev.anabranch.server.namespace.NamespaceSites;
 import dev.anabranch.protocol.replication.NamespaceWatermarks;
-import dev.anabranch.server.replication.ReplicationControl;
 import dev.anabranch.protocol.replication.SiteChangeBarrier;
 import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.server.namespace.NamespaceSites;
+import dev.anabranch.server.replication.ReplicationControl;
 import dev.anabranch.server.replication.Watermarks;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Completes the pending site changes, on the global leader. A later leader repeats the steps.
  *
  * <p>Each partition passes a barrier at every site, after which it confirms only with quorums of
- * both site lists, and writes only with a lease (R1). Then every target site must store what any site had
- * at its barrier. That includes all that the previous sites alone have confirmed (R9), and the
- * stranded tail of a leaving site.
+ * both site lists, and writes only with a lease (R1). Then every target site must store what any
+ * site had at its barrier. That includes all that the previous sites alone have confirmed (R9), and
+ * the stranded tail of a leaving site.
  */
 final class SiteChangeCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(SiteChangeCoordinator.class);
@@ -44,15 +45,22 @@ final class SiteChangeCoordinator {
     this.partitionCount = context.topology().getPartitionCount();
   }
 
-  /** Starts to complete the site change of the staged {@code namespace}, unless that is in progress. */
+  /**
+   * Starts to complete the site change of the staged {@code namespace}, unless that is in progress.
+   */
   void advanceChange(NamespaceRecord namespace) {
-    if (namespace.hasPendingFailover() || attemptsByNamespace.containsKey(namespace.getId())
+    if (namespace.hasPendingFailover()
+        || attemptsByNamespace.containsKey(namespace.getId())
         || namespace.getRevision() > writer.getCommitted().getRevision()) {
       return;
     }
     if (namespace.getSiteChange().getLeavingSitesList().contains(namespace.getActiveSite())) {
-      LOGGER.warn("Cancelling the site change of namespace {}: it has failed over to the leaving site {}", namespace.getName(), namespace.getActiveSite());
-      writer.stageChange(change -> change.putNamespace(NamespaceSites.cancelChange(namespace).toBuilder()));
+      LOGGER.warn(
+          "Cancelling the site change of namespace {}: it has failed over to the leaving site {}",
+          namespace.getName(),
+          namespace.getActiveSite());
+      writer.stageChange(
+          change -> change.putNamespace(NamespaceSites.cancelChange(namespace).toBuilder()));
       return;
     }
     Attempt attempt = new Attempt(namespace);
@@ -72,14 +80,29 @@ final class SiteChangeCoordinator {
 
     Attempt(NamespaceRecord namespace) {
       this.namespace = clearSettings(namespace);
-      this.barrier = SiteChangeBarrier.newBuilder().setNamespaceId(namespace.getId()).setRevision(namespace.getRevision()).build();
+      this.barrier =
+          SiteChangeBarrier.newBuilder()
+              .setNamespaceId(namespace.getId())
+              .setRevision(namespace.getRevision())
+              .build();
     }
 
     void collectWatermarks(int partitionIndex) {
-      callSites(namespace.getSitesList(), partitionIndex, barrier,
+      callSites(
+          namespace.getSitesList(),
+          partitionIndex,
+          barrier,
           responses -> {
-            List<Watermark> watermarks = responses.stream().flatMap(response -> response.getWatermarksList().stream()).toList();
-            boolean isActivated = responses.stream().anyMatch(response -> Watermarks.hasActivation(response.getWatermarksList(), namespace.getFailoverVersion()));
+            List<Watermark> watermarks =
+                responses.stream()
+                    .flatMap(response -> response.getWatermarksList().stream())
+                    .toList();
+            boolean isActivated =
+                responses.stream()
+                    .anyMatch(
+                        response ->
+                            Watermarks.hasActivation(
+                                response.getWatermarksList(), namespace.getFailoverVersion()));
             if (isActivated) {
               awaitWatermarks(partitionIndex, watermarks);
             } else {
@@ -89,27 +112,51 @@ final class SiteChangeCoordinator {
     }
 
     private void awaitWatermarks(int partitionIndex, List<Watermark> watermarks) {
-      callSites(NamespaceSites.completeChange(namespace).getSitesList(), partitionIndex,
-          barrier.toBuilder().addAllRequiredWatermarks(watermarks).build(), _ -> finishPartition());
+      callSites(
+          NamespaceSites.completeChange(namespace).getSitesList(),
+          partitionIndex,
+          barrier.toBuilder().addAllRequiredWatermarks(watermarks).build(),
+          _ -> finishPartition());
     }
 
     private void finishPartition() {
       finishedPartitionCount++;
-      if (endIfObsolete() || finishedPartitionCount < partitionCount) { return; }
+      if (endIfObsolete() || finishedPartitionCount < partitionCount) {
+        return;
+      }
       attemptsByNamespace.remove(namespace.getId());
-      writer.stageChange(change -> {
-            NamespaceRecord completed = NamespaceSites.completeChange(change.getNamespace(namespace.getId()));
-            LOGGER.info("Proposing the sites {} for namespace {}", completed.getSitesList(), completed.getName());
+      writer.stageChange(
+          change -> {
+            NamespaceRecord completed =
+                NamespaceSites.completeChange(change.getNamespace(namespace.getId()));
+            LOGGER.info(
+                "Proposing the sites {} for namespace {}",
+                completed.getSitesList(),
+                completed.getName());
             change.putNamespace(completed.toBuilder());
           });
     }
 
     /** Repeats the calls until all succeed, or the attempt is obsolete. */
-    private void callSites(List<String> sites, int partitionIndex, SiteChangeBarrier request, Consumer<List<NamespaceWatermarks>> onSuccess) {
-      if (endIfObsolete()) { return; }
-      List<CompletableFuture<NamespaceWatermarks>> calls = sites.stream().map(site -> control.applyBarrier(site, partitionIndex, request, CALL_TIMEOUT)).toList();
-      Futures.handleOnLoop(loop, Futures.collectAll(calls), onSuccess,
-          _ -> loop.schedule(RETRY_INTERVAL, () -> callSites(sites, partitionIndex, request, onSuccess)));
+    private void callSites(
+        List<String> sites,
+        int partitionIndex,
+        SiteChangeBarrier request,
+        Consumer<List<NamespaceWatermarks>> onSuccess) {
+      if (endIfObsolete()) {
+        return;
+      }
+      List<CompletableFuture<NamespaceWatermarks>> calls =
+          sites.stream()
+              .map(site -> control.applyBarrier(site, partitionIndex, request, CALL_TIMEOUT))
+              .toList();
+      Futures.handleOnLoop(
+          loop,
+          Futures.collectAll(calls),
+          onSuccess,
+          _ ->
+              loop.schedule(
+                  RETRY_INTERVAL, () -> callSites(sites, partitionIndex, request, onSuccess)));
     }
 
     /** Returns whether the attempt has ended. */

@@ -1,12 +1,12 @@
 package dev.anabranch.server.namespace;
 
-import java.util.function.BiConsumer;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /**
  * The directory in a metadata group during one leader session: the original in the global group, or
@@ -50,8 +50,11 @@ public final class DirectoryStore {
   }
 
   /** Passes the key and value of the row of {@code namespace} to {@code rowWriter}. */
-  public static void writeNamespace(NamespaceRecord namespace, BiConsumer<byte[], byte[]> rowWriter) {
-    rowWriter.accept(MetadataTable.NAMESPACE.startKey().addString(namespace.getId()).build(), namespace.toByteArray());
+  public static void writeNamespace(
+      NamespaceRecord namespace, BiConsumer<byte[], byte[]> rowWriter) {
+    rowWriter.accept(
+        MetadataTable.NAMESPACE.startKey().addString(namespace.getId()).build(),
+        namespace.toByteArray());
   }
 
   /** Passes the row with the revision and the sites of {@code delta} to {@code rowWriter}. */

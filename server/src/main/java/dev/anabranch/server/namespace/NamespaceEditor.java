@@ -68,13 +68,16 @@ public final class NamespaceEditor {
 
   public void updateNamespace(DirectoryChange change, UpdateNamespaceCommand command) {
     NamespaceRecord namespace = change.getNamespace(command.getNamespaceId());
-if (command.getSitesCount() > 0) { namespace = NamespaceSites.requestSites(change, namespace, resolveSites(command.getSitesList())); }
+    if (command.getSitesCount() > 0) {
+      namespace =
+          NamespaceSites.requestSites(change, namespace, resolveSites(command.getSitesList()));
+    }
     NamespaceRecord.Builder updated =
         namespace.toBuilder()
             .setSettings(
                 SettingsEditor.applyUpdate(namespace.getSettings(), command.getSettings()));
     requireSecondSiteIfNeeded(NamespaceSites.cancelChange(updated.build()));
-requireSecondSiteIfNeeded(NamespaceSites.completeChange(updated.build()));
+    requireSecondSiteIfNeeded(NamespaceSites.completeChange(updated.build()));
     change.putNamespace(updated);
   }
 

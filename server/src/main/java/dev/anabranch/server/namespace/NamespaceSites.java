@@ -1,12 +1,13 @@
 package dev.anabranch.server.namespace;
 
-import dev.anabranch.protocol.ApiException;
 import com.google.rpc.Code;
 import dev.anabranch.engine.state.Errors;
-import java.util.List;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SiteChange;
 import dev.anabranch.protocol.namespace.SiteRecord;
+import java.util.List;
+
 /** The state transitions of a {@link SiteChange} in a namespace record. */
 public final class NamespaceSites {
   private NamespaceSites() {}
@@ -22,11 +23,12 @@ public final class NamespaceSites {
   }
 
   /** Returns whether {@code site} is a site of {@code namespace}, retired or not. */
-public static boolean isMember(NamespaceRecord namespace, String site) {
-return namespace.getSitesList().contains(site) || namespace.getRetiredSitesList().contains(site);
-}
+  public static boolean isMember(NamespaceRecord namespace, String site) {
+    return namespace.getSitesList().contains(site)
+        || namespace.getRetiredSitesList().contains(site);
+  }
 
-public static boolean isJoining(NamespaceRecord namespace, String site) {
+  public static boolean isJoining(NamespaceRecord namespace, String site) {
     return namespace.getSiteChange().getJoiningSitesList().contains(site);
   }
 
@@ -35,18 +37,28 @@ public static boolean isJoining(NamespaceRecord namespace, String site) {
    *
    * @param sites in the deployment's order
    */
-  static NamespaceRecord requestSites(DirectoryChange change, NamespaceRecord namespace, List<String> sites) {
+  static NamespaceRecord requestSites(
+      DirectoryChange change, NamespaceRecord namespace, List<String> sites) {
     List<String> targetSites = completeChange(namespace).getSitesList();
-    if (sites.equals(targetSites)) { return namespace; }
-    NamespaceRecord previous = cancelChange(namespace);
-    if (sites.equals(previous.getSitesList())) { return previous; }
-    if (namespace.hasSiteChange()) {
-      throw new ApiException(Code.FAILED_PRECONDITION,
-          "The sites of namespace %s are changing to %s. Wait, or cancel the change by setting them to %s.".formatted(namespace.getName(), targetSites, previous.getSitesList()));
+    if (sites.equals(targetSites)) {
+      return namespace;
     }
-    SiteChange siteChange = SiteChange.newBuilder().setRevision(change.getRevision())
+    NamespaceRecord previous = cancelChange(namespace);
+    if (sites.equals(previous.getSitesList())) {
+      return previous;
+    }
+    if (namespace.hasSiteChange()) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "The sites of namespace %s are changing to %s. Wait, or cancel the change by setting them to %s."
+              .formatted(namespace.getName(), targetSites, previous.getSitesList()));
+    }
+    SiteChange siteChange =
+        SiteChange.newBuilder()
+            .setRevision(change.getRevision())
             .addAllJoiningSites(subtractSites(sites, namespace.getSitesList()))
-            .addAllLeavingSites(subtractSites(namespace.getSitesList(), sites)).build();
+            .addAllLeavingSites(subtractSites(namespace.getSitesList(), sites))
+            .build();
     validateChange(change.getBase(), namespace, siteChange);
     NamespaceRecord.Builder updated = namespace.toBuilder().setSiteChange(siteChange);
     if (siteChange.getJoiningSitesCount() > 0) {
@@ -58,30 +70,46 @@ public static boolean isJoining(NamespaceRecord namespace, String site) {
     return updated.build();
   }
 
-  private static void validateChange(DirectorySnapshot directory, NamespaceRecord namespace, SiteChange siteChange) {
+  private static void validateChange(
+      DirectorySnapshot directory, NamespaceRecord namespace, SiteChange siteChange) {
     if (siteChange.getJoiningSitesCount() > 0 && siteChange.getLeavingSitesCount() > 0) {
-      throw Errors.createInvalidArgument("One change cannot both add %s and remove %s. List all sites that must store the namespace, and add before you remove.", siteChange.getJoiningSitesList(), siteChange.getLeavingSitesList());
+      throw Errors.createInvalidArgument(
+          "One change cannot both add %s and remove %s. List all sites that must store the namespace, and add before you remove.",
+          siteChange.getJoiningSitesList(), siteChange.getLeavingSitesList());
     }
     for (String site : siteChange.getLeavingSitesList()) {
-      if (site.equals(namespace.getActiveSite()) || site.equals(namespace.getPendingFailover().getTargetSite())) {
-        throw new ApiException(Code.FAILED_PRECONDITION, "Namespace %s is active at site %s or is moving there. Fail it over before you remove the site.".formatted(namespace.getName(), site));
+      if (site.equals(namespace.getActiveSite())
+          || site.equals(namespace.getPendingFailover().getTargetSite())) {
+        throw new ApiException(
+            Code.FAILED_PRECONDITION,
+            "Namespace %s is active at site %s or is moving there. Fail it over before you remove the site."
+                .formatted(namespace.getName(), site));
       }
     }
     for (String site : siteChange.getJoiningSitesList()) {
       SiteRecord record = directory.getSite(site);
       if (record.getRetired() || record.getIncarnation() == 0) {
-        throw new ApiException(Code.FAILED_PRECONDITION, "Site " + site + " is retired or has never started.");
+        throw new ApiException(
+            Code.FAILED_PRECONDITION, "Site " + site + " is retired or has never started.");
       }
     }
   }
 
   private static NamespaceRecord endChange(NamespaceRecord namespace, List<String> removedSites) {
-    if (!namespace.hasSiteChange()) { return namespace; }
-    NamespaceRecord.Builder updated = namespace.toBuilder().clearSiteChange()
-            .clearSites().addAllSites(subtractSites(namespace.getSitesList(), removedSites))
-            .clearRetiredSites().addAllRetiredSites(subtractSites(namespace.getRetiredSitesList(), removedSites));
+    if (!namespace.hasSiteChange()) {
+      return namespace;
+    }
+    NamespaceRecord.Builder updated =
+        namespace.toBuilder()
+            .clearSiteChange()
+            .clearSites()
+            .addAllSites(subtractSites(namespace.getSitesList(), removedSites))
+            .clearRetiredSites()
+            .addAllRetiredSites(subtractSites(namespace.getRetiredSitesList(), removedSites));
     removedSites.forEach(updated::removeReplacementIncarnations);
-    return updated.setReplicated(updated.getSitesCount() + updated.getRetiredSitesCount() > 1).build();
+    return updated
+        .setReplicated(updated.getSitesCount() + updated.getRetiredSitesCount() > 1)
+        .build();
   }
 
   private static List<String> subtractSites(List<String> sites, List<String> excludedSites) {

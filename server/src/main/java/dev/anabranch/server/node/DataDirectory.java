@@ -23,7 +23,7 @@ import java.util.Properties;
 final class DataDirectory implements Closeable {
   private static final String IDENTITY_FILE = "identity.properties";
   private static final String FORMAT_KEY = "format";
-private static final String SITES_KEY = "sites";
+  private static final String SITES_KEY = "sites";
 
   private final FileChannel lockFile;
 
@@ -53,7 +53,10 @@ private static final String SITES_KEY = "sites";
     }
   }
 
-  /** Returns false if the directory has no stamp, or one with an older format or without the last configured sites. Changes nothing. */
+  /**
+   * Returns false if the directory has no stamp, or one with an older format or without the last
+   * configured sites. Changes nothing.
+   */
   static boolean checkIdentity(NodeConfig config) throws IOException {
     Path file = config.dataDirectory().resolve(IDENTITY_FILE);
     if (!Files.exists(file)) {
@@ -65,11 +68,13 @@ private static final String SITES_KEY = "sites";
     }
     int formatVersion = parseFormatVersion(config, stored.getProperty(FORMAT_KEY, "(missing)"));
     boolean hasAppendedSites = false;
-for (Map.Entry<String, String> expected : describeIdentity(config).entrySet()) {
+    for (Map.Entry<String, String> expected : describeIdentity(config).entrySet()) {
       String storedValue = stored.getProperty(expected.getKey(), "(missing)");
-      if (expected.getKey().equals(SITES_KEY) && expected.getValue().startsWith(storedValue + ",")) {
-hasAppendedSites = true;
-} else if (!expected.getKey().equals(FORMAT_KEY) && !storedValue.equals(expected.getValue())) {
+      if (expected.getKey().equals(SITES_KEY)
+          && expected.getValue().startsWith(storedValue + ",")) {
+        hasAppendedSites = true;
+      } else if (!expected.getKey().equals(FORMAT_KEY)
+          && !storedValue.equals(expected.getValue())) {
         throw new IOException(
             "data directory %s has %s: %s, but this node has %s: %s; correct the configuration or use another directory"
                 .formatted(

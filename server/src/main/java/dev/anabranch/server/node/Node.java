@@ -124,8 +124,16 @@ public final class Node implements AutoCloseable {
     new AdminModule(runtime, router, topology, failover, config.deployment()).registerCalls(api);
     new NodeApi(membership).registerHandlers(api);
     SnapshotService snapshotService = new SnapshotService(runtime, transport, replicaHost);
-snapshotService.registerHandlers(router);
-    new BackupApi(runtime, transport, router, topology, config.deployment(), snapshotService, failover.getDirectory()).registerCalls(api);
+    snapshotService.registerHandlers(router);
+    new BackupApi(
+            runtime,
+            transport,
+            router,
+            topology,
+            config.deployment(),
+            snapshotService,
+            failover.getDirectory())
+        .registerCalls(api);
     consoleGateway = new ConsoleGateway(runtime.getClock(), transport, topology, api);
   }
 

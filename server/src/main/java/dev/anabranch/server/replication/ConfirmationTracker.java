@@ -153,7 +153,9 @@ final class ConfirmationTracker {
   }
 
   private void updateConfirmedSequence(OriginLog log) {
-if (fences.isRecordStale(log.getNamespaceId())) { return; }
+    if (fences.isRecordStale(log.getNamespaceId())) {
+      return;
+    }
     PeerReports reports = getReports(log);
     NamespaceRecord namespace = session.findLiveNamespace(log.getNamespaceId());
     if (namespace != null && reports.confirmedSequence < log.getCommitted().getSequence()) {

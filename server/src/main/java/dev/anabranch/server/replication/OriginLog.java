@@ -309,10 +309,11 @@ final class OriginLog {
     }
     NamespaceRecord namespace = session.context().directory().findById(namespaceId);
     if (namespace != null && !namespace.getReplicated()) {
-if (descriptor.getTrimmedThrough().getSequence() < staged.getSequence() - stored.getEntriesCount()) {
-// These segments date from before the removal of the namespace's other sites.
-session.leader().deleteRange(buildKey(0), buildKey(staged.getSequence()));
-}
+      if (descriptor.getTrimmedThrough().getSequence()
+          < staged.getSequence() - stored.getEntriesCount()) {
+        // These segments date from before the removal of the namespace's other sites.
+        session.leader().deleteRange(buildKey(0), buildKey(staged.getSequence()));
+      }
       storeDescriptor(descriptor.toBuilder().setTrimmedThrough(staged).build());
     } else {
       session.leader().put(buildKey(staged.getSequence()), stored.build().toByteArray());

@@ -104,8 +104,10 @@ public final class PartitionReplication implements PeerBranches {
     endpoint.register(
         ReplicationMethods.FETCH_BRANCH,
         (leader, request) -> requireNonNull(accessor.apply(leader).sink).readBranchPage(request));
-    endpoint.register(ReplicationControl.APPLY_BARRIER, (leader, request) -> accessor.apply(leader).versionFences.handleBarrier(request));
-endpoint.register(
+    endpoint.register(
+        ReplicationControl.APPLY_BARRIER,
+        (leader, request) -> accessor.apply(leader).versionFences.handleBarrier(request));
+    endpoint.register(
         ReplicationControl.FENCE,
         (leader, request) -> accessor.apply(leader).fenceAndDrain(request));
     endpoint.register(
@@ -147,7 +149,9 @@ endpoint.register(
 
   /** Returns whether a fork before the committed transition {@code id} can still arrive. */
   public AcknowledgementState getAcknowledgementState(String namespaceId, TransitionId id) {
-    return versionFences.isRecordStale(namespaceId) ? AcknowledgementState.PENDING : peers.getAcknowledgementState(namespaceId, id);
+    return versionFences.isRecordStale(namespaceId)
+        ? AcknowledgementState.PENDING
+        : peers.getAcknowledgementState(namespaceId, id);
   }
 
   @Override

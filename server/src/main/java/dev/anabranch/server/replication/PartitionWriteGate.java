@@ -168,13 +168,20 @@ final class PartitionWriteGate implements WriteGate {
     if (namespace == null || log == null) {
       return false;
     }
-    List<String> currentPeers = peers.listPeers(namespaceId).stream().filter(peer -> peer.isCurrent(log)).map(PeerSite::getSite).toList();
-    return SiteQuorums.isConfirmationQuorum(namespace, site -> site.equals(session.getLocalSite()) || currentPeers.contains(site));
+    List<String> currentPeers =
+        peers.listPeers(namespaceId).stream()
+            .filter(peer -> peer.isCurrent(log))
+            .map(PeerSite::getSite)
+            .toList();
+    return SiteQuorums.isConfirmationQuorum(
+        namespace, site -> site.equals(session.getLocalSite()) || currentPeers.contains(site));
   }
 
   @Override
   public boolean isReadable(String namespaceId) {
-if (versionFences.isRecordStale(namespaceId)) { return false; }
+    if (versionFences.isRecordStale(namespaceId)) {
+      return false;
+    }
     NamespaceRecord namespace = session.context().directory().findById(namespaceId);
     return (namespace != null && !namespace.getReplicated())
         || (session.context().authority().isSiteRegistered()
@@ -259,7 +266,9 @@ if (versionFences.isRecordStale(namespaceId)) { return false; }
   }
 
   private boolean isFenced(String namespaceId, long version) {
-    return fences.isFenced(namespaceId, version) || versionFences.isFenced(namespaceId, version) || versionFences.isRecordStale(namespaceId);
+    return fences.isFenced(namespaceId, version)
+        || versionFences.isFenced(namespaceId, version)
+        || versionFences.isRecordStale(namespaceId);
   }
 
   private @Nullable OriginLog findWritableLog(String namespaceId) {

@@ -1,14 +1,14 @@
 package dev.anabranch.server.replication;
 
-import dev.anabranch.protocol.replication.NamespaceWatermarks;
-import dev.anabranch.protocol.replication.SiteChangeBarrier;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.replication.FenceRequest;
+import dev.anabranch.protocol.replication.NamespaceWatermarks;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.PartitionStatusRequest;
+import dev.anabranch.protocol.replication.SiteChangeBarrier;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -27,9 +27,14 @@ public final class ReplicationControl {
           PartitionStatusRequest.parser(),
           PartitionStatus.parser());
 
-  static final PeerMethod<SiteChangeBarrier, NamespaceWatermarks> APPLY_BARRIER = new PeerMethod<>("replication.site-change-barrier", TrafficClass.CONTROL, SiteChangeBarrier.parser(), NamespaceWatermarks.parser());
+  static final PeerMethod<SiteChangeBarrier, NamespaceWatermarks> APPLY_BARRIER =
+      new PeerMethod<>(
+          "replication.site-change-barrier",
+          TrafficClass.CONTROL,
+          SiteChangeBarrier.parser(),
+          NamespaceWatermarks.parser());
 
-private final GroupRouter router;
+  private final GroupRouter router;
 
   public ReplicationControl(GroupRouter router) {
     this.router = router;
@@ -46,11 +51,13 @@ private final GroupRouter router;
   }
 
   /** Returns the partition's watermarks once it has durably passed {@code barrier}. Idempotent. */
-public CompletableFuture<NamespaceWatermarks> applyBarrier(String site, int partitionIndex, SiteChangeBarrier barrier, Duration timeout) {
-return router.callLeader(site, GroupId.forPartition(partitionIndex), APPLY_BARRIER, barrier, timeout);
-}
+  public CompletableFuture<NamespaceWatermarks> applyBarrier(
+      String site, int partitionIndex, SiteChangeBarrier barrier, Duration timeout) {
+    return router.callLeader(
+        site, GroupId.forPartition(partitionIndex), APPLY_BARRIER, barrier, timeout);
+  }
 
-/** Returns the partition's watermarks, the lag window of each version, and each peer's lag. */
+  /** Returns the partition's watermarks, the lag window of each version, and each peer's lag. */
   public CompletableFuture<PartitionStatus> getStatus(
       String site, int partitionIndex, String namespaceId, Duration timeout) {
     return router.callLeader(

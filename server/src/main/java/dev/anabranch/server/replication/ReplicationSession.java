@@ -1,6 +1,5 @@
 package dev.anabranch.server.replication;
 
-import dev.anabranch.server.namespace.NamespaceSites;
 import com.google.protobuf.MessageLite;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.ScheduledTask;
@@ -8,6 +7,7 @@ import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.FailoverVersions;
+import dev.anabranch.server.namespace.NamespaceSites;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -34,10 +34,15 @@ record ReplicationSession(LeaderSession leader, ReplicationContext context) {
     return namespace == null || namespace.getDeleted() ? null : namespace;
   }
 
-  /** Returns whether {@code site} is known to store the namespace. At a site that was removed from the namespace it is always false, which stops all replication from there. */
+  /**
+   * Returns whether {@code site} is known to store the namespace. At a site that was removed from
+   * the namespace it is always false, which stops all replication from there.
+   */
   boolean isStoredAt(String namespaceId, String site) {
     NamespaceRecord namespace = findLiveNamespace(namespaceId);
-    return namespace != null && namespace.getSitesList().contains(site) && NamespaceSites.isMember(namespace, getLocalSite());
+    return namespace != null
+        && namespace.getSitesList().contains(site)
+        && NamespaceSites.isMember(namespace, getLocalSite());
   }
 
   long getWallClockMillis() {

@@ -1,7 +1,7 @@
 package dev.anabranch.server.replication;
 
-import dev.anabranch.server.namespace.NamespaceSites;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.namespace.NamespaceSites;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -14,8 +14,9 @@ import java.util.stream.Stream;
  * <p>Retired sites count toward the total, because a transition that one of them helped to confirm
  * is at fewer of the others. All remaining sites together are always a quorum.
  *
- * <p>During a site change, a confirmation needs a quorum of the previous sites and one of the target
- * sites. An activation therefore needs only the previous sites, and the change can be cancelled.
+ * <p>During a site change, a confirmation needs a quorum of the previous sites and one of the
+ * target sites. An activation therefore needs only the previous sites, and the change can be
+ * cancelled.
  */
 final class SiteQuorums {
   private SiteQuorums() {}
@@ -24,9 +25,11 @@ final class SiteQuorums {
   static long getConfirmedSequence(
       NamespaceRecord namespace, ToLongFunction<String> acceptedSequenceOfSite) {
     if (namespace.hasSiteChange()) {
-return Math.min(getConfirmedSequence(NamespaceSites.cancelChange(namespace), acceptedSequenceOfSite), getConfirmedSequence(NamespaceSites.completeChange(namespace), acceptedSequenceOfSite));
-}
-long[] ascendingSequences =
+      return Math.min(
+          getConfirmedSequence(NamespaceSites.cancelChange(namespace), acceptedSequenceOfSite),
+          getConfirmedSequence(NamespaceSites.completeChange(namespace), acceptedSequenceOfSite));
+    }
+    long[] ascendingSequences =
         Stream.concat(namespace.getSitesList().stream(), namespace.getRetiredSitesList().stream())
             .mapToLong(acceptedSequenceOfSite)
             .sorted()
@@ -39,7 +42,7 @@ long[] ascendingSequences =
   }
 
   static boolean isConfirmationQuorum(NamespaceRecord namespace, Predicate<String> isAccepting) {
-return getConfirmedSequence(namespace, site -> isAccepting.test(site) ? 1 : 0) > 0;
+    return getConfirmedSequence(namespace, site -> isAccepting.test(site) ? 1 : 0) > 0;
   }
 
   /**
@@ -50,9 +53,13 @@ return getConfirmedSequence(namespace, site -> isAccepting.test(site) ? 1 : 0) >
   static boolean isActivationQuorum(
       NamespaceRecord namespace, Set<String> fencedSites, Predicate<String> isIntact) {
     if (namespace.hasSiteChange()) {
-return isActivationQuorum(NamespaceSites.cancelChange(namespace), fencedSites, isIntact);
-}
-long intactCount = fencedSites.stream().filter(site -> NamespaceSites.isMember(namespace, site)).filter(isIntact).count();
+      return isActivationQuorum(NamespaceSites.cancelChange(namespace), fencedSites, isIntact);
+    }
+    long intactCount =
+        fencedSites.stream()
+            .filter(site -> NamespaceSites.isMember(namespace, site))
+            .filter(isIntact)
+            .count();
     return intactCount + getMajorityCount(namespace) > getSiteCount(namespace)
         || fencedSites.containsAll(namespace.getSitesList());
   }

@@ -1,20 +1,20 @@
 package dev.anabranch.server.replication;
 
-import java.util.List;
-import dev.anabranch.protocol.replication.NamespaceWatermarks;
-import dev.anabranch.protocol.replication.SiteChangeBarrier;
-import dev.anabranch.protocol.replication.Watermark;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.replication.NamespaceWatermarks;
+import dev.anabranch.protocol.replication.SiteChangeBarrier;
 import dev.anabranch.protocol.replication.VersionFence;
 import dev.anabranch.protocol.replication.VersionFenceRequest;
 import dev.anabranch.protocol.replication.VersionFenceResponse;
+import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.server.namespace.NamespaceAuthority;
 import dev.anabranch.server.store.PartitionTable;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -57,29 +57,37 @@ final class VersionFences {
   }
 
   /** Returns whether an earlier leader knew of a site change that this node's directory lacks. */
-boolean isRecordStale(String namespaceId) {
-return session.context().directory().getRevision() < getFence(namespaceId).getMinNamespaceRevision();
-}
+  boolean isRecordStale(String namespaceId) {
+    return session.context().directory().getRevision()
+        < getFence(namespaceId).getMinNamespaceRevision();
+  }
 
-/** Responds once no leader of this partition can use the sites from before the change. */
-CompletableFuture<NamespaceWatermarks> handleBarrier(SiteChangeBarrier barrier) {
-String namespaceId = barrier.getNamespaceId();
-List<Watermark> required = barrier.getRequiredWatermarksList();
-boolean hasRevision = session.context().directory().getRevision() >= barrier.getRevision();
-boolean hasEntries = required.isEmpty() || (isAccepting(namespaceId) && logs.hasCommitted(namespaceId, required));
-if (!hasRevision || !hasEntries) {
-throw new ApiException(Code.UNAVAILABLE, "Site %s has not caught up with namespace %s.".formatted(session.getLocalSite(), namespaceId));
-}
-VersionFence fence = getFence(namespaceId);
-if (fence.getMinNamespaceRevision() < barrier.getRevision()) {
-storeFence(namespaceId, fence.toBuilder().setMinNamespaceRevision(barrier.getRevision()).build());
-}
-NamespaceWatermarks.Builder response = NamespaceWatermarks.newBuilder().setNamespaceId(namespaceId);
-logs.listLogs(namespaceId).forEach(log -> response.addWatermarks(log.getStaged()));
-return session.leader().confirmLeadership().thenApply(_ -> response.build());
-}
+  /** Responds once no leader of this partition can use the sites from before the change. */
+  CompletableFuture<NamespaceWatermarks> handleBarrier(SiteChangeBarrier barrier) {
+    String namespaceId = barrier.getNamespaceId();
+    List<Watermark> required = barrier.getRequiredWatermarksList();
+    boolean hasRevision = session.context().directory().getRevision() >= barrier.getRevision();
+    boolean hasEntries =
+        required.isEmpty()
+            || (isAccepting(namespaceId) && logs.hasCommitted(namespaceId, required));
+    if (!hasRevision || !hasEntries) {
+      throw new ApiException(
+          Code.UNAVAILABLE,
+          "Site %s has not caught up with namespace %s."
+              .formatted(session.getLocalSite(), namespaceId));
+    }
+    VersionFence fence = getFence(namespaceId);
+    if (fence.getMinNamespaceRevision() < barrier.getRevision()) {
+      storeFence(
+          namespaceId, fence.toBuilder().setMinNamespaceRevision(barrier.getRevision()).build());
+    }
+    NamespaceWatermarks.Builder response =
+        NamespaceWatermarks.newBuilder().setNamespaceId(namespaceId);
+    logs.listLogs(namespaceId).forEach(log -> response.addWatermarks(log.getStaged()));
+    return session.leader().confirmLeadership().thenApply(_ -> response.build());
+  }
 
-boolean isAccepting(String namespaceId) {
+  boolean isAccepting(String namespaceId) {
     return isDiskStateKnown() && !isRecovering(namespaceId);
   }
 

@@ -1,6 +1,5 @@
 package dev.anabranch.server.node;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.anabranch.cluster.transport.NodeId;
@@ -11,6 +10,7 @@ import dev.anabranch.server.config.SecurityConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,19 +61,21 @@ final class StartupChecksTest {
   }
 
   @Test
-void acceptsAnAppendedSiteButNoOtherChangeOfTheSites() throws IOException {
-NodeConfig original = createBuilder().build();
-DataDirectory.openDirectory(original).close();
-List<NodeConfig.Site> sites = new ArrayList<>(original.sites());
-sites.add(new NodeConfig.Site("north", List.of(createNode("n1", 4))));
-NodeConfig reordered = createBuilder().setValue("sites", sites.reversed()).build();
+  void acceptsAnAppendedSiteButNoOtherChangeOfTheSites() throws IOException {
+    NodeConfig original = createBuilder().build();
+    DataDirectory.openDirectory(original).close();
+    List<NodeConfig.Site> sites = new ArrayList<>(original.sites());
+    sites.add(new NodeConfig.Site("north", List.of(createNode("n1", 4))));
+    NodeConfig reordered = createBuilder().setValue("sites", sites.reversed()).build();
 
-assertThatThrownBy(() -> DataDirectory.openDirectory(reordered)).hasMessageContaining("but this node has sites: north,west,east");
-DataDirectory.openDirectory(createBuilder().setValue("sites", sites).build()).close();
-assertThatThrownBy(() -> DataDirectory.openDirectory(original)).hasMessageContaining("has sites: east,west,north");
-}
+    assertThatThrownBy(() -> DataDirectory.openDirectory(reordered))
+        .hasMessageContaining("but this node has sites: north,west,east");
+    DataDirectory.openDirectory(createBuilder().setValue("sites", sites).build()).close();
+    assertThatThrownBy(() -> DataDirectory.openDirectory(original))
+        .hasMessageContaining("has sites: east,west,north");
+  }
 
-@Test
+  @Test
   void refusesADataDirectoryOfANewerFormat() throws IOException {
     Files.writeString(directory.resolve("identity.properties"), "format=3");
 

@@ -161,14 +161,14 @@ final class Handshake {
   }
 
   /** While a site is being appended to the deployment, one list is a prefix of the other. */
-private void checkSites(NodeId source, List<String> peerSites) throws RefusedPeerException {
-int commonCount = Math.min(peerSites.size(), options.sites().size());
-if (!peerSites.subList(0, commonCount).equals(options.sites().subList(0, commonCount))) {
-checkEqual(source, "sites", peerSites, options.sites());
-}
-}
+  private void checkSites(NodeId source, List<String> peerSites) throws RefusedPeerException {
+    int commonCount = Math.min(peerSites.size(), options.sites().size());
+    if (!peerSites.subList(0, commonCount).equals(options.sites().subList(0, commonCount))) {
+      checkEqual(source, "sites", peerSites, options.sites());
+    }
+  }
 
-private void checkEqual(NodeId source, String key, Object peerValue, Object localValue)
+  private void checkEqual(NodeId source, String key, Object peerValue, Object localValue)
       throws RefusedPeerException {
     if (!peerValue.equals(localValue)) {
       throw new RefusedPeerException(

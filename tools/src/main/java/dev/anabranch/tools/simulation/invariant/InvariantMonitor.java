@@ -35,13 +35,15 @@ public final class InvariantMonitor implements WorkerListener {
   private final ReplicaAgreementInvariant agreementInvariant = new ReplicaAgreementInvariant();
   private final MultiSiteInvariant multiSiteInvariant;
   private final List<String> sites;
-private final Set<String> intactSites;
+  private final Set<String> intactSites;
   private final RelayLog relays = new RelayLog();
   private final EventCounter eventCounter = new EventCounter(relays);
   private final List<Invariant> invariants;
   private final List<Runnable> commitListeners = new ArrayList<>();
 
-  public InvariantMonitor(Scheduler scheduler, List<String> initialSites) { this.scheduler = scheduler; this.sites = new ArrayList<>(initialSites);
+  public InvariantMonitor(Scheduler scheduler, List<String> initialSites) {
+    this.scheduler = scheduler;
+    this.sites = new ArrayList<>(initialSites);
     this.intactSites = new HashSet<>(sites);
     this.ledger = new TransitionLedger(scheduler);
     this.dispatchInvariant = new WinningBranchDispatchInvariant(ledger);
@@ -103,9 +105,12 @@ private final Set<String> intactSites;
     }
   }
 
-  public void observeSiteAddition(String site) { sites.add(site); intactSites.add(site); }
+  public void observeSiteAddition(String site) {
+    sites.add(site);
+    intactSites.add(site);
+  }
 
-public void observeSettings(String namespace, SettingsUpdate settings) {
+  public void observeSettings(String namespace, SettingsUpdate settings) {
     multiSiteInvariant.observeSettings(namespace, settings);
   }
 

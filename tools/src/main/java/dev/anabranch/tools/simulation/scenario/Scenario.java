@@ -128,16 +128,17 @@ public final class Scenario {
   }
 
   /** Starts the nodes of the last site of {@code options}, which is new to the deployment. */
-SimulatedSite addSite(ScenarioOptions options) {
-String name = options.sites().getLast();
-monitor.observeSiteAddition(name);
-SimulatedSite site = new SimulatedSite(name, options, environment, monitor, getContext(NAMESPACE));
-sites.put(name, site);
-IntStream.range(0, options.nodesPerSite()).forEach(_ -> site.addNode());
-return site;
-}
+  SimulatedSite addSite(ScenarioOptions options) {
+    String name = options.sites().getLast();
+    monitor.observeSiteAddition(name);
+    SimulatedSite site =
+        new SimulatedSite(name, options, environment, monitor, getContext(NAMESPACE));
+    sites.put(name, site);
+    IntStream.range(0, options.nodesPerSite()).forEach(_ -> site.addNode());
+    return site;
+  }
 
-public List<SimulatedSite> getSites() {
+  public List<SimulatedSite> getSites() {
     return List.copyOf(sites.values());
   }
 

@@ -1,6 +1,5 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +19,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupScenarioTest {
@@ -106,37 +106,42 @@ class BackupScenarioTest {
   }
 
   @ParameterizedTest
-@CsvSource({"east,1", "west,1", "west,3"})
-void restoresDeploymentFromBackupOfLastRunningSite(String siteName, int nodeCount) throws IOException {
-ScenarioOptions options = THREE_SITES.withNodesPerSite(nodeCount);
-Scenario scenario = Scenario.start(options);
-SimulatedSite east = scenario.getSite("east");
-SimulatedSite survivor = scenario.getSite(siteName);
-startWorkflows(east.getClient());
-scenario.awaitReplication();
-long initialVersion = getFailoverVersion(east.getClient());
-scenario.getSites().forEach(SimulatedSite::killNodes);
-survivor.startNodes();
-scenario.runFor(Duration.ofSeconds(10));
+  @CsvSource({"east,1", "west,1", "west,3"})
+  void restoresDeploymentFromBackupOfLastRunningSite(String siteName, int nodeCount)
+      throws IOException {
+    ScenarioOptions options = THREE_SITES.withNodesPerSite(nodeCount);
+    Scenario scenario = Scenario.start(options);
+    SimulatedSite east = scenario.getSite("east");
+    SimulatedSite survivor = scenario.getSite(siteName);
+    startWorkflows(east.getClient());
+    scenario.awaitReplication();
+    long initialVersion = getFailoverVersion(east.getClient());
+    scenario.getSites().forEach(SimulatedSite::killNodes);
+    survivor.startNodes();
+    scenario.runFor(Duration.ofSeconds(10));
 
-BackupManifest manifest = SimulatedBackup.openBackup(survivor.getClient());
-getBackup().downloadFiles(survivor.getClient(), manifest);
+    BackupManifest manifest = SimulatedBackup.openBackup(survivor.getClient());
+    getBackup().downloadFiles(survivor.getClient(), manifest);
 
-assertThat(manifest.getUsesDirectoryCopy()).isTrue();
-survivor.killNodes();
-scenario.runFor(Duration.ofSeconds(1));
-for (SimulatedSite site : scenario.getSites()) {
- if (site.equals(east) || site.equals(survivor)) { getBackup().restoreSite(site, options, true); }
- else { site.getNodes().forEach(node -> node.getMachine().getDisk().wipe()); site.startNodes(); }
-}
-scenario.runFor(Duration.ofSeconds(30));
-assertThat(getFailoverVersion(east.getClient())).isGreaterThan(initialVersion + 10_000);
-east.getClient().failOverGracefully();
-finishWorkflows(east);
-scenario.finish();
-}
+    assertThat(manifest.getUsesDirectoryCopy()).isTrue();
+    survivor.killNodes();
+    scenario.runFor(Duration.ofSeconds(1));
+    for (SimulatedSite site : scenario.getSites()) {
+      if (site.equals(east) || site.equals(survivor)) {
+        getBackup().restoreSite(site, options, true);
+      } else {
+        site.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
+        site.startNodes();
+      }
+    }
+    scenario.runFor(Duration.ofSeconds(30));
+    assertThat(getFailoverVersion(east.getClient())).isGreaterThan(initialVersion + 10_000);
+    east.getClient().failOverGracefully();
+    finishWorkflows(east);
+    scenario.finish();
+  }
 
-@Test
+  @Test
   void refusesDamagedOrForeignBackup() throws IOException {
     Scenario scenario = Scenario.start(ONE_SITE);
     SimulatedSite east = scenario.getSite("east");

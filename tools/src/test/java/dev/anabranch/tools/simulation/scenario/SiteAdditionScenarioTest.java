@@ -1,55 +1,69 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import dev.anabranch.protocol.admin.AdminServiceGrpc;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import java.util.List;
-import dev.anabranch.cluster.transport.NodeId;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.anabranch.tools.simulation.worker.Step;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
+import dev.anabranch.tools.simulation.worker.Step;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class SiteAdditionScenarioTest {
-private static final List<String> SITES = List.of("east", "central", "west", "north");
+  private static final List<String> SITES = List.of("east", "central", "west", "north");
 
-@ParameterizedTest
-@CsvSource({"3,3,3", "3,1,1", "1,1,3"})
-void appendedSiteVotesAndTakesOverANamespace(int siteCount, int nodesPerSite, int addedNodeCount) {
-ScenarioOptions options = ScenarioOptions.DEFAULT.withSites(SITES.subList(0, siteCount)).withNodesPerSite(nodesPerSite);
-ScenarioOptions extended = options.withSites(SITES.subList(0, siteCount + 1));
-Scenario scenario = Scenario.start(options);
-ScenarioClient east = scenario.getSite("east").getClient();
-east.startWorkflow("shipment", new Step.AwaitSignal("arrived"));
-SignalProbe restartProbe = SignalProbe.start(scenario, "east", "shipment");
-for (SimulatedNode node : scenario.getNodes()) {
-node.getMachine().killProcess();
-node.setConfig(extended.createConfig(node.getNodeId()));
-node.start();
-scenario.runFor(Duration.ofSeconds(10));
-}
-restartProbe.stop();
-UpdateNamespaceRequest request = UpdateNamespaceRequest.newBuilder().setNamespace(Scenario.NAMESPACE).addAllSites(extended.sites()).build();
-assertThatThrownBy(() -> east.call(AdminServiceGrpc.getUpdateNamespaceMethod(), request)).hasMessageContaining("has never started");
+  @ParameterizedTest
+  @CsvSource({"3,3,3", "3,1,1", "1,1,3"})
+  void appendedSiteVotesAndTakesOverANamespace(
+      int siteCount, int nodesPerSite, int addedNodeCount) {
+    ScenarioOptions options =
+        ScenarioOptions.DEFAULT
+            .withSites(SITES.subList(0, siteCount))
+            .withNodesPerSite(nodesPerSite);
+    ScenarioOptions extended = options.withSites(SITES.subList(0, siteCount + 1));
+    Scenario scenario = Scenario.start(options);
+    ScenarioClient east = scenario.getSite("east").getClient();
+    east.startWorkflow("shipment", new Step.AwaitSignal("arrived"));
+    SignalProbe restartProbe = SignalProbe.start(scenario, "east", "shipment");
+    for (SimulatedNode node : scenario.getNodes()) {
+      node.getMachine().killProcess();
+      node.setConfig(extended.createConfig(node.getNodeId()));
+      node.start();
+      scenario.runFor(Duration.ofSeconds(10));
+    }
+    restartProbe.stop();
+    UpdateNamespaceRequest request =
+        UpdateNamespaceRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .addAllSites(extended.sites())
+            .build();
+    assertThatThrownBy(() -> east.call(AdminServiceGrpc.getUpdateNamespaceMethod(), request))
+        .hasMessageContaining("has never started");
 
-SignalProbe probe = SignalProbe.start(scenario, "east", "shipment");
-SimulatedSite added = scenario.addSite(extended.withNodesPerSite(addedNodeCount));
-scenario.runFor(Duration.ofSeconds(60));
-east.call(AdminServiceGrpc.getUpdateNamespaceMethod(), request);
-scenario.waitUntil("the end of the site change", () -> !east.describeNamespace().getNamespace().hasSiteChange());
-probe.stop();
+    SignalProbe probe = SignalProbe.start(scenario, "east", "shipment");
+    SimulatedSite added = scenario.addSite(extended.withNodesPerSite(addedNodeCount));
+    scenario.runFor(Duration.ofSeconds(60));
+    east.call(AdminServiceGrpc.getUpdateNamespaceMethod(), request);
+    scenario.waitUntil(
+        "the end of the site change",
+        () -> !east.describeNamespace().getNamespace().hasSiteChange());
+    probe.stop();
 
-assertThat(probe.getErrors()).isEmpty();
-List<NodeId> expectedVoters = scenario.getNodes().stream().map(SimulatedNode::getNodeId).toList();
-for (SimulatedNode node : scenario.getNodes()) {
-assertThat(requireNonNull(node.findNode()).getMembership().getTopology().getGlobalVoters()).containsExactlyInAnyOrderElementsOf(expectedVoters);
-}
-added.getClient().failOverGracefully();
-added.startWorker();
-added.getClient().signalWorkflow("shipment", "arrived");
-added.getClient().awaitResult("shipment");
-scenario.finish();
-}
+    assertThat(probe.getErrors()).isEmpty();
+    List<NodeId> expectedVoters =
+        scenario.getNodes().stream().map(SimulatedNode::getNodeId).toList();
+    for (SimulatedNode node : scenario.getNodes()) {
+      assertThat(requireNonNull(node.findNode()).getMembership().getTopology().getGlobalVoters())
+          .containsExactlyInAnyOrderElementsOf(expectedVoters);
+    }
+    added.getClient().failOverGracefully();
+    added.startWorker();
+    added.getClient().signalWorkflow("shipment", "arrived");
+    added.getClient().awaitResult("shipment");
+    scenario.finish();
+  }
 }
