@@ -111,11 +111,11 @@ final class SiteController implements GroupLeader {
         .forEach(response::addObsoleteGroups);
     Set<Integer> hostedGroups = new HashSet<>(request.getHostedGroupsList());
     response.setLacksReplica(
-        tracker.getReports().stream()
+        Stream.concat(view.getSiteGroups().stream(), Stream.of(GroupId.GLOBAL_METADATA))
             .anyMatch(
-                reported ->
-                    !hostedGroups.contains(reported.report().getGroup())
-                        && reported.hasVoter(node)));
+                group ->
+                    !hostedGroups.contains(WireNames.encodeGroup(group))
+                        && canBeVoter(node, group)));
     return CompletableFuture.completedFuture(response.build());
   }
 
@@ -220,6 +220,17 @@ final class SiteController implements GroupLeader {
           SiteStates.putMember(
               stagedState, member.toBuilder().setState(MemberState.MEMBER_STATE_REMOVED).build()));
     }
+  }
+
+  /** A group has no report just after its leader or the controller has changed. */
+  private boolean canBeVoter(NodeId node, GroupId group) {
+    ReportedGroup reported = tracker.findReport(group);
+    if (reported != null) {
+      return reported.hasVoter(node);
+    }
+    // The global group has none for as long as the site is isolated.
+    return !group.equals(GroupId.GLOBAL_METADATA)
+        && SiteStates.getPlacedNodes(committedState, site, group).contains(node);
   }
 
   private boolean hasLeftAllGroups(NodeId node) {

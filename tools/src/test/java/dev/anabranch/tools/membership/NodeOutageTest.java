@@ -2,6 +2,7 @@ package dev.anabranch.tools.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.environment.Route;
@@ -12,6 +13,7 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,6 +27,31 @@ class NodeOutageTest {
       assertThat(measureLongestWrite(seed, isPaused))
           .as("seed %d", seed)
           .isLessThan(Duration.ofSeconds(3));
+    }
+  }
+
+  /** A new controller has no report of some groups until every node has sent a heartbeat. */
+  @Test
+  void wipedNodeIsNotReadyBeforeItHasEveryReplica() {
+    for (int seed = 0; seed < 40; seed++) {
+      Scenario scenario =
+          Scenario.start(
+              ScenarioOptions.DEFAULT
+                  .withSeed(seed)
+                  .withSites(List.of("east"))
+                  .withPartitionCount(12));
+      scenario.runFor(Duration.ofMillis(1_000 + 37L * seed));
+      SimulatedNode node = scenario.getNodes().get(seed % 3);
+      node.getMachine().killProcess();
+      node.getMachine().getDisk().wipe();
+      node.start();
+
+      scenario.getScheduler().runUntil("readiness", node::isReady);
+
+      assertThat(node.findNode().getReplicaHost().getStatuses())
+          .as("seed %d", seed)
+          .filteredOn(status -> status.group().kind() == GroupKind.PARTITION)
+          .hasSize(12);
     }
   }
 
