@@ -301,17 +301,14 @@ final class TaskStarter {
       Map<String, WorkflowQuery> waitingQueries) {
     PollWorkflowTaskQueueResponse.Builder response =
         task.response().toBuilder().putAllQueries(waitingQueries);
-    return update
-        .getCommit()
-        .thenCompose(
-            snapshot ->
-                partition
-                    .getHistoryReader()
-                    .readTaskHistory(
-                        snapshot,
-                        task.firstEventId(),
-                        task.lastStoredEventId(),
-                        task.transientEvents()))
+    return partition
+        .getHistoryReader()
+        .readTaskHistory(
+            update,
+            update.getCommit(),
+            task.firstEventId(),
+            task.lastStoredEventId(),
+            task.transientEvents())
         .thenApply(
             page ->
                 Optional.of(
