@@ -2,7 +2,6 @@ package dev.anabranch.server.partition;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -38,8 +37,6 @@ public final class HistoryReader {
   private static final int MAX_PAGE_SIZE = 1024;
   // With one event of the maximum size, a page stays below gRPC's limit of 4 MB.
   private static final int MAX_PAGE_BYTES = 2 << 20;
-  // These events wait for a commit, outside the budget of history reads.
-  private static final int MAX_PREFIX_BYTES = 128 << 10;
   private static final int UNPACED_EVENT_COUNT = 1024;
   private static final int EVENTS_PER_COST_UNIT = 8;
   // A worker must fetch up to 50 pages within one workflow task timeout of 10 s.
@@ -87,67 +84,6 @@ public final class HistoryReader {
       token.setPositionId(run.getPreviousCompletionTransitionId());
     }
     return readForward(snapshot, run, token.build(), MAX_PAGE_SIZE, false);
-  }
-
-  /**
-   * Like the other overload, for the snapshot with which {@code commit} completes. The events from
-   * before {@code transaction} are read while it commits.
-   */
-  public CompletableFuture<HistoryPage> readTaskHistory(
-      WorkflowTransaction transaction,
-      CompletableFuture<WorkflowSnapshot> commit,
-      long firstEventId,
-      long lastEventId,
-      List<HistoryEvent> transientEvents) {
-    WorkflowSnapshot parent = firstEventId == 1 ? transaction.findCommittedParent() : null;
-    CompletableFuture<List<ByteString>> prefix =
-        parent == null
-            ? completedFuture(List.of())
-            : readPrefix(parent, transaction.getDecision().getRun());
-    return commit.thenCompose(
-        snapshot ->
-            prefix.thenCompose(
-                firstEvents -> {
-                  List<ByteString> rest =
-                      firstEvents.isEmpty() || firstEvents.size() >= lastEventId
-                          ? null
-                          : snapshot.findRecentEvents(firstEvents.size() + 1, lastEventId);
-                  return rest == null
-                      ? readTaskHistory(snapshot, firstEventId, lastEventId, transientEvents)
-                      : completedFuture(
-                          createLastPage(
-                              ImmutableList.<ByteString>builder()
-                                  .addAll(firstEvents)
-                                  .addAll(rest)
-                                  .build(),
-                              transientEvents));
-                }));
-  }
-
-  /** Reads the events that {@code parent} has of {@code run}, or none if that would not pay. */
-  private CompletableFuture<List<ByteString>> readPrefix(WorkflowSnapshot parent, RunState run) {
-    RunState parentRun = parent.state().getRun();
-    long lastEventId = parentRun.getNextEventId() - 1;
-    if (!parentRun.getRunId().equals(run.getRunId())
-        || run.getNextEventId() > MAX_PAGE_SIZE
-        || run.getHistorySizeBytes() > MAX_PREFIX_BYTES
-        || parent.findRecentEvents(1, lastEventId) != null) {
-      return completedFuture(List.of());
-    }
-    HistoryScan scan =
-        new HistoryScan(
-            parentRun,
-            parentRun.getFirstTransitionId(),
-            1,
-            lastEventId,
-            MAX_PAGE_SIZE,
-            MAX_PAGE_BYTES);
-    return runScan(parent, scan, /* isPaced= */ false)
-        .thenApply(
-            _ -> {
-              store.getCache().recordHistoryRead(parent, scan.getEvents());
-              return scan.getEvents();
-            });
   }
 
   /** Like the other overload, without transient events. */

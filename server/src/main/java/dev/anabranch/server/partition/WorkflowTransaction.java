@@ -88,11 +88,6 @@ public final class WorkflowTransaction {
     return confirmationWait;
   }
 
-  /** Returns the workflow before this decision, unless some of that has yet to commit. */
-  @Nullable WorkflowSnapshot findCommittedParent() {
-    return entry.awaitCommit().isDone() ? entry.createSnapshot() : null;
-  }
-
   /** Deletes {@code run}, which is current, superseded or lost. A lost run is in no index. */
   void deleteRun(RunState run, boolean isSuperseded) {
     if (isSuperseded) {

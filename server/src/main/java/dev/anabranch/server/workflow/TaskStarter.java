@@ -301,14 +301,17 @@ final class TaskStarter {
       Map<String, WorkflowQuery> waitingQueries) {
     PollWorkflowTaskQueueResponse.Builder response =
         task.response().toBuilder().putAllQueries(waitingQueries);
-    return partition
-        .getHistoryReader()
-        .readTaskHistory(
-            update,
-            update.getCommit(),
-            task.firstEventId(),
-            task.lastStoredEventId(),
-            task.transientEvents())
+    return update
+        .getCommit()
+        .thenCompose(
+            snapshot ->
+                partition
+                    .getHistoryReader()
+                    .readTaskHistory(
+                        snapshot,
+                        task.firstEventId(),
+                        task.lastStoredEventId(),
+                        task.transientEvents()))
         .thenApply(
             page ->
                 Optional.of(
