@@ -129,3 +129,83 @@ At this rate CPU is mostly wake-ups and compilation, so compare only the rows.
 
 The heap is flat, and ten times the bytes take under three times as long. The resident 878 and 1,001 MiB of
 two nodes are unexplained: on another machine the same case had 629 to 654 MiB.
+
+## The redesign after 0.1.0
+
+The main number is the highest rate with a p99 of 50 ms, divided by the active site's cores. Its target is 830.
+
+### The workload was still too easy
+
+Since 0998b2c, histories are written step by step, four fifths of the signals are uniform, and no operation
+waits for another in the load generator. Figures above this section cannot be compared with those below.
+
+### Changes
+
+| Commit | Cost that it removes | Design |
+| --- | --- | --- |
+| 8dcc9e3 | A load read the head, scanned for later transitions, and looked up the signal's ID. Each task timeout moved a timer row. Under load, a workflow was evicted and loaded again within one step. | The head is written once, at the end of a step, with hashes of the input IDs. A workflow in mid-step stays in memory, and a reused slot row names it for the next leader. A workflow that was loaded for one step is evicted first. |
+| dd284ef | A history read was a scan | [Extents](extents.md) |
+| 83bb471 | Every read first wrote the buffered rows to RocksDB, so under `cold` the buffer merged nothing | Reads consult the buffer, and a separate thread drains it |
+| 6d869a0 | Compactions of all replicas competed with requests at the same time. The JIT compiler never settled. | [compaction.md](compaction.md#pacing), [jvm-options.md](jvm-options.md#recompilation) |
+| 7a92738 | Copies of history bytes, and decompression of a large block for one head | Slices, and blocks of 4 KB |
+
+### The gain of each change
+
+One site of three nodes on 4 cores, 10,000 workflows, 2,000 steps/s. Each cell has one run on each of four 8-core
+guests, in the same order. All builds had the new JVM options. Each row includes those above it.
+
+| Build | Active µs | p50, ms | Loads per step |
+| --- | --- | --- | --- |
+| Before | 2,173; 1,872; 2,310; 2,106 | 963; 103; 1,293; 433 | 2.34; 1.12; 2.43; 2.20 |
+| Sealed head | 1,786; 1,812; 1,859; 1,851 | 77; 29; 202; 91 | 0.82 |
+| Extents | 1,721; 1,789; 1,822; 1,906 | 28; 36; 76; 65 | |
+| Write buffer and paced compaction, with unrelated changes to replication | 1,724; 1,677; 1,865; 1,740 | 64; 68; 98; 74 | |
+| Slices and 4 KB blocks | 1,783; 1,762; 1,811; 1,767 | 36; 58; 146; 101 | |
+
+Only the sealed head gains more than the noise: 14% of the CPU, mostly because a saturated node no longer
+loads a workflow twice in a step.
+
+### The main number
+
+Three sites on an idle 32-vCPU guest, alternating runs, with the command in docs/performance.md.
+
+| | 0998b2c, the server of 0.1.0 | 383f005 |
+| --- | --- | --- |
+| Steps/s per core | 322; 237; 250 | 306; 276; 276 |
+| Active µs at 3,000 steps/s | 2,242; 2,336; 2,451 | 1,917; 2,136; 1,954 |
+| Standby µs at 3,000 steps/s | 646; 1,205; 1,417 | 465; 623; 454 |
+| Disk reads per step | 1.8–2.1 | 0.8–1.8 |
+| KB written per step | about 21 | 29–43 |
+
+**The main number has no established gain**: the new runs lie inside the range of the old ones. CPU per step fell by 16%
+at the active site and by more at the standbys. The additional writes probably come from an unrelated change, which
+copied each transition into its origin log row.
+
+### Why it is missed
+
+At the highest rate that holds the p99, the site uses little more than half of its 12 cores. So there are two gaps: a step
+costs about 1,950 µs where the target needs 1,200, and the tail latency fails long before the cores are busy.
+
+The profile is flat: data loops 30%, background reads and writes 20%, gRPC 19%, the write-ahead log 3%, the collector 3%.
+A step allocates about 400 KB. The design assumed that storage was the larger part, and it was not.
+
+### What did not help
+
+Single runs with phases of 5 s, on guests whose speed varies, so only a large gain would have shown.
+
+| Attempt | Result |
+| --- | --- |
+| Reading the history while the task's start commits (c63737f, removed in dafc194) | No visible change |
+| One or three data loops per node | p99 of 45 to 300 ms at 4,500 steps/s, in no consistent order |
+| gRPC on the data loops | Worse |
+| A minimum loop cycle of 0, 0.4 or 1 ms | No visible change |
+| Reusing compressors in the load generator | Its CPU stayed at about 1,700 µs per step |
+
+At 4,500 steps/s, several of these runs had stalls of seconds in which a lease expired. No result was wrong. The cause was not
+found; the guests' disks are a suspect.
+
+### Next
+
+- Find what makes the p99 at half utilization, from the log of slow steps.
+- The load generator costs as much per step as the active site, on the same machine. Give it its own.
+- The gRPC stack and the allocation rate are the largest costs that this redesign left alone.

@@ -58,6 +58,20 @@ Replicas receive the same writes, so they compact at the same time. In an overlo
 three compaction threads took the throughput to 61% of its peak for a minute. Such a node now has one. The
 run was not repeated.
 
+## Pacing
+
+Under an overload of `cold`, compaction took 250 to 490 ms per second on each node, on all replicas at once. Compaction threads now
+have a low priority, their writes have a rate limit, and each node draws its level 0 trigger between 10 and 14 files. The gain
+could not be told from noise in [runs of under a minute](cold-steps.md#the-gain-of-each-change).
+
+The first rate limiter tuned itself (6d869a0). That was a mistake: a quiet node lowered the limit, and the flushes of the next burst
+then stopped writes for over 6 s. The limit is fixed since 9d8e745.
+
+## Deleted data on an idle node
+
+RocksDB compacts only in response to writes, so a node kept the space of deleted workflows until new ones arrived.
+`RocksReclaimer` counts the deleted bytes, and compacts the store once they are a quarter of it.
+
 ## Wrong guesses
 
 - **LZ4 in the last level seemed slower than Zstandard**: 61 against 37 µs. The options still set level 1

@@ -59,3 +59,18 @@ Java code ran five times slower at 300 steps/s than at 10,000, which looked like
 machine. Two clusters ran side by side at 1,000 steps/s: 1,285, 1,334 and 1,432 µs per step without
 `UseTransparentHugePages`, and 1,386, 1,413 and 1,423 with it. A second pair gave 1,119 to 1,188 and
 1,065 to 1,235. It is off.
+
+Under `cold`, one run on one machine was about 9% cheaper with huge pages. `bench --cores` turns them on for its nodes.
+
+## Recompilation
+
+Under `cold`, the optimizing compiler took 17 to 34% of a node's CPU long after the start. It compiles a branch that was never
+taken as a trap. Each rare event, such as an eviction, a refusal or a change of leader, then discarded a large inlined method,
+just when the node was busiest.
+
+`PerMethodTrapLimit=0` and `PerBytecodeTrapLimit=0` compile all branches at once. `FreqInlineSize=100` and
+`InlineSmallCode=1000` keep the methods small. With the four, compilation ends after about 50 s of load. What they cost a
+node that has run for hours was not measured.
+
+`G1NewSizePercent=25` keeps the pause goal from shrinking the young generation, which would promote the objects of steps that
+are still running. Its gain alone was not measured.
