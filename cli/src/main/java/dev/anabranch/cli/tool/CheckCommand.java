@@ -1,5 +1,6 @@
 package dev.anabranch.cli.tool;
 
+import dev.anabranch.tools.check.scenario.FailoverAtPeakScenario;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -60,6 +61,7 @@ public final class CheckCommand implements Callable<Integer> {
 
   enum ScenarioName {
     FAILOVER,
+    FAILOVER_AT_PEAK,
     STRANDED_STORM,
     PAYMENTS,
     SALVAGE,
@@ -165,6 +167,9 @@ public final class CheckCommand implements Callable<Integer> {
       description = "overload: concurrent polls per node and task kind. Default: ${DEFAULT-VALUE}.")
   private int pollerCount = 128;
 
+  @Option(names = "--peak-rate", paramLabel = "N", description = "failover-at-peak: steps per second. Default: ${DEFAULT-VALUE}.")
+  private int peakRate = 500;
+
   @Option(
       names = "--previous-release",
       paramLabel = "DIR",
@@ -182,6 +187,7 @@ public final class CheckCommand implements Callable<Integer> {
     checkArgument(
         nodesPerSite == DEFAULT_NODES_PER_SITE
             || scenario == ScenarioName.FAILOVER
+            || scenario == ScenarioName.FAILOVER_AT_PEAK
             || scenario == ScenarioName.UPGRADE
             || scenario == ScenarioName.PAYMENTS
             || scenario == ScenarioName.SALVAGE
@@ -189,7 +195,7 @@ public final class CheckCommand implements Callable<Integer> {
             || scenario == ScenarioName.MULTI_SITE_STEPS
             || scenario == ScenarioName.MULTI_SITE_WRITES
             || scenario == ScenarioName.STRANDED_STORM,
-        "--nodes applies only to the scenarios failover, versioning, upgrade, stranded-storm, payments, salvage and multi-site-*");
+        "--nodes applies only to the scenarios failover, failover-at-peak, versioning, upgrade, stranded-storm, payments, salvage and multi-site-*");
     checkArgument(
         (previousRelease != null) == (scenario == ScenarioName.UPGRADE),
         "--previous-release is required for the scenario upgrade, and not allowed for the others");
@@ -211,6 +217,7 @@ public final class CheckCommand implements Callable<Integer> {
     List<NodeFault> faults = nodeFaults.isEmpty() ? List.of(NodeFault.values()) : nodeFaults;
     return switch (scenario) {
       case FAILOVER -> checkLocally(checker, new FailoverScenario());
+      case FAILOVER_AT_PEAK -> checkLocally(checker, new FailoverAtPeakScenario(peakRate));
       case STRANDED_STORM -> checkLocally(checker, new StrandedStormScenario(scale));
       case PAYMENTS -> checkLocally(checker, new PaymentScenario(killCount, checker.directory()));
       case SALVAGE -> checkLocally(checker, new SalvageScenario(checker.directory()));
