@@ -42,7 +42,7 @@ and a flush on every replica, and a short-lived row still reaches level 0. The c
 in the origin log" replaced them; journal/step-cost.md has the figures. Live shipping reads a tail in
 memory, so only catch-up pays for the point reads. A purge waits until every peer has the transitions
 that it frees, and a reference that cannot be resolved all the same trims the log, which sends the
-peer a full copy.
+peer a full copy. [Catch-up](catch-up.md) later brought whole entries back for the time of an outage.
 
 ## Why a stream is stored strictly in order
 

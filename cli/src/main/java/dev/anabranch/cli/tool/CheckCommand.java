@@ -1,5 +1,6 @@
 package dev.anabranch.cli.tool;
 
+import dev.anabranch.tools.check.scenario.SlowNodeScenario;
 import dev.anabranch.tools.check.scenario.FailoverAtPeakScenario;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
@@ -69,6 +70,7 @@ public final class CheckCommand implements Callable<Integer> {
     MULTI_SITE_STEPS,
     MULTI_SITE_WRITES,
     NODE_FAULTS,
+    SLOW_NODE,
     SINGLE_SITE,
     RESIZE,
     UPGRADE,
@@ -151,7 +153,7 @@ public final class CheckCommand implements Callable<Integer> {
       names = "--duration",
       paramLabel = "DURATION",
       defaultValue = "1m",
-      description = "external, overload, soak: the time with faults. Default: ${DEFAULT-VALUE}.")
+      description = "external, overload, slow-node, soak: the time with faults. Default: ${DEFAULT-VALUE}.")
   private Duration duration;
 
   @Option(
@@ -167,8 +169,8 @@ public final class CheckCommand implements Callable<Integer> {
       description = "overload: concurrent polls per node and task kind. Default: ${DEFAULT-VALUE}.")
   private int pollerCount = 128;
 
-  @Option(names = "--peak-rate", paramLabel = "N", description = "failover-at-peak: steps per second. Default: ${DEFAULT-VALUE}.")
-  private int peakRate = 500;
+  @Option(names = "--rate", paramLabel = "N", description = "failover-at-peak, slow-node: steps per second. Default: ${DEFAULT-VALUE}.")
+  private int stepsPerSecond = 500;
 
   @Option(
       names = "--previous-release",
@@ -188,6 +190,7 @@ public final class CheckCommand implements Callable<Integer> {
         nodesPerSite == DEFAULT_NODES_PER_SITE
             || scenario == ScenarioName.FAILOVER
             || scenario == ScenarioName.FAILOVER_AT_PEAK
+ || scenario == ScenarioName.SLOW_NODE
             || scenario == ScenarioName.UPGRADE
             || scenario == ScenarioName.PAYMENTS
             || scenario == ScenarioName.SALVAGE
@@ -195,7 +198,7 @@ public final class CheckCommand implements Callable<Integer> {
             || scenario == ScenarioName.MULTI_SITE_STEPS
             || scenario == ScenarioName.MULTI_SITE_WRITES
             || scenario == ScenarioName.STRANDED_STORM,
-        "--nodes applies only to the scenarios failover, failover-at-peak, versioning, upgrade, stranded-storm, payments, salvage and multi-site-*");
+        "--nodes applies only to the scenarios failover, failover-at-peak, slow-node, versioning, upgrade, stranded-storm, payments, salvage and multi-site-*");
     checkArgument(
         (previousRelease != null) == (scenario == ScenarioName.UPGRADE),
         "--previous-release is required for the scenario upgrade, and not allowed for the others");
@@ -217,7 +220,8 @@ public final class CheckCommand implements Callable<Integer> {
     List<NodeFault> faults = nodeFaults.isEmpty() ? List.of(NodeFault.values()) : nodeFaults;
     return switch (scenario) {
       case FAILOVER -> checkLocally(checker, new FailoverScenario());
-      case FAILOVER_AT_PEAK -> checkLocally(checker, new FailoverAtPeakScenario(peakRate));
+      case FAILOVER_AT_PEAK -> checkLocally(checker, new FailoverAtPeakScenario(stepsPerSecond));
+      case SLOW_NODE -> checkLocally(checker, new SlowNodeScenario(nodesPerSite, stepsPerSecond, duration));
       case STRANDED_STORM -> checkLocally(checker, new StrandedStormScenario(scale));
       case PAYMENTS -> checkLocally(checker, new PaymentScenario(killCount, checker.directory()));
       case SALVAGE -> checkLocally(checker, new SalvageScenario(checker.directory()));

@@ -29,7 +29,7 @@ final class PartialOutage {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
-  /** After this time the survivors have trimmed what a lost site lacks, so it needs a full copy. */
+  /** After this time the survivors have trimmed what a lost site lacks, so it needs a snapshot. */
   private static final Duration LOG_OVERFLOW_TIME = Duration.ofSeconds(65);
 
   private final Scenario scenario;

@@ -19,7 +19,7 @@ import org.HdrHistogram.Histogram;
  */
 public record FailoverAtPeakScenario(int stepsPerSecond) implements Scenario {
   /** The mean time between two signals to one workflow, which sets the number of workflows. */
-  private static final int WAKE_INTERVAL_SECONDS = 10;
+  private static final int WAKE_INTERVAL_SECONDS = 5;
 
   private static final int STEADY_SECONDS = 20;
   private static final int RECOVERY_TARGET_SECONDS = 20;
