@@ -52,3 +52,13 @@ window of an idle log: idle logs share one timestamp per peer, and read it when 
 namespace, and now asks for its own. Trimming, retention and the count of stalled steps keep sets of the namespaces that have work.
 
 With four leaders per node, CPU fell from 49-69% of a core to 3.7-4.8%. The same nodes used 5% with one namespace, just after their start.
+
+## A failover at peak load
+
+At 200 steps/s on shared cores, the backlog was gone 13 s after the kill. At 400 steps/s on one saturated core, the new site did
+almost no steps for 6 s, and needed 50 s in all. Uncompiled code and the burst of held signals are the suspects. Neither a warm-up of
+the standby nor an order that prefers live steps has been built.
+
+That run also showed a returning site that stored 950 transitions/s at 24% CPU, and fell further behind. The origin read 128 KiB at a
+time, and each read waits for its saturated loop more than once. A read of the latest log now fills the free window, up to 1 MiB.
+The run was not repeated after that change.

@@ -1,7 +1,5 @@
 package dev.anabranch.cli.tool;
 
-import dev.anabranch.tools.check.scenario.SlowNodeScenario;
-import dev.anabranch.tools.check.scenario.FailoverAtPeakScenario;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +10,7 @@ import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.tools.check.CheckReport;
 import dev.anabranch.tools.check.Checker;
 import dev.anabranch.tools.check.Scenario;
+import dev.anabranch.tools.check.scenario.FailoverAtPeakScenario;
 import dev.anabranch.tools.check.scenario.FailoverScenario;
 import dev.anabranch.tools.check.scenario.MultiSiteScenario;
 import dev.anabranch.tools.check.scenario.NodeFault;
@@ -20,6 +19,7 @@ import dev.anabranch.tools.check.scenario.OverloadScenario;
 import dev.anabranch.tools.check.scenario.PaymentScenario;
 import dev.anabranch.tools.check.scenario.ResizeScenario;
 import dev.anabranch.tools.check.scenario.SalvageScenario;
+import dev.anabranch.tools.check.scenario.SlowNodeScenario;
 import dev.anabranch.tools.check.scenario.SoakScenario;
 import dev.anabranch.tools.check.scenario.StrandedStormScenario;
 import dev.anabranch.tools.check.scenario.UpgradeScenario;
@@ -153,7 +153,8 @@ public final class CheckCommand implements Callable<Integer> {
       names = "--duration",
       paramLabel = "DURATION",
       defaultValue = "1m",
-      description = "external, overload, slow-node, soak: the time with faults. Default: ${DEFAULT-VALUE}.")
+      description =
+          "external, overload, slow-node, soak: the time with faults. Default: ${DEFAULT-VALUE}.")
   private Duration duration;
 
   @Option(
@@ -169,7 +170,10 @@ public final class CheckCommand implements Callable<Integer> {
       description = "overload: concurrent polls per node and task kind. Default: ${DEFAULT-VALUE}.")
   private int pollerCount = 128;
 
-  @Option(names = "--rate", paramLabel = "N", description = "failover-at-peak, slow-node: steps per second. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "failover-at-peak, slow-node: steps per second. Default: ${DEFAULT-VALUE}.")
   private int stepsPerSecond = 500;
 
   @Option(
@@ -190,7 +194,7 @@ public final class CheckCommand implements Callable<Integer> {
         nodesPerSite == DEFAULT_NODES_PER_SITE
             || scenario == ScenarioName.FAILOVER
             || scenario == ScenarioName.FAILOVER_AT_PEAK
- || scenario == ScenarioName.SLOW_NODE
+            || scenario == ScenarioName.SLOW_NODE
             || scenario == ScenarioName.UPGRADE
             || scenario == ScenarioName.PAYMENTS
             || scenario == ScenarioName.SALVAGE
@@ -221,7 +225,8 @@ public final class CheckCommand implements Callable<Integer> {
     return switch (scenario) {
       case FAILOVER -> checkLocally(checker, new FailoverScenario());
       case FAILOVER_AT_PEAK -> checkLocally(checker, new FailoverAtPeakScenario(stepsPerSecond));
-      case SLOW_NODE -> checkLocally(checker, new SlowNodeScenario(nodesPerSite, stepsPerSecond, duration));
+      case SLOW_NODE ->
+          checkLocally(checker, new SlowNodeScenario(nodesPerSite, stepsPerSecond, duration));
       case STRANDED_STORM -> checkLocally(checker, new StrandedStormScenario(scale));
       case PAYMENTS -> checkLocally(checker, new PaymentScenario(killCount, checker.directory()));
       case SALVAGE -> checkLocally(checker, new SalvageScenario(checker.directory()));

@@ -205,7 +205,7 @@ final class LogShipper {
       }
       isPaused = true;
       session.continueWith(
-          log.readSegment(firstSequence, SEGMENT_BYTES),
+          log.readSegment(firstSequence, getReadBytes()),
           segment -> sendSegment(firstSequence, segment),
           error -> restart());
     }
@@ -218,6 +218,16 @@ final class LogShipper {
             isPaused = false;
             sendNextSegment();
           });
+    }
+
+    /**
+     * A read takes several cycles of the loop. On a busy origin, small reads would therefore be
+     * slower than the growth of the log.
+     */
+    private int getReadBytes() {
+      return peer.isLatestLog(log)
+          ? (int) Math.max(SEGMENT_BYTES, windowBytes - inFlightBytes)
+          : SEGMENT_BYTES;
     }
 
     private void sendSegment(long firstSequence, LogSegment segment) {

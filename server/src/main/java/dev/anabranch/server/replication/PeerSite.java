@@ -162,9 +162,11 @@ final class PeerSite {
    * work. The current one is not, because the peer's lag would grow while this site is busy.
    */
   Duration chargeBacklogRead(OriginLog log, LogSegment segment) {
-    return log.equals(logs.findLatestLog(log.getNamespaceId()))
-        ? Duration.ZERO
-        : sink.chargeRead(segment.getEntriesCount());
+    return isLatestLog(log) ? Duration.ZERO : sink.chargeRead(segment.getEntriesCount());
+  }
+
+  boolean isLatestLog(OriginLog log) {
+    return log.equals(logs.findLatestLog(log.getNamespaceId()));
   }
 
   void recordLag(long lagNanos) {

@@ -26,14 +26,28 @@ public final class FailoverLoad implements AutoCloseable {
   private final LoadSource source;
 
   /** Starts one worker for each address of {@code activeSite}. */
-  public FailoverLoad(Map<String, List<String>> addressesBySite, String activeSite, String namespace, int workflowCount) {
+  public FailoverLoad(
+      Map<String, List<String>> addressesBySite,
+      String activeSite,
+      String namespace,
+      int workflowCount) {
     String taskQueue = "failover-" + UUID.randomUUID();
-    BenchWorker.Settings settings = new BenchWorker.Settings(taskQueue, POLLER_COUNT, CACHE_SIZE, true);
+    BenchWorker.Settings settings =
+        new BenchWorker.Settings(taskQueue, POLLER_COUNT, CACHE_SIZE, true);
     List<String> addresses = Objects.requireNonNull(addressesBySite.get(activeSite));
     siteSwitch = new SiteSwitch(addressesBySite);
     siteSwitch.routeTo(activeSite);
-    connections = IntStream.range(0, addresses.size()).mapToObj(index -> new SiteClient(addresses.get(index), namespace, siteSwitch.createInterceptor(index))).toList();
-    workers = IntStream.range(0, addresses.size()).mapToObj(index -> new ProtocolWorker(index, connections.get(index), ledger, settings)).toList();
+    connections =
+        IntStream.range(0, addresses.size())
+            .mapToObj(
+                index ->
+                    new SiteClient(
+                        addresses.get(index), namespace, siteSwitch.createInterceptor(index)))
+            .toList();
+    workers =
+        IntStream.range(0, addresses.size())
+            .mapToObj(index -> new ProtocolWorker(index, connections.get(index), ledger, settings))
+            .toList();
     client = new ScriptClient(connections, ledger, taskQueue);
     workload = SignalWorkload.createCold(client, workflowCount, MEAN_EVENT_COUNT);
     source = new LoadSource(workload, client, ledger);

@@ -27,11 +27,13 @@ final class SiteSwitch implements AutoCloseable {
 
   /** Routing is suspended at first. */
   SiteSwitch(Map<String, List<String>> addressesBySite) {
-    addressesBySite.forEach((site, addresses) -> {
-      for (String address : addresses) {
-        channelsBySite.put(site, Grpc.newChannelBuilder(address, InsecureChannelCredentials.create()).build());
-      }
-    });
+    addressesBySite.forEach(
+        (site, addresses) -> {
+          for (String address : addresses) {
+            channelsBySite.put(
+                site, Grpc.newChannelBuilder(address, InsecureChannelCredentials.create()).build());
+          }
+        });
   }
 
   /** From now on, a signal to an unknown workflow fails. */
@@ -53,10 +55,14 @@ final class SiteSwitch implements AutoCloseable {
   ClientInterceptor createInterceptor(int nodeIndex) {
     return new ClientInterceptor() {
       @Override
-      public <Q, R> ClientCall<Q, R> interceptCall(MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+      public <Q, R> ClientCall<Q, R> interceptCall(
+          MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
         List<ManagedChannel> channels = channelsBySite.get(selectedSite.join());
         ClientCall<Q, R> call = channels.get(nodeIndex % channels.size()).newCall(method, options);
-        return toleratesStrandedStarts && method.equals(WorkflowServiceGrpc.getSignalWorkflowExecutionMethod()) ? new SignalCall<>(call) : call;
+        return toleratesStrandedStarts
+                && method.equals(WorkflowServiceGrpc.getSignalWorkflowExecutionMethod())
+            ? new SignalCall<>(call)
+            : call;
       }
     };
   }
@@ -76,13 +82,15 @@ final class SiteSwitch implements AutoCloseable {
 
     @Override
     public void start(Listener<R> listener, Metadata headers) {
-      super.start(new SimpleForwardingClientCallListener<>(listener) {
-        @Override
-        public void onClose(Status status, Metadata trailers) {
-          boolean isStranded = status.getCode() == Status.Code.NOT_FOUND;
-          super.onClose(isStranded ? Status.RESOURCE_EXHAUSTED : status, trailers);
-        }
-      }, headers);
+      super.start(
+          new SimpleForwardingClientCallListener<>(listener) {
+            @Override
+            public void onClose(Status status, Metadata trailers) {
+              boolean isStranded = status.getCode() == Status.Code.NOT_FOUND;
+              super.onClose(isStranded ? Status.RESOURCE_EXHAUSTED : status, trailers);
+            }
+          },
+          headers);
     }
   }
 }

@@ -1,6 +1,8 @@
 package dev.anabranch.tools.check.scenario;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.anabranch.tools.bench.FailoverLoad;
 import dev.anabranch.tools.check.CheckRun;
 import dev.anabranch.tools.check.Scenario;
 import dev.anabranch.tools.check.workload.Deployment;
@@ -10,7 +12,6 @@ import dev.anabranch.tools.cluster.LocalCluster;
 import dev.anabranch.tools.cluster.Polling;
 import java.io.IOException;
 import java.time.Duration;
-import dev.anabranch.tools.bench.FailoverLoad;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -45,7 +46,9 @@ public record FailoverAtPeakScenario(int stepsPerSecond) implements Scenario {
     String site = run.waitForActiveSite();
     Deployment deployment = run.getDeployment();
     int workflowCount = WAKE_INTERVAL_SECONDS * stepsPerSecond;
-    try (FailoverLoad load = new FailoverLoad(deployment.addressesBySite(), site, deployment.namespace(), workflowCount)) {
+    try (FailoverLoad load =
+        new FailoverLoad(
+            deployment.addressesBySite(), site, deployment.namespace(), workflowCount)) {
       run.getLog().printLine("Writing the histories of %d workflows", workflowCount);
       load.startSignals(stepsPerSecond);
       Polling.sleepFor(Duration.ofSeconds(STEADY_SECONDS));
@@ -61,7 +64,8 @@ public record FailoverAtPeakScenario(int stepsPerSecond) implements Scenario {
     }
   }
 
-  private static void measureFailover(LocalCluster cluster, CheckRun run, FailoverLoad load, String site) throws IOException {
+  private static void measureFailover(
+      LocalCluster cluster, CheckRun run, FailoverLoad load, String site) throws IOException {
     long killMillis = System.currentTimeMillis();
     load.suspendRouting();
     cluster.kill(site);
@@ -72,21 +76,25 @@ public record FailoverAtPeakScenario(int stepsPerSecond) implements Scenario {
 
     int remainingSeconds = RECOVERY_TARGET_SECONDS - Math.round(takeoverMillis / 1000f);
     measurePeriod(run, load, "with the backlog", Math.max(1, remainingSeconds));
-    for (int second = RECOVERY_TARGET_SECONDS; second < OBSERVED_SECONDS; second += PERIOD_SECONDS) {
+    for (int second = RECOVERY_TARGET_SECONDS;
+        second < OBSERVED_SECONDS;
+        second += PERIOD_SECONDS) {
       String name = "%d to %d s after the kill".formatted(second, second + PERIOD_SECONDS);
       measurePeriod(run, load, name, PERIOD_SECONDS);
     }
   }
 
   /** Logs each second, and reports the rate and the p99 of the whole period. */
-  private static void measurePeriod(CheckRun run, FailoverLoad load, String name, int seconds) throws IOException {
+  private static void measurePeriod(CheckRun run, FailoverLoad load, String name, int seconds)
+      throws IOException {
     Histogram periodMicros = new Histogram(3);
     for (int second = 0; second < seconds; second++) {
       Polling.sleepFor(Duration.ofSeconds(1));
       Histogram micros = load.takeStepLatencyMicros();
       periodMicros.add(micros);
       LatencySummary latency = LatencySummary.summarizeMicros(micros);
-      run.getLog().printLine("%s: %d steps/s, %s", name, latency.count(), latency.formatPercentiles());
+      run.getLog()
+          .printLine("%s: %d steps/s, %s", name, latency.count(), latency.formatPercentiles());
     }
     LatencySummary latency = LatencySummary.summarizeMicros(periodMicros);
     run.addMeasurement("throughput " + name, (double) latency.count() / seconds, "steps/s");
