@@ -1,5 +1,7 @@
 package dev.anabranch.server.failover;
 
+import java.util.LinkedHashSet;
+import java.util.Optional;
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_AUTOMATIC;
 import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_DRAINING;
 import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_REVOKING;
@@ -48,6 +50,12 @@ final class FailoverCoordinator {
   /** The namespaces whose standbys are being probed before an automatic failover. */
   private final Set<String> probedNamespaceIds = new HashSet<>();
 
+  /** The conditions that start an automatic failover of some namespace at {@link #indexedRevision}. */
+  private final Set<Lapse> watchedLapses = new LinkedHashSet<>();
+
+  private boolean hasPendingFailover;
+  private long indexedRevision = -1;
+
   FailoverCoordinator(
       EventLoop loop,
       DirectoryWriter writer,
@@ -63,9 +71,32 @@ final class FailoverCoordinator {
     this.siteChanges = siteChanges;
   }
 
-  /** Checks every namespace now, and once per interval until the session closes. */
+  /** Checks the leases and the pending attempts now, and once per interval until the session closes. */
   void runTick() {
     monitor.pollVoters(writer.getCommitted());
+    indexNamespaces();
+    if (hasPendingFailover || watchedLapses.stream().anyMatch(this::isDue)) {
+      checkNamespaces();
+      indexNamespaces();
+    }
+    loop.scheduleTick(hasPendingFailover ? FAILOVER_TICK_INTERVAL : TICK_INTERVAL, this::runTick);
+  }
+
+  /** Runs once per revision, so that a tick does no work per idle namespace. */
+  private void indexNamespaces() {
+    if (writer.getStaged().getRevision() == indexedRevision) {
+      return;
+    }
+    indexedRevision = writer.getStaged().getRevision();
+    watchedLapses.clear();
+    hasPendingFailover = false;
+    for (NamespaceRecord namespace : writer.getStaged().listLiveNamespaces()) {
+      findLapse(namespace).ifPresent(watchedLapses::add);
+      hasPendingFailover |= namespace.hasPendingFailover();
+    }
+  }
+
+  private void checkNamespaces() {
     Map<Lapse, Boolean> lapses = new HashMap<>();
     for (NamespaceRecord namespace : writer.getStaged().listLiveNamespaces()) {
       if (isAutomaticFailoverDue(namespace, lapses)) {
@@ -78,21 +109,22 @@ final class FailoverCoordinator {
         siteChanges.advanceChange(namespace);
       }
     }
-    boolean hasPendingFailover =
-        writer.getStaged().listLiveNamespaces().stream()
-            .anyMatch(NamespaceRecord::hasPendingFailover);
-    loop.scheduleTick(hasPendingFailover ? FAILOVER_TICK_INTERVAL : TICK_INTERVAL, this::runTick);
   }
 
   private boolean isAutomaticFailoverDue(NamespaceRecord namespace, Map<Lapse, Boolean> lapses) {
+    return findLapse(namespace).filter(lapse -> lapses.computeIfAbsent(lapse, this::isDue)).isPresent()
+        && !listHealthyStandbys(namespace).isEmpty();
+  }
+
+  /** Returns the condition that starts an automatic failover of {@code namespace}, if any does. */
+  private static Optional<Lapse> findLapse(NamespaceRecord namespace) {
     if (!namespace.getReplicated()
         || !namespace.getSettings().getAutomaticFailover()
         || namespace.getPendingFailover().getState() == FAILOVER_STATE_REVOKING) {
-      return false;
+      return Optional.empty();
     }
     long delayMillis = Durations.toMillis(namespace.getSettings().getAutomaticFailoverDelay());
-    return lapses.computeIfAbsent(new Lapse(namespace.getActiveSite(), delayMillis), this::isDue)
-        && !listHealthyStandbys(namespace).isEmpty();
+    return Optional.of(new Lapse(namespace.getActiveSite(), delayMillis));
   }
 
   private boolean isDue(Lapse lapse) {
@@ -115,7 +147,7 @@ final class FailoverCoordinator {
   private void startAutomaticFailover(NamespaceRecord namespace, List<String> eligibleSites) {
     if (eligibleSites.isEmpty()) {
       LOGGER.warn(
-          "Namespace {} cannot fail over from site {}: every healthy standby is receiving a full copy",
+          "Namespace {} cannot fail over from site {}: every healthy standby is receiving a snapshot",
           namespace.getName(),
           namespace.getActiveSite());
       loop.schedule(REFUSAL_RETRY_INTERVAL, () -> probedNamespaceIds.remove(namespace.getId()));
