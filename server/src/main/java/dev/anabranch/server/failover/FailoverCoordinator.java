@@ -1,7 +1,5 @@
 package dev.anabranch.server.failover;
 
-import java.util.LinkedHashSet;
-import java.util.Optional;
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_AUTOMATIC;
 import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_DRAINING;
 import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_REVOKING;
@@ -16,9 +14,11 @@ import dev.anabranch.server.namespace.NamespaceSites;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -50,7 +50,9 @@ final class FailoverCoordinator {
   /** The namespaces whose standbys are being probed before an automatic failover. */
   private final Set<String> probedNamespaceIds = new HashSet<>();
 
-  /** The conditions that start an automatic failover of some namespace at {@link #indexedRevision}. */
+  /**
+   * The conditions that start an automatic failover of some namespace at {@link #indexedRevision}.
+   */
   private final Set<Lapse> watchedLapses = new LinkedHashSet<>();
 
   private boolean hasPendingFailover;
@@ -71,7 +73,9 @@ final class FailoverCoordinator {
     this.siteChanges = siteChanges;
   }
 
-  /** Checks the leases and the pending attempts now, and once per interval until the session closes. */
+  /**
+   * Checks the leases and the pending attempts now, and once per interval until the session closes.
+   */
   void runTick() {
     monitor.pollVoters(writer.getCommitted());
     indexNamespaces();
@@ -112,7 +116,9 @@ final class FailoverCoordinator {
   }
 
   private boolean isAutomaticFailoverDue(NamespaceRecord namespace, Map<Lapse, Boolean> lapses) {
-    return findLapse(namespace).filter(lapse -> lapses.computeIfAbsent(lapse, this::isDue)).isPresent()
+    return findLapse(namespace)
+            .filter(lapse -> lapses.computeIfAbsent(lapse, this::isDue))
+            .isPresent()
         && !listHealthyStandbys(namespace).isEmpty();
   }
 

@@ -56,7 +56,7 @@ final class FailoverRequests {
   }
 
   /**
-   * Fails if {@code targetSite} could not activate until a full copy has arrived. Without a better
+   * Fails if {@code targetSite} could not activate until a snapshot has arrived. Without a better
    * site that has a lease it passes, since a lost site can be retired only after a failover.
    */
   private CompletableFuture<?> requireCompleteCopy(NamespaceRecord namespace, String targetSite) {
@@ -77,7 +77,7 @@ final class FailoverRequests {
               if (!betterSites.isEmpty()) {
                 throw new ApiException(
                     Code.FAILED_PRECONDITION,
-                    "Site %s is receiving a full copy of namespace %s, so it cannot become active yet. Sites with complete data: %s."
+                    "Site %s is receiving a snapshot of namespace %s, so it cannot become active yet. Sites with complete data: %s."
                         .formatted(
                             targetSite, namespace.getName(), String.join(", ", betterSites)));
               }

@@ -73,7 +73,7 @@ final class ReplicationProbe {
   }
 
   /**
-   * Returns those of {@code sites} at which no partition reports that it awaits a full copy. Sites
+   * Returns those of {@code sites} at which no partition reports that it awaits a snapshot. Sites
    * with more answering partitions come first, and then those with more log entries.
    */
   CompletableFuture<List<String>> rankEligibleSites(String namespaceId, List<String> sites) {
@@ -93,7 +93,7 @@ final class ReplicationProbe {
                     .toList());
   }
 
-  /** Returns how many partitions of {@code site} report that they await a full copy. */
+  /** Returns how many partitions of {@code site} report that they await a snapshot. */
   CompletableFuture<Long> countCopyingPartitions(String namespaceId, String site) {
     return measureProgress(namespaceId, site, TARGET_CHECK_TIMEOUT)
         .thenApply(SiteProgress::copyingPartitionCount);
@@ -148,7 +148,7 @@ final class ReplicationProbe {
             .findFirst()
             .orElse(PeerLag.getDefaultInstance());
     if (!lag.getReachable() || lag.getSeeding()) {
-      String state = lag.getSeeding() ? "is receiving a full copy" : "is unreachable";
+      String state = lag.getSeeding() ? "is receiving a snapshot" : "is unreachable";
       throw new ApiException(Code.UNAVAILABLE, "site " + targetSite + " " + state);
     }
     if (lag.getAgeMillis() > MAX_GRACEFUL_LAG.toMillis()) {

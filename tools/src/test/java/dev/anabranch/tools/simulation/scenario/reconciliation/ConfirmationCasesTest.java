@@ -177,7 +177,7 @@ class ConfirmationCasesTest extends ThreeSiteFixture {
     ApiException error = catchApiException(() -> requestForcedFailover(west));
 
     assertThat(error.getCode()).isEqualTo(Code.FAILED_PRECONDITION);
-    assertThat(error).hasMessageContaining("Site west is receiving a full copy");
+    assertThat(error).hasMessageContaining("Site west is receiving a snapshot");
     sendSignal(east, "departed");
     finishScenario();
   }
