@@ -42,6 +42,11 @@ Three nodes and the load generator shared three cores, at 350 steps/s with 8 pol
 | Always sent | 5.2 s, 5.3 s | 2.7 s, 4.9 s |
 | Withheld | 2.6 s, 2.1 s | 2.4 s, 1.9 s |
 
+Offered 4,000 steps/s, the same cluster completed 517 and 564 a second with the hint always sent, and 628 and 553 with it withheld.
+No node was evicted. At 500 steps/s with the slow node the cluster was saturated, refused starts, and the load generator saw steps
+of up to 38 s, while the longest recent wait for a poll on the one node that was read was 2.1 s. The probable cause is the retries of
+refused starts, which count toward a first step.
+
 ## Metrics
 
 A stored backlog count would add a write to each waiting task, and a periodic count would scan tombstones. A leader instead scans its
