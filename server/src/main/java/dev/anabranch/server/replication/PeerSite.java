@@ -410,6 +410,7 @@ final class PeerSite {
         notifyProgress(log);
       }
       if (!session.isStoredAt(namespaceId, site) || logs.isAtPositions(namespaceId, watermarks)) {
+        confirmations.storeConfirmedSequences(List.of(namespaceId));
         exchangeState.markIdle(namespaceId);
       }
     }
