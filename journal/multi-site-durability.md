@@ -1,0 +1,51 @@
+# Multi-site durability
+
+## Problem
+
+With 10 s of lag and a killed site, 0.1.0 repeated 103 steps, about as many as Temporal. For a payment that is the
+costliest outcome. R9 gives a point after which a transition cannot lose; the question was where to wait for it.
+
+## Options
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| What waits for a start | The whole transition. The reply to the workflow task, and unmarked steps of the same transition, would stop with the link. | Only the marked task. It is therefore never eager and never travels in another call's reply, which costs a local commit if the leader's node has no idle poll. |
+| An outage of all standbys | Start the attempt and hold it. Its timeout would use up retries, and a step with one attempt would fail without having run. | Start nothing. An attempt that was started just before the outage is released after 2 s. |
+| Waiting tasks in the backlog | Keep offering them. 64 of them fill a queue's window and starve the other steps. | Withdraw them, and scan the namespace again when a site is current. |
+| A retried result | `NOT_FOUND` at once. A sender reads that as "already saved". | It waits for the workflow's tip too. |
+| A duplicate write on an unconfirmed tip of an earlier version | Wait for that tip, which can never be confirmed. | Append a transition, and wait for that. |
+
+The wait is subtracted from the latency that the overload detector sees. Otherwise a round trip above 100 ms would
+make a multi-site namespace refuse every start.
+
+## Latency
+
+The target is two round trips plus 20 ms at p99, so 100 ms at a round trip of 40 ms. docs/performance.md has the method.
+Each figure is the marked run's percentile less that of the unmarked run before it, with 1% loss.
+
+| Design | Added p50, ms | Added p99, ms |
+| --- | --- | --- |
+| Ship at once | 95 | 127 |
+| Also send the unacknowledged entries over a second connection | 98, 92, 91 | 128, 122, 108 |
+| The same with 16 connections instead of 4 | 99, 93, 92 | 145, 107, 104 |
+
+**The target is missed.** The first pair of each series had cold JVMs, and the first design has only that pair, so the gain of
+the second copy is not established. It stays because one lost packet costs a whole round trip, which puts the first design
+at 120 ms or more, and three warm runs were below that. The guess that it would remove the tail was wrong. A likely cause is that
+a loss also delays the later frames of its connection, and each response depends on its own request. The remainder
+includes two syncs at the standby and the scheduling of five processes on three cores.
+
+## Cost to other steps
+
+At 500 warm steps/s, with a patched load generator that gave one step in ten another type, the active site used 1,798,
+1,477 and 1,487 µs of CPU per step with no type marked, and 1,594, 1,357 and 1,472 with that type marked. The nearer standby
+went from 557, 337 and 309 to 667, 431 and 473. CPU at a fixed rate does not show the highest rate, which was not measured.
+
+## Checks
+
+`MultiSiteInvariant` and `MultiSiteRule` each fail on a run without the setting; tests assert that. The first real runs
+reported three steps as started on a losing branch, before any fault. The rule was wrong: a reset schedules a pending step
+again without an event. It now shares the list of `LosingBranchRule`.
+
+327 random seeds with multi-site durability found no violation of it. Three found a refusal that a site relayed for
+a signal that it stored itself, which needs a lost reply and so is rare without the setting.
