@@ -133,7 +133,7 @@ final class WorkflowExecutor {
         .handleOutcome(
             readEvents(task, cachedRun == null && !isFullHistory),
             events -> {
-              if (!applyEvents(task, run, events)) {
+              if (!replayEvents(task, run, events)) {
                 failTask(task, releaseRun);
               } else if (task.hasQuery()) {
                 answerQuery(task, run, releaseRun);
@@ -166,6 +166,32 @@ final class WorkflowExecutor {
   private CompletableFuture<List<HistoryEvent>> fetchEvents(
       GetWorkflowExecutionHistoryRequest request) {
     return HistoryPages.readEvents(historyChannels.get(), channel, request);
+  }
+
+  /**
+   * A task that outlasts a failover can fetch the history of a later version, which need not fit
+   * the task's own events. An SDK then fails the task. Any other invalid history fails the
+   * simulation.
+   */
+  private static boolean replayEvents(
+      PollWorkflowTaskQueueResponse task, ScriptedRun run, List<HistoryEvent> events) {
+    try {
+      return applyEvents(task, run, events);
+    } catch (IllegalStateException mismatch) {
+      if (task.getHistory().getEventsList().stream()
+          .anyMatch(event -> isSuperseded(event, events))) {
+        return false;
+      }
+      throw mismatch;
+    }
+  }
+
+  private static boolean isSuperseded(HistoryEvent taskEvent, List<HistoryEvent> events) {
+    return events.stream()
+        .anyMatch(
+            event ->
+                event.getEventId() <= taskEvent.getEventId()
+                    && event.getVersion() > taskEvent.getVersion());
   }
 
   /** Returns false if the events have a gap or end before the task's Started event. */
