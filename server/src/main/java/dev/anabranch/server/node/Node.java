@@ -30,6 +30,7 @@ import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.leader.PartitionHost;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.outbox.OutboxModule;
+import dev.anabranch.server.partition.PartitionOptions;
 import dev.anabranch.server.replication.ReplicationContext;
 import dev.anabranch.server.replication.ReplicationMetrics;
 import dev.anabranch.server.schedule.ScheduleCalls;
@@ -91,13 +92,7 @@ public final class Node implements AutoCloseable {
             new ReplicationMetrics(runtime.getMeterRegistry()),
             config.replication().logLimit().bytes());
     PartitionHost partitionHost =
-        new PartitionHost(
-            replication,
-            environment
-                .partitionOptions()
-                .withPacing(config.reconciliation().pacing())
-                .withTombstoneRetention(config.reconciliation().tombstoneRetention())
-                .withRebuildFromCheckpoints(config.reconciliation().rebuildFromCheckpoints()));
+        new PartitionHost(replication, createPartitionOptions(config, environment));
     workflowApi =
         new WorkflowApi(
             runtime,
@@ -211,6 +206,15 @@ public final class Node implements AutoCloseable {
   @Override
   public void close() {
     replicaHost.close();
+  }
+
+  private static PartitionOptions createPartitionOptions(
+      NodeConfig config, NodeEnvironment environment) {
+    return environment
+        .partitionOptions()
+        .withPacing(config.reconciliation().pacing())
+        .withTombstoneRetention(config.reconciliation().tombstoneRetention())
+        .withRebuildFromCheckpoints(config.reconciliation().rebuildFromCheckpoints());
   }
 
   private static MembershipOptions createMembershipOptions(NodeConfig config) {
