@@ -118,7 +118,7 @@ public final class ChildModes {
   /**
    * Records a child that is no longer pending, so that commands to the current run still reach it.
    */
-  static void detachChild(Decision decision, PendingChild child) {
+  static void detachChild(Decision decision, PendingChild child, boolean isClosed) {
     RunState run = decision.getRun();
     boolean hasParent =
         !run.getOrigin().getParentMessageId().isEmpty()
@@ -130,12 +130,16 @@ public final class ChildModes {
                   ChildDetached.newBuilder()
                       .setMessageId(child.getMessageId())
                       .setWorkflowId(child.getWorkflowId())
-                      .setParentStartId(Suspensions.getStartId(run))));
+                      .setParentStartId(Suspensions.getStartId(run))
+                      .setClosed(isClosed)));
     }
   }
 
-  static boolean hasChildren(WorkflowState state, String startId) {
-    return !listChildren(state, startId).isEmpty() || TrimmedChildren.isIncomplete(state, startId);
+  /** Call it after the chain {@code startId} has closed, which detaches its pending children. */
+  static boolean mayHaveOpenDescendants(WorkflowState state, String startId) {
+    return state.getHasTrimmedChildren()
+        || Suspensions.listDetachedChildren(state, startId).stream()
+            .anyMatch(child -> !child.getClosed());
   }
 
   static void sendReport(
@@ -196,10 +200,9 @@ public final class ChildModes {
         children.put(child.getMessageId(), child.getWorkflowId());
       }
     }
-    for (ChildDetached child : state.getDetachedChildrenList()) {
-      if (child.getParentStartId().equals(startId)) {
-        children.put(child.getMessageId(), child.getWorkflowId());
-      }
+    // Newest first: the command for a replaced chain can delay later ones to its workflow ID.
+    for (ChildDetached child : Suspensions.listDetachedChildren(state, startId).reversed()) {
+      children.put(child.getMessageId(), child.getWorkflowId());
     }
     return children;
   }

@@ -83,7 +83,8 @@ public final class ChildResults {
             .setTarget(start.getParentWorkflowExecution())
             .setChildMessageId(startMessageId)
             .setChildResultEvent(result)
-            .setHasDetachedChildren(ChildModes.hasChildren(decision.getState(), startMessageId)));
+            .setHasDetachedChildren(
+                ChildModes.mayHaveOpenDescendants(decision.getState(), startMessageId)));
   }
 
   /**
@@ -98,10 +99,9 @@ public final class ChildResults {
       return false;
     }
     appendResult(decision, child, result, TransitionRecord.newBuilder().setInput(receipt));
-    // A suspended child is still open if its close has rolled back.
-    if (mayHaveDescendants || Suspensions.isSuspended(decision.getState())) {
-      ChildModes.detachChild(decision, child);
-    }
+    // The state must keep a suspended child, which is still open if its close has rolled back.
+    boolean isClosed = !mayHaveDescendants && !Suspensions.isSuspended(decision.getState());
+    ChildModes.detachChild(decision, child, isClosed);
     Outbox.confirmChildStart(decision, child.getMessageId());
     WorkflowTaskScheduler.notifyWorkflow(decision);
     return true;
@@ -153,7 +153,7 @@ public final class ChildResults {
   /** Adds a result that does not say whether the child leaves descendants. */
   static void addResult(Decision decision, PendingChild child, HistoryEvent result) {
     appendResult(decision, child, result, TransitionRecord.newBuilder());
-    ChildModes.detachChild(decision, child);
+    ChildModes.detachChild(decision, child, /* isClosed= */ false);
   }
 
   /** The result can overtake the reply to the start. */

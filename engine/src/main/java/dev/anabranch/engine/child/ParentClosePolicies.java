@@ -30,7 +30,7 @@ public final class ParentClosePolicies {
       closeChild(
           decision, child.getMessageId(), child.getWorkflowId(), child.getParentClosePolicy());
       // Even a terminated child can leave abandoned children.
-      ChildModes.detachChild(decision, child);
+      ChildModes.detachChild(decision, child, /* isClosed= */ false);
     }
     Orphans.terminateUnadoptableOrphans(decision);
   }

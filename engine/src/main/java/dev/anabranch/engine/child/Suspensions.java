@@ -4,6 +4,7 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.state.WorkflowStateOrBuilder;
 import dev.anabranch.protocol.transition.ChildDetached;
 import dev.anabranch.protocol.transition.RunStarted;
 import dev.anabranch.protocol.transition.SuspensionChanged;
@@ -17,6 +18,9 @@ import java.util.List;
 public final class Suspensions {
   /** How many detached children of earlier runs a new run retains. See {@link TrimmedChildren}. */
   private static final int MAX_RETAINED_DETACHED_COUNT = 256;
+
+  /** How many closed children of one chain the state retains. */
+  static final int MAX_RETAINED_CLOSED_COUNT = 8;
 
   private Suspensions() {}
 
@@ -48,6 +52,28 @@ public final class Suspensions {
       startIds.add(change.getStartId());
     }
     state.clearSuspendedStartIds().addAllSuspendedStartIds(startIds);
+  }
+
+  /** Adds {@code child}, which replaces the oldest closed child of its chain at the limit. */
+  public static void applyDetached(WorkflowState.Builder state, ChildDetached child) {
+    if (child.getClosed()) {
+      List<ChildDetached> closedChildren = listClosedChildren(state, child.getParentStartId());
+      if (closedChildren.size() >= MAX_RETAINED_CLOSED_COUNT) {
+        int oldestIndex = state.getDetachedChildrenList().indexOf(closedChildren.getFirst());
+        state.removeDetachedChildren(oldestIndex).clearRestoredStartId();
+      }
+    }
+    state.addDetachedChildren(child);
+  }
+
+  static List<ChildDetached> listDetachedChildren(WorkflowStateOrBuilder state, String startId) {
+    return state.getDetachedChildrenList().stream()
+        .filter(child -> child.getParentStartId().equals(startId))
+        .toList();
+  }
+
+  static List<ChildDetached> listClosedChildren(WorkflowStateOrBuilder state, String startId) {
+    return listDetachedChildren(state, startId).stream().filter(ChildDetached::getClosed).toList();
   }
 
   /** Bounds the list of a workflow ID that detaches children in run after run. */

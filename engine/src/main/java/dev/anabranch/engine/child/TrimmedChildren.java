@@ -42,10 +42,14 @@ public final class TrimmedChildren {
       return;
     }
     ChildMode mode = command.getChildModeCommand().getMode();
-    Set<ChildDetached> knownChildren = new HashSet<>(decision.getState().getDetachedChildrenList());
+    Set<String> knownIds = new HashSet<>();
+    Suspensions.listDetachedChildren(decision.getState(), command.getChildMessageId())
+        .forEach(child -> knownIds.add(child.getMessageId()));
     for (ChildDetached child : children) {
-      if (knownChildren.add(child)) {
-        decision.appendRecord(TransitionRecord.newBuilder().setChildDetached(child));
+      if (knownIds.add(child.getMessageId())) {
+        // A closed child would replace another, and the next command must reach both.
+        decision.appendRecord(
+            TransitionRecord.newBuilder().setChildDetached(child.toBuilder().clearClosed()));
         ChildModes.enqueueCommand(decision, child.getWorkflowId(), child.getMessageId(), mode);
       }
     }
@@ -63,7 +67,10 @@ public final class TrimmedChildren {
 
   /** Returns whether the state can lack detached children of the chain {@code startId}. */
   static boolean isIncomplete(WorkflowState state, String startId) {
-    return state.getHasTrimmedChildren() && !state.getRestoredStartId().equals(startId);
+    int closedCount = Suspensions.listClosedChildren(state, startId).size();
+    boolean mayBeTrimmed =
+        state.getHasTrimmedChildren() || closedCount >= Suspensions.MAX_RETAINED_CLOSED_COUNT;
+    return mayBeTrimmed && !state.getRestoredStartId().equals(startId);
   }
 
   private static boolean isInEffect(WorkflowState state, WorkflowMessage message) {

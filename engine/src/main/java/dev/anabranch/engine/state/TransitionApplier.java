@@ -155,7 +155,7 @@ public final class TransitionApplier {
       case SUSPENSION_CHANGED -> Suspensions.applyChanged(state, record.getSuspensionChanged());
       case CHILDREN_RESTORED ->
           state.setRestoredStartId(record.getChildrenRestored().getParentStartId());
-      case CHILD_DETACHED -> state.addDetachedChildren(record.getChildDetached());
+      case CHILD_DETACHED -> Suspensions.applyDetached(state, record.getChildDetached());
       case UNDELIVERED_EVENT, VERSION_CLAIMED -> {}
       case KIND_NOT_SET ->
           throw new IllegalStateException(

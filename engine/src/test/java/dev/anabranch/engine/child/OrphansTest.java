@@ -13,6 +13,7 @@ import dev.anabranch.engine.task.StartedWorkflowTask;
 import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.command.v1.Command;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,6 +105,74 @@ class OrphansTest {
     deliverMessages(child, winningGrandchild);
 
     assertThat(winningGrandchild.getTasks()).hasSize(1);
+  }
+
+  @Test
+  void grandchildWhoseCloseRolledBackIsResumedAlthoughItsResultWasReinjected() {
+    child.completeTask(START_GRANDCHILD);
+    deliverMessages(child, grandchild);
+    TestBranch winningChild = child.fork();
+    TestBranch winningGrandchild = grandchild.fork();
+    grandchild.completeTask(completeRun("arrived"));
+    deliverMessages(grandchild, child);
+    winner.reinjectFrom(loser);
+    deliverMessages(winner, winningChild);
+    winningChild.deliverMessagesTo(winningGrandchild);
+    winningChild.reinjectFrom(child);
+    // The report equals the unconfirmed command, so it causes no correction.
+    deliverMessages(winningGrandchild, winningChild);
+    assertThat(winningGrandchild.getTasks()).isEmpty();
+
+    winner.completeTask(START_CHILD);
+    deliverMessages(winner, winningChild);
+    deliverMessages(winningChild, winningGrandchild);
+
+    assertThat(winningGrandchild.getTasks()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commandsReachAGrandchildWhoseCloseRolledBackAfterItsResultArrived(boolean isAdopted) {
+    child.completeTask(START_GRANDCHILD);
+    deliverMessages(child, grandchild);
+    TestBranch winningGrandchild = grandchild.fork();
+    grandchild.completeTask(completeRun("arrived"));
+    deliverMessages(grandchild, child);
+
+    suspendChild();
+    deliverMessages(child, winningGrandchild);
+
+    assertSuspendedUntilParentDecides(winningGrandchild, isAdopted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commandsReachAReopenedGrandchildThatOnlyTheHistoryHas(boolean isAdopted) {
+    child.completeTask(START_GRANDCHILD);
+    deliverMessages(child, grandchild);
+    TestBranch winningGrandchild = grandchild.fork();
+    grandchild.completeTask(completeRun("arrived"));
+    deliverMessages(grandchild, child);
+    for (int index = 0; index < 2 * Suspensions.MAX_RETAINED_CLOSED_COUNT; index++) {
+      TestBranch sibling = new TestBranch("stop-" + index);
+      child.completeTask(startChild("stop-" + index, PARENT_CLOSE_POLICY_ABANDON));
+      deliverMessages(child, sibling);
+      sibling.completeTask(completeRun("arrived"));
+      deliverMessages(sibling, child);
+    }
+    assertThat(child.getState().getDetachedChildrenList())
+        .hasSize(Suspensions.MAX_RETAINED_CLOSED_COUNT);
+
+    winner.reinjectFrom(loser);
+    WorkflowMessage command = winner.getState().getOutbox(0);
+    deliverMessages(winner, child);
+    assertThat(TrimmedChildren.requiresHistory(child.getState(), command)).isTrue();
+    var children =
+        TrimmedChildren.listChildren(child.getTransitions(), command.getChildMessageId());
+    child.execute(decision -> TrimmedChildren.restoreChildren(decision, command, children));
+    deliverMessages(child, winningGrandchild);
+
+    assertSuspendedUntilParentDecides(winningGrandchild, isAdopted);
   }
 
   @Test
@@ -227,6 +296,20 @@ class OrphansTest {
     winner.completeTask(completeRun("done"));
 
     assertThat(winner.getState().getOutboxList()).isEmpty();
+  }
+
+  private void assertSuspendedUntilParentDecides(TestBranch descendant, boolean isAdopted) {
+    assertThat(descendant.getTasks()).isEmpty();
+
+    winner.completeTask(isAdopted ? START_CHILD : completeRun("done"));
+    deliverMessages(winner, child);
+    deliverMessages(child, descendant);
+
+    if (isAdopted) {
+      assertThat(descendant.getTasks()).hasSize(1);
+    } else {
+      assertThat(descendant.getRun().getStatus()).isEqualTo(WORKFLOW_EXECUTION_STATUS_TERMINATED);
+    }
   }
 
   private void startAndSuspendGrandchild(boolean isChildClosed) {
