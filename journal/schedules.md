@@ -38,3 +38,13 @@ A review found that one time could take 10,000 steps over 100 exclusions of 128 
 loop. A limit on excluded candidates does not bound this, since each step also searches up to 100 calendars. Calendars are now bit sets,
 and the limit counts comparisons: 500,000 for one time, after which a call also stops asking for further times. A step that stops early
 continues in the next one, so no time is skipped. Moving the search off the loop was rejected, because it runs inside a decision.
+
+## The buffer of a disabled schedule
+
+Seeds 893 and 1781 of 98e40b3 never converged: a schedule without remaining actions wrote a transition every second. It had two causes.
+
+- A step selected one buffered action and only then found that it could not start, so each poll discarded one action. A trigger waited
+  behind all of them, for up to 1,000 s. A step now discards them together once no workflow runs, as Temporal does. Discarding them at the
+  pause was rejected, because an unpause before the workflow closes must still start them.
+- Each poll of a disabled schedule stored the current time as processed: 30 transitions in 30 s for a daily schedule. The time now
+  advances only once a time of the spec has passed.

@@ -44,6 +44,10 @@ final class ScheduleActions {
     List<ScheduledAction> starts = new ArrayList<>();
     ScheduledAction exclusiveStart = null;
     for (ScheduledAction action : buffered) {
+      if (!isRunning && !canStart(schedule, action)) {
+        // Discarded here, so that it does not delay or skip the actions after it.
+        continue;
+      }
       ScheduleOverlapPolicy policy = action.getOverlapPolicy();
       if (policy == SCHEDULE_OVERLAP_POLICY_ALLOW_ALL) {
         starts.add(action);
@@ -149,11 +153,15 @@ final class ScheduleActions {
         || policy == SCHEDULE_OVERLAP_POLICY_TERMINATE_OTHER;
   }
 
+  private static boolean canStart(ScheduleEditor schedule, ScheduledAction action) {
+    return schedule.isEnabled() || !action.getManualRequestId().isEmpty();
+  }
+
   private static void commitToStart(ScheduleEditor schedule, ScheduledAction action) {
+    if (!canStart(schedule, action)) {
+      return;
+    }
     if (action.getManualRequestId().isEmpty()) {
-      if (!schedule.isEnabled()) {
-        return;
-      }
       ScheduleState.Builder state = schedule.getDefinition().getScheduleBuilder().getStateBuilder();
       if (state.getLimitedActions()) {
         state.setRemainingActions(state.getRemainingActions() - 1);

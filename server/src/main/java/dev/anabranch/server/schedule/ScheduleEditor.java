@@ -131,7 +131,8 @@ final class ScheduleEditor {
   void bufferDueActions(long nowMillis) {
     if (isEnabled()) {
       bufferRegularActions(getTimes(), nowMillis);
-    } else {
+    } else if (getTimes().getNextTime(progress.getProcessedThroughMillis()) <= nowMillis) {
+      // Without the condition, each poll of a waiting schedule would write a transition.
       skipTimesThrough(nowMillis);
     }
     if (canAdvanceBackfill()) {

@@ -214,6 +214,43 @@ final class ScheduleScenarioTest {
   }
 
   @Test
+  void exhaustedScheduleDiscardsItsWholeBufferAndStartsATrigger() {
+    Scenario scenario = Scenario.start(ONE_SITE);
+    ScenarioClient client = scenario.getSite("east").getClient();
+    createSchedule(
+        scenario, limitActions(createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_BUFFER_ALL), 2));
+    scenario.runFor(Duration.ofMinutes(2));
+    patchSchedule(client, createTrigger());
+    assertThat(describeSchedule(client).getInfo().getBufferSize()).isGreaterThan(50);
+
+    scenario.getSite("east").startWorker();
+    scenario.runFor(Duration.ofSeconds(15));
+
+    assertThat(describeSchedule(client).getInfo().getBufferSize()).isZero();
+    assertThat(listRuns(scenario, client)).hasSize(3);
+    scenario.finish();
+  }
+
+  @Test
+  void pausedScheduleWritesNoTransitionWhileItWaitsForItsWorkflow() {
+    Scenario scenario = Scenario.start(ONE_SITE);
+    ScenarioClient client = scenario.getSite("east").getClient();
+    Schedule.Builder schedule = createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_BUFFER_ALL);
+    schedule.getSpecBuilder().getIntervalBuilder(0).setInterval(Durations.fromDays(1));
+    schedule.getStateBuilder().setPaused(true);
+    createSchedule(scenario, schedule);
+    patchSchedule(client, createTrigger());
+    patchSchedule(client, createTrigger());
+    scenario.runFor(Duration.ofSeconds(5));
+    int transitionCount = scenario.getLedger().getTransitionCount();
+
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(describeSchedule(client).getInfo().getBufferSize()).isOne();
+    assertThat(scenario.getLedger().getTransitionCount()).isEqualTo(transitionCount);
+  }
+
+  @Test
   void failedWorkflowPausesAScheduleThatAsksForIt() {
     Scenario scenario = Scenario.start(ONE_SITE);
     ScenarioClient client = scenario.getSite("east").getClient();
