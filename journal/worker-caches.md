@@ -127,3 +127,8 @@ sites to every step. A sticky task that spans a forced failover still runs again
 Delaying Core's query tasks by up to 16 s in random simulation found nothing in 200 s of seeds on the unfixed code. The invariant now
 checks the cause, that a history cached for a query never loses. Of seeds 1 to 200 on that code, 29 fail this check, 5 answer a query
 from an old history, and 2 decide from another branch.
+
+In seed 720 of 98e40b3, a Core worker missed its cache, retried the history read through a forced failover, and appended its task's events
+of version 21 to a history of version 30. The cache cannot keep this mixture: Core evicts the run when the replay fails, and when the
+completion is refused. The simulated worker therefore fails such a task instead of the seed. Its first exemption also covered query
+tasks, the pages of one task and the fetched history itself, where a mismatch is a defect of the server. It now covers only the appended events.

@@ -128,12 +128,17 @@ final class WorkflowExecutor {
         cachedRun != null && usesCache
             ? cachedRun
             : new ScriptedRun(context.scripts(), task.getWorkflowExecution().getWorkflowId());
+    boolean isCacheMiss = cachedRun == null && !isFullHistory;
     context
         .scheduler()
         .handleOutcome(
-            readEvents(task, cachedRun == null && !isFullHistory),
+            readEvents(task, isCacheMiss),
             events -> {
-              if (!replayEvents(task, run, events)) {
+              boolean isReplayed = applyEvents(task, run, events);
+              if (isCacheMiss && options.sdk() != WorkerOptions.Sdk.JAVA) {
+                isReplayed = appendTaskEvents(task, run, events);
+              }
+              if (!isReplayed) {
                 failTask(task, releaseRun);
               } else if (task.hasQuery()) {
                 answerQuery(task, run, releaseRun);
@@ -151,10 +156,7 @@ final class WorkflowExecutor {
     var request = context.requests().createHistoryRequest(task.getWorkflowExecution());
     List<HistoryEvent> firstPage = task.getHistory().getEventsList();
     if (isCacheMiss) {
-      // Core appends the events of the task to those that it has fetched.
-      List<HistoryEvent> suffix = options.sdk() == WorkerOptions.Sdk.JAVA ? List.of() : firstPage;
-      return fetchEvents(request)
-          .thenApply(events -> Stream.concat(events.stream(), suffix.stream()).toList());
+      return fetchEvents(request);
     }
     if (task.getNextPageToken().isEmpty()) {
       return CompletableFuture.completedFuture(firstPage);
@@ -169,17 +171,18 @@ final class WorkflowExecutor {
   }
 
   /**
-   * A task that outlasts a failover can fetch the history of a later version, which need not fit
-   * the task's own events. An SDK then fails the task. Any other invalid history fails the
-   * simulation.
+   * Core appends the events of the task to {@code fetchedEvents}. If a later version has superseded
+   * a workflow task's branch, they need not fit, and Core fails the task and evicts the run. Any
+   * other mismatch fails the simulation. The events of a query task never lose (R9).
    */
-  private static boolean replayEvents(
-      PollWorkflowTaskQueueResponse task, ScriptedRun run, List<HistoryEvent> events) {
+  private static boolean appendTaskEvents(
+      PollWorkflowTaskQueueResponse task, ScriptedRun run, List<HistoryEvent> fetchedEvents) {
+    List<HistoryEvent> taskEvents = task.getHistory().getEventsList();
     try {
-      return applyEvents(task, run, events);
+      return applyEvents(task, run, taskEvents);
     } catch (IllegalStateException mismatch) {
-      if (task.getHistory().getEventsList().stream()
-          .anyMatch(event -> isSuperseded(event, events))) {
+      if (!task.hasQuery()
+          && taskEvents.stream().anyMatch(event -> isSuperseded(event, fetchedEvents))) {
         return false;
       }
       throw mismatch;
