@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.client.SiteBalancer;
@@ -115,12 +116,14 @@ class ExecutionCallsTest {
   }
 
   @Test
-  void versionedPollIsRefused() {
+  void pollWithDeprecatedBuildIdVersioningIsRefused() {
     var poll = worker.createActivityPoll();
     poll.getWorkerVersionCapabilitiesBuilder().setUseVersioning(true);
 
     assertThatThrownBy(
             () -> client.call(WorkflowServiceGrpc.getPollActivityTaskQueueMethod(), poll.build()))
+        .isInstanceOfSatisfying(
+            ApiException.class, error -> assertThat(error.getCode()).isEqualTo(Code.UNIMPLEMENTED))
         .hasMessageContaining("does not implement the deprecated build ID versioning");
   }
 }

@@ -3,6 +3,7 @@ package dev.anabranch.tools.check.rule;
 import static dev.anabranch.tools.check.rule.RecordBuilder.RUN_ID;
 import static dev.anabranch.tools.check.rule.RecordBuilder.WORKFLOW_ID;
 import static dev.anabranch.tools.check.rule.RecordBuilder.createCall;
+import static dev.anabranch.tools.check.rule.RecordBuilder.createDispatch;
 import static dev.anabranch.tools.check.rule.RecordBuilder.createRetry;
 import static dev.anabranch.tools.check.rule.RecordBuilder.createSignal;
 import static dev.anabranch.tools.check.rule.RecordBuilder.createView;
@@ -20,11 +21,13 @@ import dev.anabranch.tools.check.record.Observation;
 import dev.anabranch.tools.check.record.Observation.Confirmation;
 import dev.anabranch.tools.check.record.Observation.OpenRun;
 import dev.anabranch.tools.check.record.Observation.OpenRunList;
+import dev.anabranch.tools.check.record.Observation.StepDispatch;
 import dev.anabranch.tools.check.record.Observation.Write;
 import dev.anabranch.tools.check.record.Observation.WriteKind;
 import dev.anabranch.tools.check.record.SdkPayloads;
 import dev.anabranch.tools.check.record.StepText;
 import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -107,6 +110,23 @@ class PromiseTest {
             violation -> assertThat(violation).contains("lost-result", "rolled back"),
             violation -> assertThat(violation).contains("started on a branch that lost"),
             violation -> assertThat(violation).contains("lost-result", "ran again"));
+  }
+
+  @Test
+  void resetSchedulesOnlyThePendingStepAndOnlyAtItsEventTime() {
+    StepDispatch pendingStep = createDispatch("west", 30_000, "third", RecordBuilder.SECOND_RESULT);
+    StepDispatch laterStep = createDispatch("west", 30_001, "third", RecordBuilder.SECOND_RESULT);
+    StepDispatch completedStep = createDispatch("west", 29_000, "second", RecordBuilder.FIRST_RESULT);
+    addObservations(pendingStep, laterStep, completedStep);
+    addResetEvent(completedStep.scheduledMillis());
+    record
+        .addFinalEvent(EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDULED)
+        .getActivityTaskScheduledEventAttributesBuilder()
+        .setInput(SdkPayloads.encodeValue(pendingStep.input()));
+    addResetEvent(pendingStep.scheduledMillis());
+
+    assertThat(LosingBranchRule.findLostDispatches(record.build(true)))
+        .containsExactlyInAnyOrder(record.lostStep, laterStep, completedStep);
   }
 
   @Test
@@ -321,6 +341,14 @@ class PromiseTest {
 
   private void addObservations(Observation... observations) {
     record.observations.addAll(List.of(observations));
+  }
+
+  private void addResetEvent(long millis) {
+    record
+        .addFinalEvent(EventType.EVENT_TYPE_WORKFLOW_TASK_FAILED)
+        .setEventTime(Timestamps.fromMillis(millis))
+        .getWorkflowTaskFailedEventAttributesBuilder()
+        .setCause(WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_RESET_WORKFLOW);
   }
 
   private void addDeliveredSignal(String site, long millis) {
