@@ -116,7 +116,8 @@ class PromiseTest {
   void resetSchedulesOnlyThePendingStepAndOnlyAtItsEventTime() {
     StepDispatch pendingStep = createDispatch("west", 30_000, "third", RecordBuilder.SECOND_RESULT);
     StepDispatch laterStep = createDispatch("west", 30_001, "third", RecordBuilder.SECOND_RESULT);
-    StepDispatch completedStep = createDispatch("west", 29_000, "second", RecordBuilder.FIRST_RESULT);
+    StepDispatch completedStep =
+        createDispatch("west", 29_000, "second", RecordBuilder.FIRST_RESULT);
     addObservations(pendingStep, laterStep, completedStep);
     addResetEvent(completedStep.scheduledMillis());
     record
