@@ -105,16 +105,17 @@ final class SingleActiveSiteInvariant implements Invariant {
         .filter(transition -> transition.getOriginSite().equals(site))
         .filter(transition -> transition.getCommitNanos() >= call.startNanos())
         .findFirst()
-        .filter(transition -> !isConfirmedByLaterVersion(transition, call))
+        .filter(transition -> !isConfirmedByLaterVersion(transition, write, call))
         .ifPresent(transition -> checkNoSuccessor(transition, call, "acknowledged"));
   }
 
   /**
    * Returns whether the origin of {@code transition} could answer {@code call} as a duplicate: its
-   * partition has activated a later version of its own, that version had no successor yet, and
-   * {@code transition} was on the winning branch there.
+   * partition has activated a later version of its own, that version had no successor yet, and the
+   * winning branch there held {@code write}, possibly from an attempt at another site.
    */
-  private boolean isConfirmedByLaterVersion(StoredTransition transition, CallRecord call) {
+  private boolean isConfirmedByLaterVersion(
+      StoredTransition transition, String write, CallRecord call) {
     String site = transition.getOriginSite();
     for (var activation : activations.getLaterActivations(transition).entrySet()) {
       long version = activation.getKey();
@@ -123,7 +124,8 @@ final class SingleActiveSiteInvariant implements Invariant {
           && getFirstTransitions(transition).tailMap(version, false).values().stream()
               .allMatch(successor -> sinceNanos < successor.getCommitNanos())
           && transition.getTree().getTipsSince(site, sinceNanos).stream()
-              .anyMatch(tip -> tip.descendsFrom(transition))) {
+              .anyMatch(
+                  tip -> transitionsByWrite.get(write).stream().anyMatch(tip::descendsFrom))) {
         return true;
       }
     }
