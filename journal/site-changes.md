@@ -1,4 +1,4 @@
-# Changing sites, and a backup at the last site
+# Changing sites, and surviving on one
 
 A namespace's sites were fixed at its creation, a deployment's at its founding, and `backup create` failed without a
 global leader. Only the chosen options below were built. The others were rejected by argument.
@@ -36,3 +36,25 @@ beside one old node. It does not, because a first election needs every founder. 
 
 Log entries of a version can arrive before the directory that names it, so the rows skip 1,000 versions. Only the first
 site imports the global group, so it accepts such a backup from another site, and takes only the namespaces.
+
+## Writes at the last site
+
+| Option | Outcome |
+| --- | --- |
+| Force the global group down to the survivor's voters | The two returning sites are a majority of the old group. Its log and the directory's revisions would fork, and both would need an epoch. |
+| Store a declaration at the survivor, and commit it when a quorum returns | Chosen. Raft is untouched, and a return is an ordinary reconciliation. Namespaces cannot change meanwhile. |
+
+One function turns the declaration into a forced failover, in the survivor's view and later in the global group, so the
+commit changes no version. Until the commit the survivor ships nothing, since a version that the directory never learns
+would stop its receivers.
+
+The first version failed `ConfirmedHistoryInvariant`: one returning site shipped its stranded tail to the other, and
+together they confirmed an entry that had already lost. A site now reports no earlier version as confirmed until it has the
+declared version's lag window.
+
+The second version committed the declaration as soon as a link healed. If the other sites had been running, they saw an active
+site with a lapsed lease and failed over at once, before its log had arrived. The survivor now holds a lease for 1.5 s first.
+
+The third version only had the survivor's voters refuse leases, and told the operator to return one site at a time. The checker
+found 20 violations on three single-node sites, all of which had been killed: no lease was granted until both others were back,
+and those two then gave the old active site one. The voters now report the declaration, and a site that has heard of it takes no lease.

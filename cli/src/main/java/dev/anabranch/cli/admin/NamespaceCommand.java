@@ -27,6 +27,7 @@ import picocli.CommandLine.Parameters;
       NamespaceCommand.UpdateCommand.class,
       NamespaceCommand.FailoverCommand.class,
       NamespaceCommand.RetireSiteCommand.class,
+      DeclareLostCommand.class,
     })
 public final class NamespaceCommand {
   private NamespaceCommand() {}

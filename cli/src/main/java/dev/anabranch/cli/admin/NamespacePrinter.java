@@ -128,6 +128,9 @@ final class NamespacePrinter {
     if (!response.getNamespace().getReplicated()) {
       return "not needed";
     }
+    if (response.getNamespace().getDeclarationPending()) {
+      return "not used: the other sites are declared lost";
+    }
     if (!response.hasLease()) {
       return "unknown: the site's metadata group did not answer";
     }

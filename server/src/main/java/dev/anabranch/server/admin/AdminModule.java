@@ -93,6 +93,9 @@ public final class AdminModule {
                 .thenCompose(
                     _ -> failoverClient.failOverNamespace(request, context::getReplyTime)));
     api.register(
+        AdminServiceGrpc.getDeclareSitesLostMethod(),
+        (request, context) -> failoverClient.declareSitesLost(request, context::getReplyTime));
+    api.register(
         AdminServiceGrpc.getRetireSiteMethod(),
         (request, context) -> operations.retireSite(request.getSite(), context));
   }

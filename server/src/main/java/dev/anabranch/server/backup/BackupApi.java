@@ -101,6 +101,12 @@ public final class BackupApi {
 
   private CompletableFuture<BackupManifest> addDirectory(
       BackupManifest.Builder manifest, SnapshotId id) {
+    if (directory.hasPendingDeclaration()) {
+      manifest.addSnapshots(
+          snapshotService.addSnapshot(id, new DirectoryCopySnapshot(directory.getView())));
+      return CompletableFuture.completedFuture(
+          manifest.setUsesDirectoryCopy(true).setDeclarationPending(true).build());
+    }
     return openTogether(List.of(id))
         .thenApply(manifest::addAllSnapshots)
         .exceptionally(
@@ -118,7 +124,7 @@ public final class BackupApi {
     if (!isUnavailable || !directory.isLoaded()) {
       throw groupError;
     }
-    return snapshotService.addSnapshot(id, new DirectoryCopySnapshot(directory.getSnapshot()));
+    return snapshotService.addSnapshot(id, new DirectoryCopySnapshot(directory.getView()));
   }
 
   private CompletableFuture<List<SnapshotInfo>> openTogether(List<SnapshotId> ids) {

@@ -14,12 +14,6 @@ import java.util.concurrent.CompletableFuture;
 final class DirectoryCopySnapshot implements GroupSnapshot {
   private static final int MAX_CHUNK_BYTES = 1 << 20;
 
-  /**
-   * The copy can lack failovers whose transitions are in a backup. The rows skip the versions of
-   * 1,000 failovers, so that a restored deployment issues none of them again.
-   */
-  private static final long VERSION_OFFSET = 1_000L * FailoverVersions.INCREMENT;
-
   private final DirectorySnapshot directory;
 
   DirectoryCopySnapshot(DirectorySnapshot directory) {
@@ -54,9 +48,11 @@ final class DirectoryCopySnapshot implements GroupSnapshot {
         chunk.setLast(false).setNextKey(namespace.getIdBytes());
         break;
       }
-      long version = namespace.getFailoverVersion() + VERSION_OFFSET;
+      // The copy can lack failovers whose transitions are in a backup.
+      long version = FailoverVersions.skipUnknownVersions(namespace.getFailoverVersion());
       DirectoryStore.writeNamespace(
-          namespace.toBuilder().setFailoverVersion(version).build(), rows::put);
+          namespace.toBuilder().setFailoverVersion(version).clearDeclarationPending().build(),
+          rows::put);
     }
     return CompletableFuture.completedFuture(chunk.setWrites(rows.drainEncoded()).build());
   }

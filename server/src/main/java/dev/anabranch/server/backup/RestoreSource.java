@@ -51,6 +51,10 @@ public final class RestoreSource implements InitialState {
       checkEqual("site", manifest.getSite(), config.site());
     }
     checkEqual("partitions", manifest.getPartitionCount(), config.partitions());
+    if (manifest.getDeclarationPending() && !areAllSitesLost) {
+      throw new IOException(
+          "the backup's site had declared the other sites lost, so restoring it needs --all-sites-lost");
+    }
     var source = new RestoreSource(files);
     for (SnapshotInfo snapshot : manifest.getSnapshotsList()) {
       if (snapshot.getId().hasPartition() || areAllSitesLost || config.sites().size() == 1) {

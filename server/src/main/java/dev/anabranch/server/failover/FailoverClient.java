@@ -8,6 +8,8 @@ import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
+import dev.anabranch.protocol.admin.DeclareSitesLostResponse;
 import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
 import dev.anabranch.protocol.admin.FailoverNamespaceResponse;
 import dev.anabranch.protocol.lease.LeaseStatus;
@@ -29,6 +31,7 @@ public final class FailoverClient {
   private static final com.google.protobuf.Duration DEFAULT_TIMEOUT = Durations.fromSeconds(5);
   private static final com.google.protobuf.Duration MAX_TIMEOUT = Durations.fromMinutes(10);
   private static final int MAX_REASON_LENGTH = 500;
+  private static final Duration GLOBAL_LEADER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final FailoverContext context;
@@ -52,6 +55,37 @@ public final class FailoverClient {
         .executeCommand(DirectoryCommand.newBuilder().setStartFailover(command), remainingTime)
         .thenCompose(directory -> awaitAttempts(before, directory.getRevision(), remainingTime))
         .thenApply(after -> createResponse(before, after, request.getTargetSite()));
+  }
+
+  /** Makes the local site active without a lease, unless a global leader answers within 3 s. */
+  public CompletableFuture<DeclareSitesLostResponse> declareSitesLost(
+      DeclareSitesLostRequest request, Supplier<Duration> remainingTime) {
+    if (request.getReason().length() > MAX_REASON_LENGTH) {
+      throw Errors.createInvalidArgument(
+          "The reason must have at most %d characters.", MAX_REASON_LENGTH);
+    }
+    return context
+        .directoryClient()
+        .sendCommand(DirectoryCommand.newBuilder(), GLOBAL_LEADER_TIMEOUT)
+        .handle((_, failure) -> failure == null)
+        .thenCompose(
+            hasGlobalLeader -> {
+              if (hasGlobalLeader) {
+                throw new ApiException(
+                    Code.FAILED_PRECONDITION,
+                    "Site "
+                        + context.getLocalSite()
+                        + " reaches a majority of the voters. Use a forced failover.");
+              }
+              return context
+                  .router()
+                  .callLeader(
+                      context.getLocalSite(),
+                      GroupId.SITE_METADATA,
+                      LeaseProtocol.DECLARE_SITES_LOST,
+                      request,
+                      remainingTime.get());
+            });
   }
 
   /** Returns the local site's lease, as its holder sees it. */

@@ -16,6 +16,7 @@ import dev.anabranch.server.namespace.DirectoryChange;
 import dev.anabranch.server.namespace.DirectoryClient;
 import dev.anabranch.server.namespace.DirectoryStore;
 import dev.anabranch.server.namespace.NamespaceEditor;
+import dev.anabranch.server.namespace.SurvivorDeclarations;
 import dev.anabranch.server.namespace.WorkerDeploymentEditor;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -140,6 +141,10 @@ final class GlobalMetadataLeader implements GroupLeader {
           stageChange(change -> siteEditor.registerSite(change, command.getRegisterSite()));
       case RETIRE_SITE ->
           stageChange(change -> siteEditor.retireSite(change, command.getRetireSite().getSite()));
+      case COMMIT_DECLARATION ->
+          stageChange(
+              change ->
+                  SurvivorDeclarations.commitDeclaration(change, command.getCommitDeclaration()));
       case CHANGE_WORKER_DEPLOYMENT ->
           stageChange(
               change ->

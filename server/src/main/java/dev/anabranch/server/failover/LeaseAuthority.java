@@ -67,7 +67,8 @@ final class LeaseAuthority implements NamespaceAuthority {
     long version = namespace.getFailoverVersion();
     boolean isConfirmed =
         namespace.getReplicated()
-            ? hasLease && reportedVersions.getOrDefault(namespaceId, 0L) <= version
+            ? (hasLease || (namespace.getDeclarationPending() && isRegistered))
+                && reportedVersions.getOrDefault(namespaceId, 0L) <= version
             : isRegistered;
     return isConfirmed ? new Authority.Active(version) : Authority.UNCONFIRMED;
   }

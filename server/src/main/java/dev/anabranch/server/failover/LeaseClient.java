@@ -51,6 +51,7 @@ final class LeaseClient {
   private void applyUpdate(LeaseUpdate update, ClockReading sendTime) {
     lastUpdate = update;
     // The lease is valid only with this directory, so the directory goes first.
+    context.cache().mergeDeclaration(update.getDeclaration());
     context.cache().mergeDelta(update.getDelta());
     authority.setSiteRegistered(update.getSiteRegistered());
     if (update.getLeaseNanos() > 0) {

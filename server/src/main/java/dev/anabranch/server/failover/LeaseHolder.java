@@ -16,7 +16,9 @@ import dev.anabranch.protocol.lease.LeaseStatus;
 import dev.anabranch.protocol.lease.SiteIdentity;
 import dev.anabranch.protocol.namespace.DirectoryCommand;
 import dev.anabranch.protocol.namespace.RegisterSiteCommand;
+import dev.anabranch.protocol.namespace.SurvivorDeclaration;
 import dev.anabranch.server.namespace.MetadataTable;
+import dev.anabranch.server.namespace.SurvivorDeclarations;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -33,6 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LeaseHolder {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaseHolder.class);
+  private static final Duration DECLARATION_REPORT_LIFETIME = Duration.ofMinutes(1);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
   private final FailoverContext context;
@@ -43,6 +46,8 @@ final class LeaseHolder {
   private boolean renewedSinceLastRound;
   private boolean registering;
   private long heldSinceNanos;
+  private SurvivorDeclaration reportedDeclaration = SurvivorDeclaration.getDefaultInstance();
+  private long declarationReportNanos;
   private VoterQuorum currentRound = new VoterQuorum();
   private VoterQuorum previousRound = new VoterQuorum();
 
@@ -126,8 +131,12 @@ final class LeaseHolder {
 
   private void countGrant(
       SiteIdentity requester, VoterQuorum round, Lease lease, GrantResponse grant) {
+    if (grant.hasPendingDeclaration()) {
+      reportedDeclaration = grant.getPendingDeclaration();
+      declarationReportNanos = clock.getMonotonicNanos();
+    }
     context.cache().mergeDelta(grant.getDelta());
-    if (requester.getIncarnation() != identity.getIncarnation()) {
+    if (!grant.hasVoterSet() || requester.getIncarnation() != identity.getIncarnation()) {
       return;
     }
     if (grant.getHighestRenewalCount() > identity.getRenewalCount()) {
@@ -141,11 +150,22 @@ final class LeaseHolder {
     }
     boolean wasReached = round.isReached();
     round.addVote(grant.getVoterSet());
-    if (round.isReached() && !wasReached && isRegistered(requester)) {
+    if (round.isReached() && !wasReached && isRegistered(requester) && !isDeclaredLost()) {
       renewedSinceLastRound = true;
       // The nodes get the stored directory, so it must include what came with these grants.
       continueInSession(siteDirectory.storeCachedDirectory(), _ -> extendLease(lease));
     }
+  }
+
+  /**
+   * A report expires, because its site can be lost too. A site that has made a declaration itself
+   * ignores reports, because it needs a lease to commit it.
+   */
+  private boolean isDeclaredLost() {
+    return SurvivorDeclarations.isPending(context.cache().getSnapshot(), reportedDeclaration)
+        && clock.getMonotonicNanos() - declarationReportNanos
+            < DECLARATION_REPORT_LIFETIME.toNanos()
+        && !context.cache().hasPendingDeclaration();
   }
 
   private void extendLease(Lease lease) {

@@ -3,6 +3,8 @@ package dev.anabranch.server.failover;
 import com.google.protobuf.Empty;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
+import dev.anabranch.protocol.admin.DeclareSitesLostResponse;
 import dev.anabranch.protocol.lease.GrantRequest;
 import dev.anabranch.protocol.lease.GrantResponse;
 import dev.anabranch.protocol.lease.LeasePoll;
@@ -52,6 +54,13 @@ final class LeaseProtocol {
           "lease.poll", TrafficClass.CONTROL, LeasePoll.parser(), LeaseUpdate.parser());
   static final PeerMethod<Empty, LeaseStatus> GET_STATUS =
       new PeerMethod<>("lease.status", TrafficClass.CONTROL, Empty.parser(), LeaseStatus.parser());
+
+  static final PeerMethod<DeclareSitesLostRequest, DeclareSitesLostResponse> DECLARE_SITES_LOST =
+      new PeerMethod<>(
+          "lease.declare-sites-lost",
+          TrafficClass.CONTROL,
+          DeclareSitesLostRequest.parser(),
+          DeclareSitesLostResponse.parser());
 
   private LeaseProtocol() {}
 }

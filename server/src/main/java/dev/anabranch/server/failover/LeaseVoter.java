@@ -61,8 +61,15 @@ final class LeaseVoter {
 
   GrantResponse grantLease(String site, GrantRequest request) {
     VoterSet voterSet = requireMembership();
+    GrantResponse.Builder response = GrantResponse.newBuilder();
+    if (cache.hasPendingDeclaration()) {
+      response.setPendingDeclaration(cache.getDeclaration());
+    }
     if (!caughtUp) {
       startCatchUp();
+      if (response.hasPendingDeclaration()) {
+        return response.build();
+      }
       throw new ApiException(
           Code.UNAVAILABLE,
           "Voter " + topology.getLocalNode() + " has not read the directory yet.");
@@ -73,7 +80,7 @@ final class LeaseVoter {
         request,
         Math.max(directory.getRevision(), request.getKnownRevision()),
         runtime.getClock().getMonotonicNanos());
-    return GrantResponse.newBuilder()
+    return response
         .setDelta(directory.createDelta(request.getKnownRevision()))
         .setHighestRenewalCount(grants.identity.getRenewalCount())
         .setVoterSet(voterSet)

@@ -11,6 +11,7 @@ import dev.anabranch.protocol.lease.LeaseUpdate;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.protocol.namespace.DirectoryRevision;
 import dev.anabranch.protocol.namespace.SiteRecord;
+import dev.anabranch.protocol.namespace.SurvivorDeclaration;
 import dev.anabranch.server.namespace.DirectoryCache;
 import dev.anabranch.server.namespace.DirectoryStore;
 import java.time.Duration;
@@ -36,6 +37,7 @@ final class SiteDirectory {
   private long updateSequence;
   private SiteRecord expectedSite = SiteRecord.getDefaultInstance();
   private @Nullable Lease lease;
+  private @Nullable SurvivorDeclaration declaration;
 
   SiteDirectory(
       NodeClock clock, LeaderSession session, DirectoryStore store, DirectoryCache cache) {
@@ -70,6 +72,13 @@ final class SiteDirectory {
   /** Sets the incarnation that the directory must name before the site's nodes can write. */
   void expectIncarnation(String site, long incarnation) {
     expectedSite = SiteRecord.newBuilder().setName(site).setIncarnation(incarnation).build();
+  }
+
+  /** Sends a declaration that the site has committed to its nodes. */
+  void publishDeclaration(SurvivorDeclaration stored) {
+    declaration = stored;
+    cache.mergeDeclaration(stored);
+    publishUpdate();
   }
 
   /** Publishes a lease. The site's copy must have reached the revision of each of its grants. */
@@ -122,18 +131,20 @@ final class SiteDirectory {
   }
 
   private void answerPoll(ParkedPoll poll) {
-    poll.response()
-        .complete(
-            LeaseUpdate.newBuilder()
-                .setDelta(store.getCommitted().createDelta(poll.request().getKnownRevision()))
-                .setSessionEpoch(session.getEpoch())
-                .setUpdateSequence(updateSequence)
-                .setSiteRegistered(isSiteRegistered())
-                .setLeaseNanos(getRemainingLeaseNanos(poll.arrivalTime()))
-                .build());
+    LeaseUpdate.Builder update =
+        LeaseUpdate.newBuilder()
+            .setDelta(store.getCommitted().createDelta(poll.request().getKnownRevision()))
+            .setSessionEpoch(session.getEpoch())
+            .setUpdateSequence(updateSequence)
+            .setSiteRegistered(isSiteRegistered())
+            .setLeaseNanos(getRemainingLeaseNanos(poll.arrivalTime()));
+    if (declaration != null) {
+      update.setDeclaration(declaration);
+    }
+    poll.response().complete(update.build());
   }
 
-  private boolean isSiteRegistered() {
+  boolean isSiteRegistered() {
     long incarnation = store.getCommitted().getSite(expectedSite.getName()).getIncarnation();
     return incarnation != 0 && incarnation == expectedSite.getIncarnation();
   }

@@ -5,6 +5,7 @@ import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
 import dev.anabranch.protocol.lease.SiteIdentity;
+import dev.anabranch.protocol.namespace.SurvivorDeclaration;
 import dev.anabranch.server.namespace.DirectoryClient;
 import dev.anabranch.server.namespace.DirectoryStore;
 import java.util.concurrent.CompletableFuture;
@@ -13,12 +14,15 @@ import java.util.concurrent.CompletableFuture;
 final class SiteMetadataLeader implements GroupLeader {
   private final SiteDirectory siteDirectory;
   private final LeaseHolder leaseHolder;
+  private final DeclarationManager declarations;
 
   private SiteMetadataLeader(
-      FailoverContext context, LeaderSession session, DirectoryStore store, SiteIdentity identity) {
+      FailoverContext context, LeaderSession session, DirectoryStore store, StoredState stored) {
     siteDirectory =
         new SiteDirectory(context.runtime().getClock(), session, store, context.cache());
-    leaseHolder = new LeaseHolder(context, session, siteDirectory, identity);
+    leaseHolder = new LeaseHolder(context, session, siteDirectory, stored.identity());
+    declarations =
+        new DeclarationManager(context, session, siteDirectory, leaseHolder, stored.declaration());
     session.getLoop().execute(leaseHolder::startRenewal);
   }
 
@@ -31,6 +35,9 @@ final class SiteMetadataLeader implements GroupLeader {
     endpoint.register(
         DirectoryClient.STORE_AT_SITE, (leader, delta) -> leader.siteDirectory.storeDelta(delta));
     endpoint.register(
+        LeaseProtocol.DECLARE_SITES_LOST,
+        (leader, request) -> leader.declarations.declareSitesLost(request));
+    endpoint.register(
         LeaseProtocol.GET_STATUS,
         (leader, _) -> CompletableFuture.completedFuture(leader.leaseHolder.getStatus()));
   }
@@ -39,12 +46,18 @@ final class SiteMetadataLeader implements GroupLeader {
       FailoverContext context, LeaderSession session) {
     return DirectoryStore.loadStore(session)
         .thenCombine(
-            session.read(LeaseHolder::readIdentity),
-            (store, identity) -> new SiteMetadataLeader(context, session, store, identity));
+            session.read(
+                reader ->
+                    new StoredState(
+                        LeaseHolder.readIdentity(reader),
+                        DeclarationManager.readDeclaration(reader))),
+            (store, stored) -> new SiteMetadataLeader(context, session, store, stored));
   }
 
   @Override
   public void close() {
     siteDirectory.failParkedPolls();
   }
+
+  private record StoredState(SiteIdentity identity, SurvivorDeclaration declaration) {}
 }

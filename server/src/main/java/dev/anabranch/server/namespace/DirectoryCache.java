@@ -5,7 +5,9 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.namespace.SurvivorDeclaration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +19,38 @@ public final class DirectoryCache implements NamespaceDirectory {
   private final EventLoop controlLoop;
   private final ListenerList<NamespaceRecord> namespaceListeners = new ListenerList<>();
   private volatile DirectorySnapshot snapshot = DirectorySnapshot.EMPTY;
+  private volatile DirectorySnapshot view = DirectorySnapshot.EMPTY;
+  private volatile SurvivorDeclaration declaration = SurvivorDeclaration.getDefaultInstance();
 
   public DirectoryCache(EventLoop controlLoop) {
     this.controlLoop = controlLoop;
   }
 
+  /** Returns the committed directory. */
   public DirectorySnapshot getSnapshot() {
     return snapshot;
+  }
+
+  /** Returns the directory with the effect of the site's pending declaration, if it has one. */
+  public DirectorySnapshot getView() {
+    return view;
+  }
+
+  public SurvivorDeclaration getDeclaration() {
+    return declaration;
+  }
+
+  public boolean hasPendingDeclaration() {
+    return SurvivorDeclarations.isPending(snapshot, declaration);
+  }
+
+  /** Applies a declaration that the site has stored. Call it on the control loop. */
+  public void mergeDeclaration(SurvivorDeclaration stored) {
+    if (stored.getFailoverVersion() > declaration.getFailoverVersion()) {
+      declaration = stored;
+      updateView(snapshot);
+      view.listNamespaces().forEach(namespaceListeners::notifyListeners);
+    }
   }
 
   /** Applies {@code delta}, which must hold committed records. Call it on the control loop. */
@@ -34,10 +61,12 @@ public final class DirectoryCache implements NamespaceDirectory {
     if (merged.getRevision() == previous.getRevision()) {
       return;
     }
+    updateView(merged);
     snapshot = merged;
     for (NamespaceRecord namespace : delta.getNamespacesList()) {
       if (namespace.getRevision() > previous.getRevision()) {
-        namespaceListeners.notifyListeners(namespace);
+        namespaceListeners.notifyListeners(
+            Objects.requireNonNull(view.findById(namespace.getId())));
       }
     }
   }
@@ -59,21 +88,29 @@ public final class DirectoryCache implements NamespaceDirectory {
 
   @Override
   public @Nullable NamespaceRecord findByName(String name) {
-    return snapshot.findByName(name);
+    return view.findByName(name);
   }
 
   @Override
   public @Nullable NamespaceRecord findById(String namespaceId) {
-    return snapshot.findById(namespaceId);
+    return view.findById(namespaceId);
   }
 
   @Override
   public List<NamespaceRecord> listNamespaces() {
-    return snapshot.listNamespaces();
+    return view.listNamespaces();
   }
 
   @Override
   public Subscription addListener(Consumer<NamespaceRecord> listener) {
     return namespaceListeners.addListener(listener);
+  }
+
+  private void updateView(DirectorySnapshot committed) {
+    view =
+        SurvivorDeclarations.isPending(committed, declaration)
+            ? committed.mapNamespaces(
+                namespace -> SurvivorDeclarations.applyDeclaration(namespace, declaration))
+            : committed;
   }
 }

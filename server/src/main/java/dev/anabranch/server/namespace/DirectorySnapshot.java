@@ -4,6 +4,7 @@ import static com.google.common.collect.ImmutableMap.toImmutableMap;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** All namespace and site records at one revision of the global metadata group. Immutable. */
@@ -80,6 +82,12 @@ public final class DirectorySnapshot {
         .filter(record -> record.getName().equals(site))
         .findFirst()
         .orElseGet(() -> SiteRecord.newBuilder().setName(site).build());
+  }
+
+  /** Returns a view in which {@code mapper} has replaced each record. Do not send it to a peer. */
+  DirectorySnapshot mapNamespaces(UnaryOperator<NamespaceRecord> mapper) {
+    return new DirectorySnapshot(
+        revision, formatVersion, Maps.transformValues(namespacesById, mapper::apply), sites);
   }
 
   /** Returns what a directory at {@code baseRevision} lacks of this one. */

@@ -19,6 +19,11 @@ public final class FailoverVersions {
     return getNextVersion(INCREMENT - 1, siteIndex);
   }
 
+  /** Returns a version of the same site that exceeds those of 1,000 later failovers. */
+  public static long skipUnknownVersions(long version) {
+    return version + 1_000L * INCREMENT;
+  }
+
   /** Returns the least version above {@code version} that belongs to the site {@code siteIndex}. */
   public static long getNextVersion(long version, int siteIndex) {
     checkArgument(

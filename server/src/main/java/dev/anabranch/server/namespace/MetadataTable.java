@@ -9,7 +9,10 @@ public enum MetadataTable {
   /** (namespace ID): a namespace record. */
   NAMESPACE(0x41),
   /** One row, in a site's group only: the site's incarnation and renewal count. */
-  SITE_IDENTITY(0x42);
+  SITE_IDENTITY(0x42),
+
+  /** At most one row, in a site's group only: the site's last survivor declaration. */
+  SURVIVOR_DECLARATION(0x43);
 
   private final int prefix;
 

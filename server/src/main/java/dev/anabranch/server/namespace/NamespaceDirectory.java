@@ -12,9 +12,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's copy of the namespace records. It holds committed records only, can be stale, and
- * never moves backwards while the process runs. The site stores a durable copy, so it also loads
- * while the site is isolated. Thread-safe; no method blocks.
+ * This node's copy of the namespace records. It holds committed records only, apart from the site's
+ * pending declaration, can be stale, and never moves backwards while the process runs. The site
+ * stores a durable copy, so it also loads while the site is isolated. Thread-safe; no method
+ * blocks.
  */
 public interface NamespaceDirectory {
   /** Returns whether the first copy has arrived. Until then no namespace is found. */

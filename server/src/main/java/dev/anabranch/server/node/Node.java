@@ -118,6 +118,13 @@ public final class Node implements AutoCloseable {
     wireJobs(runtime.getClock(), partitionHost);
     new AdminModule(runtime, router, topology, failover, config.deployment()).registerCalls(api);
     new NodeApi(membership).registerHandlers(api);
+    wireBackup(runtime, config);
+    consoleGateway = new ConsoleGateway(runtime.getClock(), transport, topology, api);
+  }
+
+  private void wireBackup(NodeRuntime runtime, NodeConfig config) {
+    GroupRouter router = membership.getRouter();
+    Topology topology = membership.getTopology();
     SnapshotService snapshotService = new SnapshotService(runtime, transport, replicaHost);
     snapshotService.registerHandlers(router);
     new BackupApi(
@@ -129,7 +136,6 @@ public final class Node implements AutoCloseable {
             snapshotService,
             failover.getDirectory())
         .registerCalls(api);
-    consoleGateway = new ConsoleGateway(runtime.getClock(), transport, topology, api);
   }
 
   private void wireJobs(NodeClock clock, PartitionHost partitionHost) {

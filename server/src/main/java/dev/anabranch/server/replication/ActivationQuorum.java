@@ -73,6 +73,9 @@ final class ActivationQuorum {
                 .keySet());
     caughtUpSites.add(session.getLocalSite());
     NamespaceRecord current = session.findLiveNamespace(namespace.getId());
+    if (session.hasPendingDeclaration(namespace.getId())) {
+      return isIntact(session.getLocalSite());
+    }
     return current != null
         && SiteQuorums.isActivationQuorum(current, caughtUpSites, this::isIntact);
   }

@@ -148,8 +148,22 @@ final class ConfirmationTracker {
 
   /** The limit matters for a version that a site of format version 1 activated without a fence. */
   private long getConfirmedSequence(OriginLog log) {
+    if (lacksDeclaredActivation(log)) {
+      return 0;
+    }
     return logs.limitToLagWindows(
         log.getNamespaceId(), log.getVersion(), getReports(log).confirmedSequence);
+  }
+
+  /** A declaration can roll back any earlier entry. Only its lag window tells which ones. */
+  private boolean lacksDeclaredActivation(OriginLog log) {
+    NamespaceRecord namespace = session.findLiveNamespace(log.getNamespaceId());
+    long declaredVersion = namespace == null ? 0 : namespace.getDeclaredVersion();
+    return log.getVersion() < declaredVersion
+        && logs.listLogs(log.getNamespaceId()).stream()
+            .noneMatch(
+                later ->
+                    later.getVersion() >= declaredVersion && later.getDescriptor().hasActivation());
   }
 
   private void updateConfirmedSequence(OriginLog log) {

@@ -114,7 +114,8 @@ final class PeerSite {
   boolean acceptsEntries(String namespaceId) {
     return reachability == Reachability.REACHABLE
         && !isTransferringSnapshot(namespaceId)
-        && session.isStoredAt(namespaceId, site);
+        && session.isStoredAt(namespaceId, site)
+        && !session.hasPendingDeclaration(namespaceId);
   }
 
   LogShipper getShipper(OriginLog log) {

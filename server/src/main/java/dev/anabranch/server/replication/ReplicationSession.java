@@ -45,6 +45,12 @@ record ReplicationSession(LeaderSession leader, ReplicationContext context) {
         && NamespaceSites.isMember(namespace, getLocalSite());
   }
 
+  /** Returns whether this site is active at a version that the global group has not committed. */
+  boolean hasPendingDeclaration(String namespaceId) {
+    NamespaceRecord namespace = findLiveNamespace(namespaceId);
+    return namespace != null && namespace.getDeclarationPending();
+  }
+
   long getWallClockMillis() {
     return context.runtime().getClock().getWallClockMillis();
   }

@@ -24,7 +24,7 @@ public final class AuditLog {
 
   AuditLog() {}
 
-  /** Records the request's single-valued top-level fields, which name its target. */
+  /** Records the request's single-valued top-level fields and site lists, which name its target. */
   void recordAdmission(Principal principal, String method, Message request) {
     String arguments =
         request.getAllFields().entrySet().stream()
@@ -48,7 +48,7 @@ public final class AuditLog {
   }
 
   private static boolean isRecorded(FieldDescriptor field) {
-    return !field.isRepeated()
+    return (!field.isRepeated() || field.getName().endsWith("sites"))
         && field.getJavaType() != FieldDescriptor.JavaType.MESSAGE
         && field.getJavaType() != FieldDescriptor.JavaType.BYTE_STRING
         && !field.getName().contains("token");

@@ -144,6 +144,7 @@ final class ClientAccessIT {
             "RegisterNamespace",
             "CreateNamespace",
             "RetireSite",
+            "DeclareSitesLost",
             "DrainNode",
             "RemoveNode",
             "OpenBackup",

@@ -1,0 +1,101 @@
+package dev.anabranch.server.namespace;
+
+import dev.anabranch.protocol.namespace.FailoverKind;
+import dev.anabranch.protocol.namespace.FailoverState;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.namespace.SiteRecord;
+import dev.anabranch.protocol.namespace.SurvivorDeclaration;
+
+/**
+ * The effect of a {@link SurvivorDeclaration}: first in its site's view of the directory, and later
+ * in the global group.
+ */
+public final class SurvivorDeclarations {
+  private SurvivorDeclarations() {}
+
+  /** Returns whether {@code directory} lacks {@code declaration} and can still commit it. */
+  public static boolean isPending(DirectorySnapshot directory, SurvivorDeclaration declaration) {
+    SiteRecord site = directory.getSite(declaration.getSite());
+    return site.getIncarnation() == declaration.getIncarnation()
+        && site.getDeclaredVersion() < declaration.getFailoverVersion();
+  }
+
+  /** Returns whether a declaration of {@code site} makes it active for {@code namespace}. */
+  public static boolean canTakeOver(NamespaceRecord namespace, String site) {
+    return !namespace.getDeleted()
+        && namespace.getReplicated()
+        && namespace.getSitesList().contains(site)
+        && !NamespaceSites.isJoining(namespace, site);
+  }
+
+  /** Adds {@code declaration} to {@code change} if it is pending. */
+  public static void commitDeclaration(DirectoryChange change, SurvivorDeclaration declaration) {
+    DirectorySnapshot directory = change.getBase();
+    if (!isPending(directory, declaration)) {
+      return;
+    }
+    change.putSite(
+        directory.getSite(declaration.getSite()).toBuilder()
+            .setDeclaredVersion(declaration.getFailoverVersion())
+            .build());
+    for (NamespaceRecord namespace : directory.listLiveNamespaces()) {
+      NamespaceRecord updated = applyDeclaration(namespace, declaration);
+      if (!updated.equals(namespace)) {
+        change.putNamespace(updated.toBuilder().clearDeclarationPending());
+      }
+    }
+  }
+
+  static NamespaceRecord applyDeclaration(
+      NamespaceRecord namespace, SurvivorDeclaration declaration) {
+    String site = declaration.getSite();
+    long version = declaration.getFailoverVersion();
+    if (namespace.getDeleted() || namespace.getFailoverVersion() >= version) {
+      return namespace;
+    }
+    if (namespace.getRetiredSitesList().contains(site)) {
+      // The other sites were running. The active one stops if it receives a version above its own.
+      int activeIndex = FailoverVersions.getSiteIndex(namespace.getFailoverVersion());
+      return recordFailover(
+              namespace,
+              declaration,
+              namespace.getActiveSite(),
+              FailoverVersions.getNextVersion(version, activeIndex))
+          .build();
+    }
+    return canTakeOver(namespace, site)
+        ? recordFailover(namespace, declaration, site, version)
+            .setDeclaredVersion(version)
+            .setDeclarationPending(true)
+            .build()
+        : namespace;
+  }
+
+  private static NamespaceRecord.Builder recordFailover(
+      NamespaceRecord namespace,
+      SurvivorDeclaration declaration,
+      String targetSite,
+      long targetVersion) {
+    NamespaceRecord.Builder updated = namespace.toBuilder().clearPendingFailover();
+    if (namespace.hasPendingFailover()) {
+      updated.addFailovers(
+          namespace.getPendingFailover().toBuilder()
+              .setState(FailoverState.FAILOVER_STATE_ABORTED)
+              .setAbortReason(declaration.getReason())
+              .setEndTime(declaration.getDeclareTime()));
+    }
+    updated
+        .addFailoversBuilder()
+        .setAttemptId(declaration.getRevision())
+        .setKind(FailoverKind.FAILOVER_KIND_FORCED)
+        .setState(FailoverState.FAILOVER_STATE_COMPLETED)
+        .setSourceSite(namespace.getActiveSite())
+        .setSourceVersion(namespace.getFailoverVersion())
+        .setTargetSite(targetSite)
+        .setTargetVersion(targetVersion)
+        .setStartTime(declaration.getDeclareTime())
+        .setEndTime(declaration.getDeclareTime())
+        .setReason(declaration.getReason());
+    return updated.setActiveSite(targetSite).setFailoverVersion(targetVersion);
+  }
+}

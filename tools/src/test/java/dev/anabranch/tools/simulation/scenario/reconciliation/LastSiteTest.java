@@ -1,0 +1,226 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
+import dev.anabranch.protocol.admin.DeclareSitesLostResponse;
+import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
+import dev.anabranch.protocol.admin.RetireSiteRequest;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.scenario.SimulatedBackup;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An operator declares two of three sites lost. */
+class LastSiteTest extends ThreeSiteFixture {
+  private static final Duration LEASE_EXPIRY = Duration.ofSeconds(10);
+
+  LastSiteTest() {
+    super(ScenarioOptions.DEFAULT.withAutomaticFailover(true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"east", "central"})
+  void returningSitesHandOverTheStrandedTail(String firstSite) {
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    String stranded = sendSignal(east, "stranded");
+    killOtherSites(west);
+    declareLost(west, true, "east", "central");
+    String resumed = sendSignal(west, "resumed");
+
+    scenario.getNetwork().healAll();
+    scenario.getSite(firstSite).startNodes();
+    scenario.waitUntil(
+        "the commit of the declaration", () -> !getNamespace(west).getDeclarationPending());
+    finishScenario();
+
+    assertThat(getNamespace(east).getActiveSite()).isEqualTo("west");
+    east.getClient().failOverGracefully();
+    assertThat(getSignals(east)).containsExactly(resumed, stranded);
+  }
+
+  @Test
+  void sitesThatReturnTogetherNeverBecomeWritable() {
+    startReplicated(AWAIT_RELEASE);
+    killOtherSites(west);
+    declareLost(west, true, "east", "central");
+
+    scenario.healFaults();
+
+    scenario.waitUntil(
+        "the commit of the declaration",
+        () -> {
+          DescribeNamespaceResponse description = east.getClient().describeNamespace();
+          assertThat(description.getWritablePartitionCount()).isZero();
+          return description.getNamespace().getActiveSite().equals("west");
+        });
+  }
+
+  @Test
+  void declarationSurvivesARestartAndARepetition() {
+    startReplicated(AWAIT_RELEASE);
+    killOtherSites(east);
+    declareLost(east, true, "central", "west");
+    sendSignal(east, "resumed");
+    long version = getNamespace(east).getFailoverVersion();
+
+    east.cutPower();
+    scenario.runFor(Duration.ofSeconds(1));
+    east.startNodes();
+    east.getClient().awaitActive();
+    declareLost(east, true, "central", "west");
+    east.startWorker();
+    sendSignal(east, "release");
+    east.getClient().awaitResult(WORKFLOW_ID);
+
+    finishScenario();
+    assertThat(getNamespace(west).getFailoverVersion()).isEqualTo(version);
+  }
+
+  @Test
+  void lostSitesRejoinWithEmptyDisks() {
+    startReplicated(AWAIT_RELEASE);
+    killOtherSites(west);
+    declareLost(west, true, "east", "central");
+    String resumed = sendSignal(west, "resumed");
+
+    wipeDisks(east);
+    wipeDisks(central);
+    scenario.healFaults();
+    scenario.waitUntil(
+        "the commit of the declaration", () -> !getNamespace(west).getDeclarationPending());
+    finishScenario();
+
+    assertThat(getSignals(east)).containsExactly(resumed);
+  }
+
+  @Test
+  void secondDeclarationAtAnotherSiteFollowsTheFirst() {
+    startReplicated(AWAIT_RELEASE);
+    killOtherSites(west);
+    declareLost(west, true, "east", "central");
+    String first = sendSignal(west, "first");
+    finishScenario();
+
+    killOtherSites(central);
+    declareLost(central, true, "east", "west");
+    String second = sendSignal(central, "second");
+    finishScenario();
+
+    assertThat(getNamespace(west).getActiveSite()).isEqualTo("central");
+    assertThat(getSignals(west)).containsExactly(first, second);
+  }
+
+  @Test
+  void backupOfTheSurvivorRestoresOnlyWithItsNamespaces(@TempDir Path directory)
+      throws IOException {
+    startReplicated(AWAIT_RELEASE);
+    killOtherSites(west);
+    declareLost(west, true, "east", "central");
+    String resumed = sendSignal(west, "resumed");
+    SimulatedBackup backup = new SimulatedBackup(directory);
+    backup.downloadFiles(west.getClient(), SimulatedBackup.openBackup(west.getClient()));
+
+    assertThatThrownBy(() -> backup.restoreSite(west, ScenarioOptions.DEFAULT, false))
+        .hasMessageContaining("needs --all-sites-lost");
+    wipeDisks(central);
+    backup.restoreSite(east, ScenarioOptions.DEFAULT, true);
+    backup.restoreSite(west, ScenarioOptions.DEFAULT, true);
+    central.startNodes();
+    scenario.runFor(Duration.ofSeconds(30));
+    east.getClient().failOverGracefully();
+    String restored = sendSignal(east, "restored");
+    finishScenario();
+
+    assertThat(getSignals(central)).containsExactly(resumed, restored);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,west", "true,east"})
+  void sitesThatWereOnlyIsolatedConvergeWithEverySignal(
+      boolean isSurvivorRetired, String expectedActiveSite) {
+    startReplicated(AWAIT_RELEASE);
+    scenario.runFor(LEASE_EXPIRY);
+    NetworkFault isolation = west.isolate();
+    east.holdReplication();
+    String majoritySignal = sendSignal(east, "majority");
+    scenario.runFor(LEASE_EXPIRY);
+    if (isSurvivorRetired) {
+      east.getClient()
+          .call(
+              AdminServiceGrpc.getRetireSiteMethod(),
+              RetireSiteRequest.newBuilder().setSite("west").build());
+    }
+    declareLost(west, true, "east", "central");
+    String resumed = sendSignal(west, "resumed");
+
+    isolation.heal();
+    scenario.runFor(LEASE_EXPIRY);
+    scenario.healFaults();
+    scenario.checkConvergence(
+        isSurvivorRetired ? List.of("east", "central") : List.of("east", "central", "west"));
+
+    assertThat(getNamespace(central).getActiveSite()).isEqualTo(expectedActiveSite);
+    assertThat(getSignals(central)).containsExactlyInAnyOrder(majoritySignal, resumed);
+  }
+
+  @Test
+  void needsAllOtherSitesDownAndAConfirmation() {
+    startReplicated(AWAIT_RELEASE);
+    assertThatThrownBy(() -> declareLost(west, true, "east", "central"))
+        .hasMessageContaining("Use a forced failover");
+    killOtherSites(west);
+    assertThatThrownBy(() -> declareLost(west, true, "east"))
+        .hasMessageContaining("all other sites lost: [east, central]");
+
+    DeclareSitesLostResponse preview = declareLost(west, false, "east", "central");
+    scenario.runFor(Duration.ofMinutes(1));
+
+    assertThat(preview.getNamespacesList())
+        .extracting(NamespaceRecord::getName)
+        .containsExactly("default");
+    assertThat(west.getClient().describeNamespace().getWritablePartitionCount()).isZero();
+    assertThat(getNamespace(west).getActiveSite()).isEqualTo("east");
+  }
+
+  private void killOtherSites(SimulatedSite survivor) {
+    scenario.runFor(LEASE_EXPIRY);
+    scenario.getSites().stream()
+        .filter(site -> !site.equals(survivor))
+        .forEach(SimulatedSite::cutPower);
+    scenario.runFor(LEASE_EXPIRY);
+  }
+
+  private static void wipeDisks(SimulatedSite site) {
+    site.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
+  }
+
+  private static NamespaceRecord getNamespace(SimulatedSite site) {
+    return site.getClient().describeNamespace().getNamespace();
+  }
+
+  private static DeclareSitesLostResponse declareLost(
+      SimulatedSite survivor, boolean isConfirmed, String... lostSites) {
+    return survivor
+        .getClient()
+        .callOnce(
+            AdminServiceGrpc.getDeclareSitesLostMethod(),
+            DeclareSitesLostRequest.newBuilder()
+                .addAllLostSites(List.of(lostSites))
+                .setConfirmed(isConfirmed)
+                .build());
+  }
+}
