@@ -50,22 +50,30 @@ public final class NodeCommand {
   @Command(
       name = "add",
       description = "Give replicas to a running node that is new, drained or removed.")
-  void addNode(@Mixin Change change) {
-    change.applyChange(NodeServiceBlockingStub::addNode, MemberState.MEMBER_STATE_ACTIVE);
+  void addNode(
+      @Mixin Change change,
+      @Option(
+              names = "--join-timeout",
+              paramLabel = "DURATION",
+              defaultValue = "60s",
+              description = "How long to wait for a starting node to join. Default: 60s.")
+          Duration joinTimeout) {
+    change.applyChange(
+        NodeServiceBlockingStub::addNode, MemberState.MEMBER_STATE_ACTIVE, joinTimeout);
   }
 
   @Command(
       name = "drain",
       description = "Move all replicas off a node. 'node add' moves them back.")
   void drainNode(@Mixin Change change) {
-    change.applyChange(NodeServiceBlockingStub::drainNode, MemberState.MEMBER_STATE_DRAINING);
+    change.applyChange(NodeServiceBlockingStub::drainNode, MemberState.MEMBER_STATE_DRAINING, Duration.ZERO);
   }
 
   @Command(
       name = "remove",
       description = "Drain a running or dead node, and remove it from the site.")
   void removeNode(@Mixin Change change) {
-    change.applyChange(NodeServiceBlockingStub::removeNode, MemberState.MEMBER_STATE_LEAVING);
+    change.applyChange(NodeServiceBlockingStub::removeNode, MemberState.MEMBER_STATE_LEAVING, Duration.ZERO);
   }
 
   private static SiteStatus callService(
@@ -123,12 +131,32 @@ public final class NodeCommand {
 
     void applyChange(
         BiFunction<NodeServiceBlockingStub, NodeRequest, SiteStatus> call,
-        MemberState requestedState) {
+        MemberState requestedState,
+        Duration joinTimeout) {
+      NodeRequest request = NodeRequest.newBuilder().setName(name).build();
       SiteStatus accepted =
-          callService(
-              address, stub -> call.apply(stub, NodeRequest.newBuilder().setName(name).build()));
+          callAfterJoin(stub -> call.apply(stub, request), returnAtOnce ? Duration.ZERO : joinTimeout);
       SiteStatus status = returnAtOnce ? accepted : waitForMoves(accepted, requestedState);
       output.print(status, writer -> printStatus(status, writer));
+    }
+
+    /** Repeats {@code call} for up to {@code joinTimeout} while the site does not know the node. */
+    private SiteStatus callAfterJoin(
+        Function<NodeServiceBlockingStub, SiteStatus> call, Duration joinTimeout) {
+      long maxRetryCount = Math.ceilDiv(joinTimeout.toMillis(), POLL_INTERVAL.toMillis());
+      for (long retryCount = 0; ; retryCount++) {
+        try {
+          return callService(address, call);
+        } catch (StatusRuntimeException e) {
+          if (e.getStatus().getCode() != Status.Code.NOT_FOUND || retryCount >= maxRetryCount) {
+            throw e;
+          }
+        }
+        if (retryCount == 0) {
+          output.printProgress("Waiting for node " + name + " to join the site");
+        }
+        Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      }
     }
 
     private SiteStatus waitForMoves(SiteStatus accepted, MemberState requestedState) {
