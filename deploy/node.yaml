@@ -1,7 +1,7 @@
 # Three sites of three nodes. Every machine uses this file, and names itself in the environment:
 #   ANABRANCH_SITE=east ANABRANCH_NODE=east-1
 # docs/configuration.md describes the keys, and docs/deployment.md the set-up.
-deployment: marlow
+deployment: production
 data-directory: /var/lib/anabranch
 partitions: 128
 replicas: 3

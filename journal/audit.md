@@ -1,7 +1,7 @@
 # An independent audit of the promises
 
 A model that wrote neither the server nor `anabranch check` did this audit and wrote this page. It
-read the brief, the docs and the administration protocol, and none of the checker's code.
+read the requirements, the docs and the administration protocol, and none of the checker's code.
 
 **Result.** Twelve runs recorded 3.0 million calls. They found one violation of promise 2, which is
 fixed, and one undocumented exception to it. The last four runs, on the three commits marked final, passed every rule.
@@ -33,19 +33,19 @@ and each site's histories, rollback records, late signals and lag windows. A sep
 
 | Source | Promise | Check |
 | --- | --- | --- |
-| Brief, guarantees 1 | A saved step is not dispatched again at that site | No dispatch of the same run and input follows its acknowledged completion |
+| Guarantees 1 | A saved step is not dispatched again at that site | No dispatch of the same run and input follows its acknowledged completion |
 | Guarantees 1 | Its result stays, or a rollback record lists it | Each acknowledged result is looked up in the tree and the records |
-| Brief, guarantees 2 | One open run | Lists, interleaved descriptions of two runs, and the winning branch |
-| Brief, guarantees 2 | Events change only by a reported rollback | Each read extends the site's previous one, or a `BRANCH_SWITCH` of that site covers the event and the time |
+| Guarantees 2 | One open run | Lists, interleaved descriptions of two runs, and the winning branch |
+| Guarantees 2 | Events change only by a reported rollback | Each read extends the site's previous one, or a `BRANCH_SWITCH` of that site covers the event and the time |
 | Guarantees 2 | Pages do not mix branches | Paged reads have consecutive IDs and obey the rule above; some failed with "Current branch changed" |
-| Brief, guarantees 3 | Only the lag window rolls back; a graceful failover rolls back nothing | Each lost range is above the watermark of a forced or automatic failover, and no lost write was acknowledged before the window's start |
-| Brief, guarantees 3 | An accepted signal reaches the winner once, or is reported late | Count per request ID; no input is invented or stays pending |
+| Guarantees 3 | Only the lag window rolls back; a graceful failover rolls back nothing | Each lost range is above the watermark of a forced or automatic failover, and no lost write was acknowledged before the window's start |
+| Guarantees 3 | An accepted signal reaches the winner once, or is reported late | Count per request ID; no input is invented or stays pending |
 | Guarantees 3 | Signals of one losing branch keep their order | Their positions on the winner |
 | Guarantees 3 | Updates, cancellations and terminations are carried over once | Count per request, or a reported refusal. Cancellations are checked only against duplication if the workflow ID has another |
-| Brief, guarantees 4 | Tasks of a losing branch are not dispatched | An activity descends from a transition of the dispatching site's current version; a workflow task has that version |
+| Guarantees 4 | Tasks of a losing branch are not dispatched | An activity descends from a transition of the dispatching site's current version; a workflow task has that version |
 | Guarantees 4, matching | No result or cached state crosses branches | Results match their scheduled inputs, and decisions follow from their branch |
-| Brief, guarantees 5 | Only the confirmed active site writes | Acknowledgements and dispatches lie in the site's active interval, versions never decrease in real time, an isolated site acknowledges nothing after 5 s, and refused writes are not stored |
-| Brief, reconciliation | The highest version wins, sites converge, no run is stuck | Equal trees and histories at all sites, every lost event reported at every site, no open or failed run |
+| Guarantees 5 | Only the confirmed active site writes | Acknowledgements and dispatches lie in the site's active interval, versions never decrease in real time, an isolated site acknowledges nothing after 5 s, and refused writes are not stored |
+| Reconciliation | The highest version wins, sites converge, no run is stuck | Equal trees and histories at all sites, every lost event reported at every site, no open or failed run |
 | Storage | An acknowledged write survives power cuts, wipes and old disks | The rules above, in the namespaces of one site, where nothing can roll back |
 | Matching | A query reflects earlier acknowledged signals | The answer against the winning branch |
 | README, failover | A dead site is replaced in about 8 s | The longest pause in acknowledged writes was 7.3 s |
@@ -116,7 +116,7 @@ Three reports were errors of the audit's rules. Each was traced in the history b
 
 ## Not checked
 
-- Marlow's scale, histories of 40,000 events, the pacing of rebuilds, and every speed figure.
+- The target scale, histories of 40,000 events, the pacing of rebuilds, and every speed figure.
 - Runs longer than seven minutes, and growth of memory, threads or file descriptors.
 - Retention, tombstones, deletion, backups, retiring a site, `retry-steps` and `deliver-signal`.
 - Schedules, batches, standalone activities, limits, security, and the Go and Python SDKs.

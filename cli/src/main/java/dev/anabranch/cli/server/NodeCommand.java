@@ -66,14 +66,16 @@ public final class NodeCommand {
       name = "drain",
       description = "Move all replicas off a node. 'node add' moves them back.")
   void drainNode(@Mixin Change change) {
-    change.applyChange(NodeServiceBlockingStub::drainNode, MemberState.MEMBER_STATE_DRAINING, Duration.ZERO);
+    change.applyChange(
+        NodeServiceBlockingStub::drainNode, MemberState.MEMBER_STATE_DRAINING, Duration.ZERO);
   }
 
   @Command(
       name = "remove",
       description = "Drain a running or dead node, and remove it from the site.")
   void removeNode(@Mixin Change change) {
-    change.applyChange(NodeServiceBlockingStub::removeNode, MemberState.MEMBER_STATE_LEAVING, Duration.ZERO);
+    change.applyChange(
+        NodeServiceBlockingStub::removeNode, MemberState.MEMBER_STATE_LEAVING, Duration.ZERO);
   }
 
   private static SiteStatus callService(
@@ -135,7 +137,8 @@ public final class NodeCommand {
         Duration joinTimeout) {
       NodeRequest request = NodeRequest.newBuilder().setName(name).build();
       SiteStatus accepted =
-          callAfterJoin(stub -> call.apply(stub, request), returnAtOnce ? Duration.ZERO : joinTimeout);
+          callAfterJoin(
+              stub -> call.apply(stub, request), returnAtOnce ? Duration.ZERO : joinTimeout);
       SiteStatus status = returnAtOnce ? accepted : waitForMoves(accepted, requestedState);
       output.print(status, writer -> printStatus(status, writer));
     }

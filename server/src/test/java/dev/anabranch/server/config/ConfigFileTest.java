@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class ConfigFileTest {
   private static final String MINIMAL_CONFIG =
       """
-      deployment: marlow
+      deployment: example
       site: east
       node: east-1
       data-directory: data

@@ -96,7 +96,7 @@ final class StartupChecksTest {
         List.of(
             new NodeConfig.Site("east", List.of(createNode("n1", 1), createNode("n2", 2))),
             new NodeConfig.Site("west", List.of(createNode("n1", 3))));
-    return new NodeConfigBuilder("marlow", new NodeId("east", "n1"), directory, sites)
+    return new NodeConfigBuilder("example", new NodeId("east", "n1"), directory, sites)
         .setValue("replicas", 1);
   }
 

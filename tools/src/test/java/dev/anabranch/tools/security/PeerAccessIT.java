@@ -36,7 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Dials a real peer listener with each kind of certificate. */
 final class PeerAccessIT {
   private static final NodeId PEER = new NodeId("east", "east-2");
-  private static final String PEER_NAME = "east-2.east.marlow";
+  private static final String PEER_NAME = "east-2.east.example";
 
   /** A request with call ID 0 for a method that does not exist, which any node answers. */
   private static final ByteString REQUEST_FRAME = ByteString.fromHex("01" + "00".repeat(16));
@@ -64,14 +64,14 @@ final class PeerAccessIT {
             .build();
 
     assertThat(isAnswered(valid)).isTrue();
-    assertThat(isAnswered(createTls(site.authority, "*.east.marlow", site.getCaFile()))).isTrue();
+    assertThat(isAnswered(createTls(site.authority, "*.east.example", site.getCaFile()))).isTrue();
     assertThat(isAnswered(null)).isFalse();
     assertThat(isAnswered(new TcpOptions.MutualTls(valid.serverContext(), withoutCertificate)))
         .isFalse();
     assertThat(isAnswered(createTls(new TestAuthority(), PEER_NAME, site.getCaFile()))).isFalse();
-    assertThat(isAnswered(createTls(site.authority, "east-3.east.marlow", site.getCaFile())))
+    assertThat(isAnswered(createTls(site.authority, "east-3.east.example", site.getCaFile())))
         .isFalse();
-    assertThat(isAnswered(createTls(site.authority, "*.west.marlow", site.getCaFile()))).isFalse();
+    assertThat(isAnswered(createTls(site.authority, "*.west.example", site.getCaFile()))).isFalse();
   }
 
   @Test
@@ -97,7 +97,7 @@ final class PeerAccessIT {
     Path keyFile = directory.resolve("peer-key.pem");
     issuer.issueCertificate(List.of(name), certificateFile, keyFile);
     NodeConfig config =
-        new NodeConfigBuilder("marlow", SecureSite.NODE, directory, site.createConfig().sites())
+        new NodeConfigBuilder("example", SecureSite.NODE, directory, site.createConfig().sites())
             .setValue("replicas", 1)
             .setValue(
                 "security.peer-tls", new SecurityConfig.PeerTls(certificateFile, keyFile, caFile))
@@ -111,7 +111,7 @@ final class PeerAccessIT {
     TcpOptions options =
         new TcpOptions(
             PEER,
-            "marlow",
+            "example",
             List.of("east"),
             1,
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),

@@ -86,7 +86,7 @@ final class SecureSite implements Closeable {
 
   void issueNodeCertificate(TestAuthority issuer) throws IOException, GeneralSecurityException {
     issuer.issueCertificate(
-        List.of("east-1.east.marlow", "127.0.0.1"),
+        List.of("east-1.east.example", "127.0.0.1"),
         directory.resolve("node.pem"),
         directory.resolve("node-key.pem"));
   }
@@ -96,7 +96,7 @@ final class SecureSite implements Closeable {
     Path certificateFile = directory.resolve("node.pem");
     Path keyFile = directory.resolve("node-key.pem");
     return new NodeConfigBuilder(
-            "marlow",
+            "example",
             NODE,
             directory.resolve("data"),
             List.of(new Site("east", List.of(new SiteNode("east-1", peerAddress, null)))))

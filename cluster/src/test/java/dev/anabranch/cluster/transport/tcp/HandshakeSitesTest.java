@@ -36,6 +36,6 @@ final class HandshakeSitesTest {
   private static Handshake createHandshake(NodeId node, String... sites) {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     return new Handshake(
-        new TcpOptions(node, "marlow", List.of(sites), 1, address, Map.of(), 1, null));
+        new TcpOptions(node, "example", List.of(sites), 1, address, Map.of(), 1, null));
   }
 }

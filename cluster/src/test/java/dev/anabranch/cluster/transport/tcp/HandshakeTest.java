@@ -58,6 +58,6 @@ final class HandshakeTest {
   private static Handshake createHandshake(NodeId node) {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     return new Handshake(
-        new TcpOptions(node, "marlow", List.of("east", "west"), 8, address, Map.of(), 4, null));
+        new TcpOptions(node, "example", List.of("east", "west"), 8, address, Map.of(), 4, null));
   }
 }

@@ -52,8 +52,8 @@ final class TcpPeerNetworkTest {
 
   @Test
   void deliversFramesOfEverySizeInOrder() throws Exception {
-    Endpoint first = startEndpoint(FIRST, "marlow", 8, 0);
-    Endpoint second = startEndpoint(SECOND, "marlow", 8, 0);
+    Endpoint first = startEndpoint(FIRST, "example", 8, 0);
+    Endpoint second = startEndpoint(SECOND, "example", 8, 0);
     first.learnAddressOf(SECOND, second);
     Random random = new Random(1);
     List<ByteString> frames = new ArrayList<>();
@@ -71,8 +71,8 @@ final class TcpPeerNetworkTest {
 
   @Test
   void closesAConnectionOnceTheDeploymentFormatExceedsThatOfThePeer() throws Exception {
-    Endpoint first = startEndpoint(FIRST, "marlow", 8, 0);
-    Endpoint second = startEndpoint(SECOND, "marlow", 8, 0);
+    Endpoint first = startEndpoint(FIRST, "example", 8, 0);
+    Endpoint second = startEndpoint(SECOND, "example", 8, 0);
     first.learnAddressOf(SECOND, second);
     first.network.send(SECOND, TrafficClass.CONTROL, 0, FRAME);
     takeEvent(second.receivedFrames);
@@ -86,8 +86,8 @@ final class TcpPeerNetworkTest {
 
   @Test
   void answersAPeerWhoseAddressIsUnknownOnEveryStripe() throws Exception {
-    Endpoint first = startEndpoint(FIRST, "marlow", 8, 0);
-    Endpoint second = startEndpoint(SECOND, "marlow", 8, 0);
+    Endpoint first = startEndpoint(FIRST, "example", 8, 0);
+    Endpoint second = startEndpoint(SECOND, "example", 8, 0);
     first.learnAddressOf(SECOND, second);
     assertThat(second.network.send(FIRST, TrafficClass.REPLICATION, 0, FRAME)).isFalse();
 
@@ -103,8 +103,8 @@ final class TcpPeerNetworkTest {
 
   @Test
   void deliversFramesOnTheLoopOfTheirClassAndStripe() throws Exception {
-    Endpoint first = startEndpoint(FIRST, "marlow", 8, 0);
-    Endpoint second = startEndpoint(SECOND, "marlow", 8, 0);
+    Endpoint first = startEndpoint(FIRST, "example", 8, 0);
+    Endpoint second = startEndpoint(SECOND, "example", 8, 0);
     first.learnAddressOf(SECOND, second);
 
     first.network.send(SECOND, TrafficClass.CONTROL, 1, FRAME);
@@ -121,10 +121,10 @@ final class TcpPeerNetworkTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"second, other, 8", "second, marlow, 16", "third, marlow, 8"})
+  @CsvSource({"second, other, 8", "second, example, 16", "third, example, 8"})
   void refusesAnIncompatiblePeer(String name, String deployment, int partitionCount)
       throws Exception {
-    Endpoint first = startEndpoint(FIRST, "marlow", 8, 0);
+    Endpoint first = startEndpoint(FIRST, "example", 8, 0);
     Endpoint other = startEndpoint(new NodeId("west", name), deployment, partitionCount, 0);
     first.learnAddressOf(SECOND, other);
 
@@ -145,7 +145,7 @@ final class TcpPeerNetworkTest {
         "414e42520001000000000002ffff"
       })
   void closesAConnectionWithABadOpening(String hexBytes) throws Exception {
-    Endpoint endpoint = startEndpoint(FIRST, "marlow", 8, 0);
+    Endpoint endpoint = startEndpoint(FIRST, "example", 8, 0);
     try (Socket socket = new Socket()) {
       socket.connect(endpoint.network.getListenAddress());
       socket.getOutputStream().write(HexFormat.of().parseHex(hexBytes));
@@ -156,8 +156,8 @@ final class TcpPeerNetworkTest {
 
   @Test
   void reportsAClosedPeerAndReconnectsAfterItsRestart() throws Exception {
-    Endpoint first = startEndpoint(FIRST, "marlow", 8, 0);
-    Endpoint second = startEndpoint(SECOND, "marlow", 8, 0);
+    Endpoint first = startEndpoint(FIRST, "example", 8, 0);
+    Endpoint second = startEndpoint(SECOND, "example", 8, 0);
     int port = second.network.getListenAddress().getPort();
     first.learnAddressOf(SECOND, second);
     first.network.send(SECOND, TrafficClass.DATA, 0, FRAME);
@@ -165,7 +165,7 @@ final class TcpPeerNetworkTest {
 
     second.network.close();
     assertThat(takeEvent(first.disconnectedPeers)).isEqualTo(SECOND);
-    Endpoint restarted = startEndpoint(SECOND, "marlow", 8, port);
+    Endpoint restarted = startEndpoint(SECOND, "example", 8, port);
     first.network.send(SECOND, TrafficClass.DATA, 0, FRAME);
 
     assertThat(takeEvent(restarted.receivedFrames)).isEqualTo(FRAME);
@@ -173,13 +173,13 @@ final class TcpPeerNetworkTest {
 
   @Test
   void closesAConnectionWhosePeerStopsAnsweringAndBoundsItsQueue() throws Exception {
-    Endpoint first = startEndpoint(FIRST, "marlow", 8, 0);
+    Endpoint first = startEndpoint(FIRST, "example", 8, 0);
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       first.network.learnAddress(SECOND, "127.0.0.1:" + server.getLocalPort());
       first.network.send(SECOND, TrafficClass.BULK, 0, FRAME);
       try (Socket socket = server.accept()) {
         byte[] hello =
-            new Handshake(createOptions(SECOND, "marlow", 8, 0))
+            new Handshake(createOptions(SECOND, "example", 8, 0))
                 .createHello(FIRST, 0)
                 .toByteArray();
         socket
