@@ -152,12 +152,7 @@ class TaskCasesTest extends PaymentFixture {
     NetworkFault centralHold = central.holdReplication();
     List<String> savedResults = runStepsAtEast(1);
     central.getClient().failOverByForce();
-    completeWorkflowTask(
-        central,
-        Command.newBuilder()
-            .setCommandType(CommandType.COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION)
-            .setCompleteWorkflowExecutionCommandAttributes(
-                CompleteWorkflowExecutionCommandAttributes.getDefaultInstance()));
+    completeRun(central);
     String nextRunId = central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     west.getClient().failOverByForce();
     eastHold.heal();
@@ -170,6 +165,31 @@ class TaskCasesTest extends PaymentFixture {
     awaitEvents(east, EVENT_TYPE_ACTIVITY_TASK_COMPLETED, 1);
 
     assertThat(getStepResults(east)).isEqualTo(savedResults);
+  }
+
+  @Test
+  void siteKeepsASalvageableStepWhenItSupersedesTheStepsRun() {
+    startReplicated(Step.runActivity(), AWAIT_RELEASE);
+    scenario.getNetwork().holdFrames(Route.matchReplication().and(Route.matchSite("west")));
+    NetworkFault eastHold = east.holdReplication();
+    central.holdReplication();
+    List<String> savedResults = runStepsAtEast(1);
+    central.getClient().failOverByForce();
+    completeRun(central);
+    eastHold.heal();
+    central
+        .getClient()
+        .pollUntil(
+            "the stranded step", () -> listStepOutcomes(central), outcomes -> !outcomes.isEmpty());
+    central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    west.getClient().failOverByForce();
+    sendSignal(west, "third branch");
+    finishScenario();
+    central.getClient().failOverGracefully();
+    central.startWorker();
+    awaitEvents(central, EVENT_TYPE_ACTIVITY_TASK_COMPLETED, 1);
+
+    assertThat(getStepResults(central)).isEqualTo(savedResults);
   }
 
   @Test
@@ -382,6 +402,15 @@ class TaskCasesTest extends PaymentFixture {
             .setCommandType(CommandType.COMMAND_TYPE_SCHEDULE_ACTIVITY_TASK)
             .setScheduleActivityTaskCommandAttributes(attributes));
     return pollActivityTask(site);
+  }
+
+  private static void completeRun(SimulatedSite site) {
+    completeWorkflowTask(
+        site,
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION)
+            .setCompleteWorkflowExecutionCommandAttributes(
+                CompleteWorkflowExecutionCommandAttributes.getDefaultInstance()));
   }
 
   private long retrySteps(RetryStepsRequest.Builder request) {
