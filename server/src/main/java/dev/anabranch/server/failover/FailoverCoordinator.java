@@ -56,6 +56,7 @@ final class FailoverCoordinator {
   private final Set<Lapse> watchedLapses = new LinkedHashSet<>();
 
   private boolean hasPendingFailover;
+  private boolean hasSiteChange;
   private long indexedRevision = -1;
 
   FailoverCoordinator(
@@ -79,7 +80,7 @@ final class FailoverCoordinator {
   void runTick() {
     monitor.pollVoters(writer.getCommitted());
     indexNamespaces();
-    if (hasPendingFailover || watchedLapses.stream().anyMatch(this::isDue)) {
+    if (hasPendingFailover || hasSiteChange || watchedLapses.stream().anyMatch(this::isDue)) {
       checkNamespaces();
       indexNamespaces();
     }
@@ -94,9 +95,11 @@ final class FailoverCoordinator {
     indexedRevision = writer.getStaged().getRevision();
     watchedLapses.clear();
     hasPendingFailover = false;
+    hasSiteChange = false;
     for (NamespaceRecord namespace : writer.getStaged().listLiveNamespaces()) {
       findLapse(namespace).ifPresent(watchedLapses::add);
       hasPendingFailover |= namespace.hasPendingFailover();
+      hasSiteChange |= namespace.hasSiteChange();
     }
   }
 
