@@ -1,4 +1,4 @@
-# An independent audit of the promises
+# A model's audit of the promises
 
 A model that wrote neither the server nor `anabranch check` did this audit and wrote this page. It
 read the requirements, the docs and the administration protocol, and none of the checker's code.

@@ -15,7 +15,7 @@ coordinator. Every request has to find its partition's leader, also from another
 
 Two holes remained, and neither was found by a test.
 
-- The node called `createGroup` for the global group at every start. A review pointed out that a sole founder that came back
+- The node called `createGroup` for the global group at every start. A model's review pointed out that a sole founder that came back
   wiped would elect itself with an empty directory. The site state now records that the group has had a leader.
 - I wrote a simulator test for that case, and it passed. Reading the protocol again showed that it should not have been trusted: a
   file that lists only its own node has nobody to ask, so after a wipe that node founds a second site beside the one it had grown

@@ -92,7 +92,7 @@ not require. The report is an ordinary message, so it is resent after a failover
 
 ## Resets
 
-Each message between a parent and a child was reviewed after a reset of either.
+A model reviewed each message between a parent and a child after a reset of either.
 
 | Case | Was | Is |
 | --- | --- | --- |

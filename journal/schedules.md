@@ -34,7 +34,7 @@ of the target's workflow ID.
 
 ## The cost of a spec
 
-A review found that one time could take 10,000 steps over 100 exclusions of 128 ranges each, and that one call computed 1,000 times on a
+A model's review found that one time could take 10,000 steps over 100 exclusions of 128 ranges each, and that one call computed 1,000 times on a
 loop. A limit on excluded candidates does not bound this, since each step also searches up to 100 calendars. Calendars are now bit sets,
 and the limit counts comparisons: 500,000 for one time, after which a call also stops asking for further times. A step that stops early
 continues in the next one, so no time is skipped. Moving the search off the loop was rejected, because it runs inside a decision.
