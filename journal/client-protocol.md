@@ -59,3 +59,26 @@ Shares of one node's CPU: three nodes, Java SDK workers, `warm`, sampled at 1 ms
 | gzip of requests | 1.9%, half of it inflating | Small requests reuse an inflater |
 | Netty's leak detection | 1.1% | Turned off |
 | Parsing the request again at the leader | 1.4% | None. It is needed unless the leader is local, which is rare in a large site |
+
+## The Java SDK's tests
+
+The tests of `temporal-sdk` 1.38.0 that accept an external server were run against Temporal 1.31's development server and against
+three sites of three nodes, 40 to 150 ms apart. The development server had eager activities, activity controls and the tests' search
+attributes enabled. The tests make about 27,000 calls.
+
+| Tests | Count |
+| --- | --- |
+| Pass against Temporal | 782 |
+| Pass against Anabranch | 703 |
+| Fail for lack of Nexus or worker versioning | 78 |
+| Fail for another reason | 1 |
+
+| Tests that fail | Count | Cause |
+| --- | --- | --- |
+| The package `workflow.nexus`, `CleanNexusWorkerShutdownTest` | 63 | CreateNexusEndpoint is `UNIMPLEMENTED` |
+| `WorkflowSlotTests` | 7 | Their set-up calls CreateNexusEndpoint too |
+| `WorkerVersioningTest` | 8 | The run predates worker versioning |
+| `LocalActivityGettingScheduledRightBeforeWorkflowTaskHeartbeatTest` | 1 | The worker needs 4.4 s of a 5 s timeout, and exceeds it on a busy machine. It passed in one of three full runs, and in five of five runs by itself |
+
+The worker deployment tests of `temporal-sdk` 1.42.0 were run separately on the same topology, and all 23 pass: `WorkerVersioningTest`,
+`WorkerHeartbeatDeploymentVersionTest` and `EagerWorkflowTaskDispatchTest`.

@@ -67,6 +67,12 @@ These are single runs. The SIGTERM fix also ends polls before the transfer inste
 learn of the stop; I did not measure those parts separately. I first blamed the 58 s on tasks lost in leadership transfers, but
 restarts alone never showed it. The live list is the likely cause.
 
+## Resizing under load
+
+At 300 steps/s through the Java SDK, a site grew from 3 to 9 nodes, shrank to 5 and restarted node by node with no failed call
+and no repeated step. Step latency was 56 ms at p99 and 1.04 s at most, on an overloaded, shared 32-vCPU AMD EPYC guest
+(`anabranch bench --rate 300 --size 50 --duration 200s` against `anabranch cluster up --sites 1`).
+
 ## A site rebuilt with new node names
 
 The rebalancer moved only groups on which a local node reported. No node with a new name is in the global group, so its site never

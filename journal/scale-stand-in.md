@@ -25,6 +25,20 @@ I made three changes together, and did not have the machine time to measure them
 
 A class-data archive should cut the start further. It was not tried, because the target was met.
 
+## Results of release 0.1.0
+
+These figures come from a
+32-vCPU AMD EPYC guest that other work kept at a load average of 70 to 250.
+
+| Measure | Result | Target |
+| --- | --- | --- |
+| 90 nodes ready | 44 s; 31 s and 51 s inside `check` | 90 s |
+| Memory of an idle node | 182 MiB resident, at most 187 MiB | 300 MB |
+| CPU of an idle node, 30 s after its start | median 3.2% of a core, at most 10.4% | 1%: missed |
+| `check`, seed 1, two runs | passed, with 6 failovers each, in 3 and 4 minutes | |
+| First saved step after a site is killed, paused or isolated | 6.2 to 7.7 s | 10 s |
+| Graceful failover | committed in 2.3 s, but the slowest probe write took 24 s and 52 s | pause of 2 s: not shown |
+
 ## The idle target is missed
 
 No code stands out in the idle profile. Of the remaining CPU, the network thread has 52%, the partition loop 29% and the control
