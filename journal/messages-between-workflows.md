@@ -126,3 +126,24 @@ Without it, a scan that outlasts the call's timeout would be repeated for ever. 
 
 The same review found that a run forgot a child that its policy terminated, or whose result came by adoption or re-injection.
 Each can leave abandoned children. A run now forgets a child only if its result says that it leaves none.
+
+## Closed and deleted descendants
+
+That last rule was wrong too. A child's close can roll back while its result stays at the parent, and the child then ran on
+under a suspended ancestor. A run that has a parent now records every child. Its state keeps the last 8 closed ones.
+
+Deletion lost children in two ways: it cleared the state's list, and the purge freed the records that the scan reads.
+
+| Option | Result |
+| --- | --- |
+| Keep the list in the tombstone | Sites reclaim tombstones at different times, so their states diverge. Trimmed children are still lost |
+| Keep the transitions that detach a child | Keeps the payloads of a deleted run for a day |
+| Strip those transitions to their child records | A fold could take a stripped row for the original |
+| **List the children in the input index, under one ID per chain** | Chosen. It costs one row per transition that detaches a child |
+
+The input index already survives a purge, travels in a copy of the namespace, and expires with the tombstone. It replaces the
+scan of the history. A lookup also says exactly whether a chain has children, where the state had one flag for all chains.
+Deleting a suspended run used to terminate its children. Its tombstone now keeps them, and stays until the suspension ends.
+
+The first test stranded the whole site, and passed without the fix. The fault needs the parent's partition stranded while the
+child's partition replicates and purges.

@@ -59,8 +59,13 @@ public final class ChildModes {
     return index < 0 ? null : state.getOutbox(index).getChildModeCommand().getMode();
   }
 
-  /** Applies a command at the child. Returns false if this branch does not have its chain. */
-  public static boolean receiveCommand(Decision decision, WorkflowMessage command) {
+  /**
+   * Applies a command at the child. Returns false if this branch does not have its chain.
+   *
+   * @param hasDetachedChildren whether the chain has ever detached a child on this branch
+   */
+  public static boolean receiveCommand(
+      Decision decision, WorkflowMessage command, boolean hasDetachedChildren) {
     String startId = command.getChildMessageId();
     ChildMode mode = requireKnownMode(command.getChildModeCommand());
     WorkflowState state = decision.getState();
@@ -69,7 +74,9 @@ public final class ChildModes {
     boolean wasSuspended = Suspensions.isSuspended(state, startId);
     Map<String, String> children = listChildren(state, startId);
     boolean mayLackChildren =
-        mode != CHILD_MODE_RUNNING && TrimmedChildren.isIncomplete(state, startId);
+        mode != CHILD_MODE_RUNNING
+            && hasDetachedChildren
+            && !TrimmedChildren.isRestored(state, startId);
     if (!isOpen && !wasSuspended && children.isEmpty() && !mayLackChildren) {
       return isCurrent || startId.equals(Suspensions.getStartId(state.getDeletedRun()));
     }
@@ -103,18 +110,6 @@ public final class ChildModes {
     }
   }
 
-  /** Terminates the children of suspended chains, which no command reaches after a deletion. */
-  public static void terminateSuspendedChildren(Decision decision) {
-    WorkflowState state = decision.getState();
-    for (String startId : state.getSuspendedStartIdsList()) {
-      listChildren(state, startId)
-          .forEach(
-              (childStartId, workflowId) ->
-                  enqueueCommand(decision, workflowId, childStartId, CHILD_MODE_TERMINATED));
-      recordSuspension(decision, startId, /* isSuspended= */ false);
-    }
-  }
-
   /**
    * Records a child that is no longer pending, so that commands to the current run still reach it.
    */
@@ -137,9 +132,8 @@ public final class ChildModes {
 
   /** Call it after the chain {@code startId} has closed, which detaches its pending children. */
   static boolean mayHaveOpenDescendants(WorkflowState state, String startId) {
-    return state.getHasTrimmedChildren()
-        || Suspensions.listDetachedChildren(state, startId).stream()
-            .anyMatch(child -> !child.getClosed());
+    return Suspensions.listDetachedChildren(state, startId).stream()
+        .anyMatch(child -> !child.getClosed());
   }
 
   static void sendReport(

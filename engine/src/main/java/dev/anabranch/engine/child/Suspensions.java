@@ -6,6 +6,7 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.state.WorkflowStateOrBuilder;
 import dev.anabranch.protocol.transition.ChildDetached;
+import dev.anabranch.protocol.transition.ChildrenRestored;
 import dev.anabranch.protocol.transition.RunStarted;
 import dev.anabranch.protocol.transition.SuspensionChanged;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ public final class Suspensions {
     return state.getSuspendedStartIdsCount() > 0 && isSuspended(state, getStartId(state.getRun()));
   }
 
-  public static boolean isSuspended(WorkflowState state, String startId) {
+  public static boolean isSuspended(WorkflowStateOrBuilder state, String startId) {
     return state.getSuspendedStartIdsList().contains(startId);
   }
 
@@ -52,6 +53,9 @@ public final class Suspensions {
       startIds.add(change.getStartId());
     }
     state.clearSuspendedStartIds().addAllSuspendedStartIds(startIds);
+    if (!state.hasRun()) {
+      trimTombstone(state);
+    }
   }
 
   /** Adds {@code child}, which replaces the oldest closed child of its chain at the limit. */
@@ -63,7 +67,27 @@ public final class Suspensions {
         state.removeDetachedChildren(oldestIndex).clearRestoredStartId();
       }
     }
-    state.addDetachedChildren(child);
+    if (state.hasRun() || isSuspended(state, child.getParentStartId())) {
+      state.addDetachedChildren(child);
+    }
+  }
+
+  /**
+   * Retains only the children of suspended chains. Sites reclaim a tombstone without such a chain
+   * at different times, so it must equal the empty state.
+   */
+  public static void trimTombstone(WorkflowState.Builder state) {
+    List<ChildDetached> retained =
+        state.getDetachedChildrenList().stream()
+            .filter(child -> isSuspended(state, child.getParentStartId()))
+            .toList();
+    state.clearDetachedChildren().addAllDetachedChildren(retained).clearRestoredStartId();
+  }
+
+  public static void applyRestored(WorkflowState.Builder state, ChildrenRestored restored) {
+    if (state.hasRun() || isSuspended(state, restored.getParentStartId())) {
+      state.setRestoredStartId(restored.getParentStartId());
+    }
   }
 
   static List<ChildDetached> listDetachedChildren(WorkflowStateOrBuilder state, String startId) {
@@ -72,7 +96,8 @@ public final class Suspensions {
         .toList();
   }
 
-  static List<ChildDetached> listClosedChildren(WorkflowStateOrBuilder state, String startId) {
+  private static List<ChildDetached> listClosedChildren(
+      WorkflowStateOrBuilder state, String startId) {
     return listDetachedChildren(state, startId).stream().filter(ChildDetached::getClosed).toList();
   }
 
@@ -84,7 +109,7 @@ public final class Suspensions {
       List<ChildDetached> retained =
           state.getDetachedChildrenList().stream().skip(excessCount).toList();
       state.clearDetachedChildren().addAllDetachedChildren(retained);
-      state.setHasTrimmedChildren(true).clearRestoredStartId();
+      state.clearRestoredStartId();
     }
   }
 }

@@ -8,31 +8,40 @@ import dev.anabranch.protocol.transition.ChildrenRestored;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
- * Passes a command to the detached children that only the history has.
+ * Passes a command to the detached children that the state has dropped, at a limit or at a
+ * deletion. The input index still has them.
  *
  * <p>Apply the command first. A suspended or terminated chain starts no further child, so the
- * caller can then read the history in pages.
+ * caller can then restore the children in pages.
  */
 public final class TrimmedChildren {
   private TrimmedChildren() {}
 
   /** Returns whether {@code message}, which has been applied, can have missed children. */
-  public static boolean requiresHistory(WorkflowState state, WorkflowMessage message) {
-    return isInEffect(state, message) && isIncomplete(state, message.getChildMessageId());
+  public static boolean requiresRestoration(WorkflowState state, WorkflowMessage message) {
+    return isInEffect(state, message) && !isRestored(state, message.getChildMessageId());
   }
 
-  /** Returns the children that the chain {@code startId} detaches in {@code transitions}. */
-  public static List<ChildDetached> listChildren(List<Transition> transitions, String startId) {
-    return transitions.stream()
-        .flatMap(transition -> transition.getRecordsList().stream())
-        .map(TransitionRecord::getChildDetached)
-        .filter(child -> child.getParentStartId().equals(startId))
-        .toList();
+  /** Returns the children that {@code transition} detaches, by the start ID of their parent. */
+  public static Map<String, List<ChildDetached>> groupChildren(Transition transition) {
+    Map<String, List<ChildDetached>> childrenByStartId = new LinkedHashMap<>();
+    for (TransitionRecord record : transition.getRecordsList()) {
+      if (record.hasChildDetached()) {
+        ChildDetached child = record.getChildDetached();
+        childrenByStartId
+            .computeIfAbsent(child.getParentStartId(), _ -> new ArrayList<>())
+            .add(child);
+      }
+    }
+    return childrenByStartId;
   }
 
   /** Records those {@code children} that the state lacks, and passes {@code command} to them. */
@@ -55,9 +64,9 @@ public final class TrimmedChildren {
     }
   }
 
-  /** Call it after the last page. A repetition of {@code command} then requires no history. */
+  /** Call it after the last page. A repetition of {@code command} then restores nothing. */
   public static void finishRestoration(Decision decision, WorkflowMessage command) {
-    if (requiresHistory(decision.getState(), command)) {
+    if (requiresRestoration(decision.getState(), command)) {
       decision.appendRecord(
           TransitionRecord.newBuilder()
               .setChildrenRestored(
@@ -65,12 +74,9 @@ public final class TrimmedChildren {
     }
   }
 
-  /** Returns whether the state can lack detached children of the chain {@code startId}. */
-  static boolean isIncomplete(WorkflowState state, String startId) {
-    int closedCount = Suspensions.listClosedChildren(state, startId).size();
-    boolean mayBeTrimmed =
-        state.getHasTrimmedChildren() || closedCount >= Suspensions.MAX_RETAINED_CLOSED_COUNT;
-    return mayBeTrimmed && !state.getRestoredStartId().equals(startId);
+  /** Returns whether the state is known to have every detached child of {@code startId}. */
+  static boolean isRestored(WorkflowState state, String startId) {
+    return state.getRestoredStartId().equals(startId);
   }
 
   private static boolean isInEffect(WorkflowState state, WorkflowMessage message) {

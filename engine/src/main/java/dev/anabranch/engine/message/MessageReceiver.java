@@ -25,17 +25,24 @@ import io.temporal.api.history.v1.HistoryEvent;
 public final class MessageReceiver {
   private MessageReceiver() {}
 
+  /** Returns the ID that the caller of {@link #receiveMessage} looks up in the input index. */
+  public static String getInputId(WorkflowMessage message) {
+    return message.hasChildModeCommand()
+        ? InputIds.forDetachedChildren(message.getChildMessageId())
+        : InputIds.forMessage(message.getId());
+  }
+
   /**
    * Applies {@code message} to the workflow of {@code decision}.
    *
-   * @param isDuplicate whether the branch has the input {@link InputIds#forMessage} of the message
+   * @param hasInput whether the branch has the input {@link #getInputId} of the message
    */
   public static MessageReply receiveMessage(
-      Decision decision, WorkflowMessage message, boolean isDuplicate) {
+      Decision decision, WorkflowMessage message, boolean hasInput) {
     InputReceipt.Builder receipt = createReceipt(message);
     return switch (message.getBodyCase()) {
       case CHILD_START ->
-          ChildStartHandler.startChild(decision, message, receipt.build(), isDuplicate);
+          ChildStartHandler.startChild(decision, message, receipt.build(), hasInput);
       case CHILD_RESULT_EVENT -> {
         boolean isAwaited =
             ChildResults.deliverResult(
@@ -43,14 +50,12 @@ public final class MessageReceiver {
                 message.getChildResultEvent(),
                 receipt.build(),
                 message.getHasDetachedChildren());
-        yield toReply(
-            isAwaited || isDuplicate ? Outcome.OUTCOME_ACCEPTED : Outcome.OUTCOME_NOT_FOUND);
+        yield toReply(isAwaited || hasInput ? Outcome.OUTCOME_ACCEPTED : Outcome.OUTCOME_NOT_FOUND);
       }
       case REQUEST_EVENT ->
-          toReply(
-              isDuplicate ? Outcome.OUTCOME_ACCEPTED : receiveRequest(decision, message, receipt));
+          toReply(hasInput ? Outcome.OUTCOME_ACCEPTED : receiveRequest(decision, message, receipt));
       case CHILD_MODE_COMMAND -> {
-        boolean isFound = ChildModes.receiveCommand(decision, message);
+        boolean isFound = ChildModes.receiveCommand(decision, message, hasInput);
         yield toReply(isFound ? Outcome.OUTCOME_ACCEPTED : Outcome.OUTCOME_NOT_FOUND);
       }
       case CHILD_MODE_REPORT -> receiveModeReport(decision, message);

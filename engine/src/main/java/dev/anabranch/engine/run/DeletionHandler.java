@@ -1,6 +1,5 @@
 package dev.anabranch.engine.run;
 
-import dev.anabranch.engine.child.ChildModes;
 import dev.anabranch.engine.child.Orphans;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.transition.RunDeleted;
@@ -19,9 +18,6 @@ public final class DeletionHandler {
     String deletedRunId = runId.isEmpty() ? decision.requireRun(runId).getRunId() : runId;
     if (decision.hasOpenRun() && deletedRunId.equals(decision.getRun().getRunId())) {
       TerminateHandler.terminateByServer(decision, "Delete workflow execution");
-    }
-    if (deletedRunId.equals(decision.getRun().getRunId())) {
-      ChildModes.terminateSuspendedChildren(decision);
     }
     decision.appendRecord(
         TransitionRecord.newBuilder()

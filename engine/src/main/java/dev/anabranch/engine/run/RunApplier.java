@@ -75,9 +75,9 @@ public final class RunApplier {
           .setDeletedRun(summarizeRun(state.getRun()))
           .clearRun()
           .clearCompletedInputs()
-          .clearDetachedChildren()
           .clearOverrideOriginId()
           .setDeletedRunId(deleted.getRunId());
+      Suspensions.trimTombstone(state);
     }
   }
 

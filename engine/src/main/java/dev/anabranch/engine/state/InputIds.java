@@ -59,6 +59,14 @@ public final class InputIds {
     return "child/" + messageId;
   }
 
+  /**
+   * The ID under which the input index lists the detached children of the chain {@code startId}.
+   * The index outlives the history of a deleted run.
+   */
+  public static String forDetachedChildren(String startId) {
+    return "detached/" + startId;
+  }
+
   /** Returns the receipt of an input that only the chain of {@code run} may receive. */
   public static InputReceipt createChainReceipt(String inputId, RunState run) {
     return InputReceipt.newBuilder()

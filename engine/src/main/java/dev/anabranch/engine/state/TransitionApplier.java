@@ -153,8 +153,7 @@ public final class TransitionApplier {
       case MESSAGE_CONFIRMED -> MessageApplier.applyConfirmed(state, record.getMessageConfirmed());
       case CHILD_ORPHANED -> state.addOrphanedChildren(record.getChildOrphaned());
       case SUSPENSION_CHANGED -> Suspensions.applyChanged(state, record.getSuspensionChanged());
-      case CHILDREN_RESTORED ->
-          state.setRestoredStartId(record.getChildrenRestored().getParentStartId());
+      case CHILDREN_RESTORED -> Suspensions.applyRestored(state, record.getChildrenRestored());
       case CHILD_DETACHED -> Suspensions.applyDetached(state, record.getChildDetached());
       case UNDELIVERED_EVENT, VERSION_CLAIMED -> {}
       case KIND_NOT_SET ->

@@ -247,7 +247,7 @@ class BetweenWorkflowsTest {
     child.execute(decision -> DeletionHandler.deleteRun(decision, ""));
     child.deliverMessagesTo(parent);
     child.execute(
-        decision -> MessageReceiver.receiveMessage(decision, start, /* isDuplicate= */ false));
+        decision -> MessageReceiver.receiveMessage(decision, start, /* hasInput= */ false));
 
     assertThat(parent.getState().getOutboxList()).isEmpty();
     assertThat(child.getState().hasRun()).isFalse();

@@ -15,6 +15,7 @@ import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.command.v1.Command;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -147,7 +148,7 @@ class OrphansTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void commandsReachAReopenedGrandchildThatOnlyTheHistoryHas(boolean isAdopted) {
+  void commandsReachAReopenedGrandchildThatTheStateHasDropped(boolean isAdopted) {
     child.completeTask(START_GRANDCHILD);
     deliverMessages(child, grandchild);
     TestBranch winningGrandchild = grandchild.fork();
@@ -166,9 +167,12 @@ class OrphansTest {
     winner.reinjectFrom(loser);
     WorkflowMessage command = winner.getState().getOutbox(0);
     deliverMessages(winner, child);
-    assertThat(TrimmedChildren.requiresHistory(child.getState(), command)).isTrue();
+    assertThat(TrimmedChildren.requiresRestoration(child.getState(), command)).isTrue();
     var children =
-        TrimmedChildren.listChildren(child.getTransitions(), command.getChildMessageId());
+        child.getTransitions().stream()
+            .flatMap(transition -> TrimmedChildren.groupChildren(transition).values().stream())
+            .flatMap(List::stream)
+            .toList();
     child.execute(decision -> TrimmedChildren.restoreChildren(decision, command, children));
     deliverMessages(child, winningGrandchild);
 
@@ -235,14 +239,17 @@ class OrphansTest {
     assertThat(Suspensions.isSuspended(descendant.getState())).isTrue();
   }
 
-  @Test
-  void deletionOfAnOrphanTerminatesItsSuspendedChildren() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletedOrphanPassesCommandsToItsSuspendedChildren(boolean isAdopted) {
     startAndSuspendGrandchild(/* isChildClosed= */ true);
 
     child.execute(decision -> DeletionHandler.deleteRun(decision, ""));
     deliverMessages(child, grandchild);
 
-    assertThat(grandchild.getRun().getStatus()).isEqualTo(WORKFLOW_EXECUTION_STATUS_TERMINATED);
+    assertSuspendedUntilParentDecides(grandchild, isAdopted);
+    assertThat(child.getState().getSuspendedStartIdsList()).isEmpty();
+    assertThat(child.getState().getDetachedChildrenList()).isEmpty();
   }
 
   @Test

@@ -31,7 +31,7 @@ class UnknownKindTest {
           () ->
               branch.execute(
                   decision ->
-                      MessageReceiver.receiveMessage(decision, message, /* isDuplicate= */ false)));
+                      MessageReceiver.receiveMessage(decision, message, /* hasInput= */ false)));
     }
   }
 

@@ -2,13 +2,14 @@ package dev.anabranch.server.outbox;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Lists;
 import com.google.rpc.Code;
 import dev.anabranch.engine.child.ChildStartHandler;
 import dev.anabranch.engine.child.TrimmedChildren;
+import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.run.CloseEvents;
 import dev.anabranch.engine.state.Decision;
-import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.protocol.ApiException;
@@ -22,6 +23,7 @@ import dev.anabranch.protocol.transition.MessageReply.Outcome;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -38,12 +40,14 @@ import java.util.function.Consumer;
  */
 final class MessageDelivery {
   private static final Duration STRANDED_CHILD_TIMEOUT = Duration.ofSeconds(1);
+  private static final int CHILD_PAGE_SIZE = 256;
+  private static final Duration MAX_PAGE_DELAY = Duration.ofMillis(40);
 
   private final Partition partition;
   private final DeliverMessageRequest request;
   private final WorkflowMessage message;
   private final WorkflowKey key;
-  private boolean requiresHistory;
+  private boolean requiresRestoration;
 
   MessageDelivery(Partition partition, DeliverMessageRequest request) {
     this.partition = partition;
@@ -77,7 +81,7 @@ final class MessageDelivery {
   }
 
   private CompletableFuture<DeliverMessageResponse> deliverOnce() {
-    String inputId = InputIds.forMessage(message.getId());
+    String inputId = MessageReceiver.getInputId(message);
     return findAddressedRun()
         .thenCompose(
             run ->
@@ -91,7 +95,7 @@ final class MessageDelivery {
                             run.filter(each -> !Runs.isOpen(each)))))
         .thenCompose(
             response ->
-                requiresHistory
+                requiresRestoration
                     ? commandTrimmedChildren().thenApply(response::setUnreplicatedId)
                     : completedFuture(response))
         .thenApply(this::omitReplicatedId);
@@ -99,17 +103,35 @@ final class MessageDelivery {
 
   /** Returns the tip at which the command has been enqueued for every child of its chain. */
   private CompletableFuture<TransitionId> commandTrimmedChildren() {
-    return BranchScan.scanBranch(
-            partition,
-            key,
-            page -> {
-              List<ChildDetached> children =
-                  TrimmedChildren.listChildren(page, message.getChildMessageId());
-              return updateTarget(
-                  decision -> TrimmedChildren.restoreChildren(decision, message, children));
-            })
+    return partition
+        .readWorkflow(key)
+        .thenCompose(
+            snapshot ->
+                partition.readRows(key, rows -> readDetachedChildren(rows, snapshot.getBranch())))
+        .thenCompose(this::restoreChildren)
         .thenCompose(
             _ -> updateTarget(decision -> TrimmedChildren.finishRestoration(decision, message)));
+  }
+
+  private List<ChildDetached> readDetachedChildren(WorkflowRows rows, Branch branch) {
+    return rows.readInputOccurrences(MessageReceiver.getInputId(message)).stream()
+        .filter(occurrence -> branch.contains(occurrence.getTransitionId()))
+        .flatMap(occurrence -> occurrence.getDetachedChildrenList().stream())
+        .toList();
+  }
+
+  private CompletableFuture<?> restoreChildren(List<ChildDetached> children) {
+    CompletableFuture<?> result = completedFuture(null);
+    for (List<ChildDetached> page : Lists.partition(children.reversed(), CHILD_PAGE_SIZE)) {
+      result =
+          result
+              .thenCompose(_ -> partition.getPacer().acquirePermit(page.size(), MAX_PAGE_DELAY))
+              .thenCompose(
+                  _ ->
+                      updateTarget(
+                          decision -> TrimmedChildren.restoreChildren(decision, message, page)));
+    }
+    return result;
   }
 
   private CompletableFuture<TransitionId> updateTarget(Consumer<Decision> handler) {
@@ -135,7 +157,7 @@ final class MessageDelivery {
 
   /** {@code closedRun} is the result of {@link #findAddressedRun}, if that run is closed. */
   private DeliverMessageResponse.Builder applyMessage(
-      Decision decision, boolean isDuplicate, Optional<RunState> closedRun) {
+      Decision decision, boolean hasInput, Optional<RunState> closedRun) {
     OutboxSender.requireVersion(decision, request.getFailoverVersion());
     // A child that has closed can have given its ID to another chain of runs.
     boolean isEarlierChild =
@@ -146,12 +168,13 @@ final class MessageDelivery {
     MessageReply reply =
         isEarlierChild
             ? ChildStartHandler.adoptChild(key.workflowId(), closedRun.orElseThrow())
-            : MessageReceiver.receiveMessage(decision, message, isDuplicate);
+            : MessageReceiver.receiveMessage(decision, message, hasInput);
     // A resumption or termination is how the state of a suspended chain shrinks.
     if (!message.hasChildModeCommand()) {
       StateSizeLimit.checkGrowth(decision);
     }
-    requiresHistory = TrimmedChildren.requiresHistory(decision.getState(), message);
+    requiresRestoration =
+        hasInput && TrimmedChildren.requiresRestoration(decision.getState(), message);
     var response = DeliverMessageResponse.newBuilder().setReply(reply);
     if (reply.getOutcome() == Outcome.OUTCOME_ACCEPTED) {
       decision.claimVersion();

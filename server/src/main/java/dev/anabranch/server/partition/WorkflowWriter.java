@@ -1,8 +1,10 @@
 package dev.anabranch.server.partition;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.engine.child.TrimmedChildren;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
@@ -198,7 +200,19 @@ public final class WorkflowWriter {
     for (WorkflowInput input : Transitions.getInputs(transition)) {
       writeInput(entry, transition, input);
     }
+    writeDetachedChildren(entry, transition);
     transitionListener.accept(entry.getKey(), transition);
+  }
+
+  private void writeDetachedChildren(WorkflowEntry entry, Transition transition) {
+    for (var group : TrimmedChildren.groupChildren(transition).entrySet()) {
+      InputOccurrence occurrence =
+          InputOccurrence.newBuilder()
+              .setTransitionId(transition.getId())
+              .addAllDetachedChildren(group.getValue())
+              .build();
+      writeInputOccurrence(entry, InputIds.forDetachedChildren(group.getKey()), occurrence);
+    }
   }
 
   private void writeInput(WorkflowEntry entry, Transition transition, WorkflowInput input) {

@@ -157,6 +157,7 @@ final class TombstoneQueue implements RowSweep.RowHandler {
     return !isReconciling(entry)
         && state.getOutboxCount() == 0
         && state.getOrphanedChildrenCount() == 0
+        && state.getSuspendedStartIdsCount() == 0
         && hasExpired(state.getTimestampMillis());
   }
 

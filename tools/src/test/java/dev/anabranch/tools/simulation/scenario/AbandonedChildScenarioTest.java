@@ -50,18 +50,7 @@ final class AbandonedChildScenarioTest {
   void commandsReachEveryChildOfTheEarlierRunsOfAnOrphan(boolean isAdopted) {
     int stopCount = 300;
     NetworkFault hold = scenario.getSite("east").holdReplication();
-    completeTask(east, "Shipment", List.of(createChildStart("leg", "Leg")));
-    List<Command> commands = new ArrayList<>();
-    for (int index = 0; index < stopCount; index++) {
-      commands.add(createChildStart("stop-" + index, "Stop"));
-    }
-    commands.add(
-        Command.newBuilder()
-            .setCommandType(CommandType.COMMAND_TYPE_CONTINUE_AS_NEW_WORKFLOW_EXECUTION)
-            .setContinueAsNewWorkflowExecutionCommandAttributes(
-                ContinueAsNewWorkflowExecutionCommandAttributes.getDefaultInstance())
-            .build());
-    completeTask(east, "Leg", commands);
+    startDescendants(east, stopCount);
     scenario.runFor(DELIVERY_DELAY);
     west.failOverByForce();
     west.signalWorkflow("shipment", "rival");
@@ -72,27 +61,7 @@ final class AbandonedChildScenarioTest {
     hold.heal();
     scenario.runFor(DELIVERY_DELAY.multipliedBy(3));
 
-    if (isAdopted) {
-      var poll =
-          west.getChannel()
-              .call(
-                  WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(),
-                  createPoll("Stop"),
-                  DELIVERY_DELAY);
-      scenario.waitUntil("the end of the poll", poll::isDone);
-      assertThat(poll.join().getWorkflowExecution().getWorkflowId()).isEmpty();
-      completeTask(west, "Shipment", List.of(createChildStart("leg", "Leg")));
-      for (int index = 0; index < stopCount; index++) {
-        completeTask(west, "Stop", List.of(createCompletion()));
-      }
-    }
-    for (int index = 0; index < stopCount; index++) {
-      assertThat(west.describeRun("stop-" + index, "").getWorkflowExecutionInfo().getStatus())
-          .isEqualTo(
-              isAdopted
-                  ? WORKFLOW_EXECUTION_STATUS_COMPLETED
-                  : WORKFLOW_EXECUTION_STATUS_TERMINATED);
-    }
+    assertDescendantsEnd(scenario, west, stopCount, isAdopted);
   }
 
   @Test
@@ -122,6 +91,49 @@ final class AbandonedChildScenarioTest {
         .map(HistoryEvent::getChildWorkflowExecutionCompletedEventAttributes)
         .map(result -> result.getWorkflowExecution().getWorkflowId())
         .containsExactlyInAnyOrderElementsOf(childIds);
+  }
+
+  /** Starts the child "leg", which abandons {@code stopCount} children and continues as new. */
+  static void startDescendants(ScenarioClient client, int stopCount) {
+    completeTask(client, "Shipment", List.of(createChildStart("leg", "Leg")));
+    List<Command> commands = new ArrayList<>();
+    for (int index = 0; index < stopCount; index++) {
+      commands.add(createChildStart("stop-" + index, "Stop"));
+    }
+    commands.add(
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_CONTINUE_AS_NEW_WORKFLOW_EXECUTION)
+            .setContinueAsNewWorkflowExecutionCommandAttributes(
+                ContinueAsNewWorkflowExecutionCommandAttributes.getDefaultInstance())
+            .build());
+    completeTask(client, "Leg", commands);
+  }
+
+  /** The grandchildren wait for the adoption if {@code isAdopted}, or else are terminated. */
+  static void assertDescendantsEnd(
+      Scenario scenario, ScenarioClient client, int stopCount, boolean isAdopted) {
+    if (isAdopted) {
+      var poll =
+          client
+              .getChannel()
+              .call(
+                  WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(),
+                  createPoll("Stop"),
+                  DELIVERY_DELAY);
+      scenario.waitUntil("the end of the poll", poll::isDone);
+      assertThat(poll.join().getWorkflowExecution().getWorkflowId()).isEmpty();
+      completeTask(client, "Shipment", List.of(createChildStart("leg", "Leg")));
+      for (int index = 0; index < stopCount; index++) {
+        completeTask(client, "Stop", List.of(createCompletion()));
+      }
+    }
+    for (int index = 0; index < stopCount; index++) {
+      assertThat(client.describeRun("stop-" + index, "").getWorkflowExecutionInfo().getStatus())
+          .isEqualTo(
+              isAdopted
+                  ? WORKFLOW_EXECUTION_STATUS_COMPLETED
+                  : WORKFLOW_EXECUTION_STATUS_TERMINATED);
+    }
   }
 
   private static void completeTask(ScenarioClient client, String type, List<Command> commands) {
