@@ -10,11 +10,13 @@ import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.outbox.DeliverMessageResponse;
 import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.replication.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;
 import java.util.HashMap;
@@ -34,6 +36,7 @@ import org.slf4j.event.Level;
  *
  * <ol>
  *   <li>A message leaves only after the sender's branch has committed at the current version (R4).
+ *   <li>With multi-site steps, a start or signal leaves only after that branch is confirmed (R9).
  *   <li>Messages to one workflow ID are delivered in the order in which they were enqueued.
  *   <li>A message leaves the outbox only after a second site stores its effect.
  * </ol>
@@ -45,6 +48,7 @@ final class OutboxSender {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutboxSender.class);
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(2);
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
 
   /**
    * How long a workflow waits for the target of its signal or cancel to arrive from another site.
@@ -103,10 +107,10 @@ final class OutboxSender {
     trackOperation(
         partition
             .updateWorkflow(key, update -> claimOutbox(update.getDecision()))
-            .thenAccept(messages -> messages.forEach(this::beginMessage)));
+            .thenAccept(outbox -> outbox.messages().forEach(each -> beginMessage(each, outbox.tipId()))));
   }
 
-  private List<WorkflowMessage> claimOutbox(Decision decision) {
+  private ClaimedOutbox claimOutbox(Decision decision) {
     if (failoverVersion == 0) {
       failoverVersion = decision.getFailoverVersion();
     }
@@ -115,10 +119,10 @@ final class OutboxSender {
     if (!messages.isEmpty()) {
       decision.claimVersion();
     }
-    return messages;
+    return new ClaimedOutbox(messages, decision.getState().getTipId());
   }
 
-  private void beginMessage(WorkflowMessage message) {
+  private void beginMessage(WorkflowMessage message, TransitionId tipId) {
     if (isStopped || message.equals(begunMessages.put(message.getId(), message))) {
       return;
     }
@@ -127,6 +131,7 @@ final class OutboxSender {
     CompletableFuture<DeliverMessageResponse> response =
         lastDeliveries
             .getOrDefault(targetId, completedFuture(null))
+            .thenCompose(_ -> awaitConfirmedSender(message, tipId))
             .thenCompose(_ -> deliverMessage(message, startNanos));
     CompletableFuture<Void> delivery = response.thenApply(_ -> null);
     lastDeliveries.put(targetId, delivery);
@@ -135,6 +140,32 @@ final class OutboxSender {
             .thenCompose(each -> resultLookup.addMissingResult(message, each))
             .thenCompose(each -> handleResponse(message, each))
             .thenRun(() -> lastDeliveries.remove(targetId, delivery)));
+  }
+
+  /**
+   * Delays a message that can cause a multi-site step until {@code tipId} cannot lose. The target's
+   * partition confirms its transitions independently of this one.
+   */
+  private CompletableFuture<Void> awaitConfirmedSender(WorkflowMessage message, TransitionId tipId) {
+    if (!requiresConfirmation(message)) {
+      return completedFuture(null);
+    }
+    WriteGate gate = partition.getWriteGate();
+    // Each attempt reads the namespace's settings again, so that their removal ends the wait.
+    return retryCall(
+            message,
+            () ->
+                requiresConfirmation(message)
+                    ? gate.awaitConfirmed(key.namespaceId(), tipId, CONFIRMATION_TIMEOUT)
+                    : completedFuture(null),
+            MIN_RETRY_DELAY)
+        .thenCompose(_ -> requireEnqueued(message));
+  }
+
+  private boolean requiresConfirmation(WorkflowMessage message) {
+    boolean isSignal = message.getRequestEvent().hasWorkflowExecutionSignaledEventAttributes();
+    return (message.hasChildStart() || isSignal)
+        && partition.getWriteGate().hasMultiSiteSteps(key.namespaceId());
   }
 
   private CompletableFuture<DeliverMessageResponse> deliverMessage(
@@ -285,4 +316,6 @@ final class OutboxSender {
       stopListener.accept(isComplete);
     }
   }
+
+  private record ClaimedOutbox(List<WorkflowMessage> messages, TransitionId tipId) {}
 }

@@ -162,6 +162,12 @@ final class PartitionWriteGate implements WriteGate {
   }
 
   @Override
+  public boolean hasMultiSiteSteps(String namespaceId) {
+    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
+    return namespace != null && MultiSiteSteps.isEnabled(namespace.getSettings());
+  }
+
+  @Override
   public boolean canConfirmWrites(String namespaceId) {
     NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
     OriginLog log = logs.findLatestLog(namespaceId);

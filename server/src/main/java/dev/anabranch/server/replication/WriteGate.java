@@ -47,6 +47,9 @@ public interface WriteGate {
   /** Returns whether the namespace acknowledges only confirmed writes. */
   boolean hasMultiSiteDurability(String namespaceId);
 
+  /** Returns whether any activity of the namespace can be a multi-site step. */
+  boolean hasMultiSiteSteps(String namespaceId);
+
   /** Returns whether enough sites are reachable and current to confirm a new write promptly. */
   boolean canConfirmWrites(String namespaceId);
 

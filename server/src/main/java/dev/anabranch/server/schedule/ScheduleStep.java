@@ -3,13 +3,17 @@ package dev.anabranch.server.schedule;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_CANCEL_OTHER;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_TERMINATE_OTHER;
 
+import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.job.ScheduledAction;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.replication.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.common.v1.WorkflowExecution;
 import java.util.List;
@@ -51,8 +55,27 @@ public final class ScheduleStep implements JobStep {
         .thenComposeAsync(
             closed ->
                 partition.updateWorkflow(
-                    key, update -> planActions(update.getDecision(), closed, state)),
+                    key, update -> {
+ScheduleEditor planned = planActions(update.getDecision(), closed, state);
+if (planned.getProgress().getStartingActionsCount() > 0) {
+requireConfirmedPlan(partition.getWriteGate(), update);
+}
+return planned;
+}),
             partition.getSession().getLoop());
+  }
+
+  /** A workflow that can run a multi-site step starts only from a plan that cannot lose (R9). */
+  private static void requireConfirmedPlan(WriteGate gate, WorkflowTransaction update) {
+    String namespaceId = update.getKey().namespaceId();
+    if (!gate.hasMultiSiteSteps(namespaceId)) {
+      return;
+    }
+    if (!gate.canConfirmWrites(namespaceId)) {
+      // A step that waited would delay the jobs of other namespaces. The runner retries this one.
+      throw new ApiException(Code.UNAVAILABLE, "No second site can confirm a scheduled start.");
+    }
+    update.getConfirmationWait().requireConfirmation();
   }
 
   private static ScheduleEditor planActions(

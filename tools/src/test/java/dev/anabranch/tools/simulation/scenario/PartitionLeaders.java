@@ -7,15 +7,15 @@ import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
 
 /** Finds the partition leaders at east, so that a test can strand one workflow and not another. */
-record PartitionLeaders(Scenario scenario, int partitionCount) {
-  NetworkFault holdReplicationOf(String workflowId) {
+public record PartitionLeaders(Scenario scenario, int partitionCount) {
+  public NetworkFault holdReplicationOf(String workflowId) {
     NodeId leader = findLeader(workflowId);
     return scenario
         .getNetwork()
         .holdFrames(Route.matchReplication().and(route -> route.source().equals(leader)));
   }
 
-  NodeId findLeader(String workflowId) {
+  public NodeId findLeader(String workflowId) {
     SimulatedSite east = scenario.getSite("east");
     String namespaceId = east.getClient().describeNamespace().getNamespace().getId();
     GroupId group = new WorkflowKey(namespaceId, workflowId).getGroupId(partitionCount);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Message;
+import com.google.protobuf.util.Timestamps;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
@@ -15,22 +16,29 @@ import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.scenario.PartitionLeaders;
 import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
 import dev.anabranch.tools.simulation.worker.WorkerOptions;
 import io.grpc.MethodDescriptor;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedByIdRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -166,7 +174,7 @@ class MultiSiteDurabilityTest extends PaymentFixture {
   @Test
   void multiSiteNamespaceAcknowledgesOnlyConfirmedWrites() {
     updateSettings(
-        SettingsUpdate.newBuilder().setDurability(Durability.DURABILITY_MULTI_SITE).build());
+        scenario, SettingsUpdate.newBuilder().setDurability(Durability.DURABILITY_MULTI_SITE).build());
     String runId = startReplicatedWithWorker(AWAIT_RELEASE);
     RequestFactory requests = scenario.getRequests();
     Payloads script = scenario.getScripts().registerScript(List.of(AWAIT_RELEASE));
@@ -191,7 +199,7 @@ class MultiSiteDurabilityTest extends PaymentFixture {
   @Test
   void outcomeOfAnUpdateWaitsAlthoughItsAdmissionIsConfirmed() {
     updateSettings(
-        SettingsUpdate.newBuilder().setDurability(Durability.DURABILITY_MULTI_SITE).build());
+        scenario, SettingsUpdate.newBuilder().setDurability(Durability.DURABILITY_MULTI_SITE).build());
     startReplicated(AWAIT_RELEASE);
     CompletableFuture<?> update =
         sendCall(
@@ -254,6 +262,130 @@ class MultiSiteDurabilityTest extends PaymentFixture {
         .hasMessageContaining("MultiSiteInvariant: no second site stores the acknowledged write");
   }
 
+  /** The partition of a step replicates, and that of the command that causes it does not. */
+  @Nested
+  final class UnconfirmedSender extends ThreeSiteFixture {
+    private static final int PARTITION_COUNT = 3;
+    private static final Duration LEADER_BALANCING_DELAY = Duration.ofSeconds(15);
+
+    private final PartitionLeaders leaders = new PartitionLeaders(scenario, PARTITION_COUNT);
+
+    UnconfirmedSender() {
+      super(ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT));
+    }
+
+    @BeforeEach
+    void markScriptedSteps() {
+      updateSettings(scenario, createSettings(Step.ACTIVITY_TYPE));
+      scenario.runFor(LEADER_BALANCING_DELAY);
+      east.startWorker();
+    }
+
+    @Test
+    void childRunsNoStepIfItsStartCommandLoses() {
+      String parentId = startUnconfirmedParent();
+      scenario.runFor(SHORT_OUTAGE);
+
+      west.getClient().failOverByForce();
+      west.getClient().startWorkflow(parentId, Step.runActivity());
+      west.startWorker();
+      west.getClient().awaitResult(parentId);
+      finishScenario();
+
+      assertThat(countStartedSteps(west)).isOne();
+    }
+
+    @Test
+    void childWaitsForItsStartCommand() {
+      String parentId = startUnconfirmedParent();
+
+      assertStepWaitsForSender();
+      east.getClient().awaitResult(parentId);
+    }
+
+    @Test
+    void childStartsOnceTheSettingIsRemoved() {
+      String parentId = startUnconfirmedParent();
+      scenario.runFor(SHORT_OUTAGE);
+
+      updateSettings(
+          scenario,
+          SettingsUpdate.newBuilder()
+              .setMultiSiteActivityTypes(ActivityTypeList.getDefaultInstance())
+              .build());
+      east.getClient().awaitResult(parentId);
+
+      assertThat(countStartedSteps(east)).isOne();
+    }
+
+    @Test
+    void signaledWorkflowWaitsForTheSignalCommand() {
+      startReplicated(AWAIT_RELEASE, Step.runActivity());
+      String senderId = "sender-" + holdSender(index -> "sender-" + index, _ -> WORKFLOW_ID);
+
+      east.getClient().startWorkflow(senderId, new Step.SendSignal(WORKFLOW_ID, "release"));
+
+      assertStepWaitsForSender();
+    }
+
+    @Test
+    void scheduledWorkflowWaitsForItsSchedule() {
+      int epochSecond =
+          holdSender(
+              _ -> "temporal-sys-scheduler:nightly",
+              index -> "nightly-" + Instant.ofEpochSecond(index));
+      Payloads script = scenario.getScripts().registerScript(List.of(Step.runActivity()));
+      var request =
+          scenario.getRequests().createSchedule("nightly", script, Duration.ofDays(1), 0).toBuilder();
+      request
+          .getInitialPatchBuilder()
+          .getTriggerImmediatelyBuilder()
+          .setScheduledTime(Timestamps.fromSeconds(epochSecond));
+
+      east.getClient().call(WorkflowServiceGrpc.getCreateScheduleMethod(), request.build());
+
+      assertStepWaitsForSender();
+    }
+
+    private String startUnconfirmedParent() {
+      String parentId =
+          "parent-" + holdSender(index -> "parent-" + index, index -> "parent-" + index + "/0");
+      east.getClient().startWorkflow(parentId, new Step.RunChild(List.of(Step.runActivity())));
+      return parentId;
+    }
+
+    /** Holds the sender of the first index whose IDs have different leaders, and returns it. */
+    private int holdSender(IntFunction<String> senderIds, IntFunction<String> targetIds) {
+      int index =
+          IntStream.range(1, 100)
+              .filter(
+                  each ->
+                      !leaders
+                          .findLeader(senderIds.apply(each))
+                          .equals(leaders.findLeader(targetIds.apply(each))))
+              .findFirst()
+              .orElseThrow();
+      leaders.holdReplicationOf(senderIds.apply(index));
+      return index;
+    }
+
+    private void assertStepWaitsForSender() {
+      scenario.runFor(LONG_OUTAGE);
+      assertThat(countStartedSteps(east)).isZero();
+      scenario.getNetwork().healAll();
+      east.getClient().pollUntil("the step", () -> countStartedSteps(east), count -> count == 1);
+      finishScenario();
+    }
+
+    private static long countStartedSteps(SimulatedSite site) {
+      return site.getClient().listRuns().stream()
+          .map(run -> site.getClient().getHistory(run.getExecution().getWorkflowId(), ""))
+          .flatMap(List::stream)
+          .filter(HistoryEvent::hasActivityTaskStartedEventAttributes)
+          .count();
+    }
+  }
+
   private <Q extends Message, R extends Message> void assertWriteWaits(
       MethodDescriptor<Q, R> method, Q request) {
     assertWaitsForSecondSite(() -> sendCall(east, method, request));
@@ -303,7 +435,7 @@ class MultiSiteDurabilityTest extends PaymentFixture {
   }
 
   private void markSteps(String activityType) {
-    updateSettings(createSettings(activityType));
+    updateSettings(scenario, createSettings(activityType));
   }
 
   private static SettingsUpdate createSettings(String activityType) {
@@ -312,8 +444,8 @@ class MultiSiteDurabilityTest extends PaymentFixture {
         .build();
   }
 
-  private void updateSettings(SettingsUpdate settings) {
-    east.getClient()
+  private static void updateSettings(Scenario scenario, SettingsUpdate settings) {
+    scenario.getSite("east").getClient()
         .call(
             AdminServiceGrpc.getUpdateNamespaceMethod(),
             UpdateNamespaceRequest.newBuilder()
