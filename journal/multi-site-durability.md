@@ -18,6 +18,20 @@ costliest outcome. R9 gives a point after which a transition cannot lose; the qu
 The wait is subtracted from the latency that the overload detector sees. Otherwise a round trip above 100 ms would
 make a multi-site namespace refuse every start.
 
+## Commands from another partition
+
+The first design confirmed only the step's own workflow. With the parent's partition held, a child paid, the parent lost a
+forced failover, and the winner paid again. `MultiSiteDurabilityTest` counted 2 payments. A signal between workflows
+and a schedule also let a step run before their command was confirmed.
+
+| Option | Assessment |
+| --- | --- |
+| The marked step waits for the sender's transition | Not built. Unmarked children would continue without a second site. But each run would store the transitions of all its ancestors and signal senders, in a new record that crosses sites. A dispatch would call their partitions, and after a failover would need to know whether a lost command was issued again. |
+| The command waits for its own confirmation | Chosen. It needs no new record and holds for every depth of descendants. In a namespace with a marked type it costs every child start, signal and scheduled start one round trip, and stops them while no second site is current. The effect on throughput was not measured. |
+
+A schedule's step fails at once while no site is current. A partition runs 8 job steps at a time, so waiting steps
+would delay the schedules of other namespaces.
+
 ## Latency
 
 The target is two round trips plus 20 ms at p99, so 100 ms at a round trip of 40 ms. docs/performance.md has the method.

@@ -107,7 +107,8 @@ final class OutboxSender {
     trackOperation(
         partition
             .updateWorkflow(key, update -> claimOutbox(update.getDecision()))
-            .thenAccept(outbox -> outbox.messages().forEach(each -> beginMessage(each, outbox.tipId()))));
+            .thenAccept(
+                outbox -> outbox.messages().forEach(each -> beginMessage(each, outbox.tipId()))));
   }
 
   private ClaimedOutbox claimOutbox(Decision decision) {
@@ -146,7 +147,8 @@ final class OutboxSender {
    * Delays a message that can cause a multi-site step until {@code tipId} cannot lose. The target's
    * partition confirms its transitions independently of this one.
    */
-  private CompletableFuture<Void> awaitConfirmedSender(WorkflowMessage message, TransitionId tipId) {
+  private CompletableFuture<Void> awaitConfirmedSender(
+      WorkflowMessage message, TransitionId tipId) {
     if (!requiresConfirmation(message)) {
       return completedFuture(null);
     }

@@ -55,13 +55,14 @@ public final class ScheduleStep implements JobStep {
         .thenComposeAsync(
             closed ->
                 partition.updateWorkflow(
-                    key, update -> {
-ScheduleEditor planned = planActions(update.getDecision(), closed, state);
-if (planned.getProgress().getStartingActionsCount() > 0) {
-requireConfirmedPlan(partition.getWriteGate(), update);
-}
-return planned;
-}),
+                    key,
+                    update -> {
+                      ScheduleEditor planned = planActions(update.getDecision(), closed, state);
+                      if (planned.getProgress().getStartingActionsCount() > 0) {
+                        requireConfirmedPlan(partition.getWriteGate(), update);
+                      }
+                      return planned;
+                    }),
             partition.getSession().getLoop());
   }
 

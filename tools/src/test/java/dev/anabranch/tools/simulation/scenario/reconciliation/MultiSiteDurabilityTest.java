@@ -174,7 +174,8 @@ class MultiSiteDurabilityTest extends PaymentFixture {
   @Test
   void multiSiteNamespaceAcknowledgesOnlyConfirmedWrites() {
     updateSettings(
-        scenario, SettingsUpdate.newBuilder().setDurability(Durability.DURABILITY_MULTI_SITE).build());
+        scenario,
+        SettingsUpdate.newBuilder().setDurability(Durability.DURABILITY_MULTI_SITE).build());
     String runId = startReplicatedWithWorker(AWAIT_RELEASE);
     RequestFactory requests = scenario.getRequests();
     Payloads script = scenario.getScripts().registerScript(List.of(AWAIT_RELEASE));
@@ -199,7 +200,8 @@ class MultiSiteDurabilityTest extends PaymentFixture {
   @Test
   void outcomeOfAnUpdateWaitsAlthoughItsAdmissionIsConfirmed() {
     updateSettings(
-        scenario, SettingsUpdate.newBuilder().setDurability(Durability.DURABILITY_MULTI_SITE).build());
+        scenario,
+        SettingsUpdate.newBuilder().setDurability(Durability.DURABILITY_MULTI_SITE).build());
     startReplicated(AWAIT_RELEASE);
     CompletableFuture<?> update =
         sendCall(
@@ -336,7 +338,10 @@ class MultiSiteDurabilityTest extends PaymentFixture {
               index -> "nightly-" + Instant.ofEpochSecond(index));
       Payloads script = scenario.getScripts().registerScript(List.of(Step.runActivity()));
       var request =
-          scenario.getRequests().createSchedule("nightly", script, Duration.ofDays(1), 0).toBuilder();
+          scenario
+              .getRequests()
+              .createSchedule("nightly", script, Duration.ofDays(1), 0)
+              .toBuilder();
       request
           .getInitialPatchBuilder()
           .getTriggerImmediatelyBuilder()
@@ -445,7 +450,9 @@ class MultiSiteDurabilityTest extends PaymentFixture {
   }
 
   private static void updateSettings(Scenario scenario, SettingsUpdate settings) {
-    scenario.getSite("east").getClient()
+    scenario
+        .getSite("east")
+        .getClient()
         .call(
             AdminServiceGrpc.getUpdateNamespaceMethod(),
             UpdateNamespaceRequest.newBuilder()
