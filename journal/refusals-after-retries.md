@@ -22,3 +22,12 @@ The cost: a former active site answers `UNAVAILABLE` to every change of a schedu
 The first version also searched only the current run, and answered `NOT_FOUND` to the retry of a stranded deletion.
 
 The active site makes the same check before it answers `NOT_FOUND` to a signal, which can be waiting for re-injection into a closed run.
+
+## Calls that remove their target
+
+Workers got `NOT_FOUND` for task results while commits took several seconds. The router's first attempt timed out after 6 s but was stored, and its second
+found no task. `LostReplyScenarioTest` shows this with one call and no SDK, and for a deletion too. After an attempt with an unknown outcome, the router
+now turns that `NOT_FOUND` into `UNAVAILABLE`.
+
+Acknowledging the call would need its ID in every result's transition: an equal result can come from another call. That was not built, so an SDK's own
+retry of a stored result still gets `NOT_FOUND`, which then says only that the task is no longer pending.

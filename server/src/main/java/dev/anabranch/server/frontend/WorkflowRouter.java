@@ -344,7 +344,8 @@ public final class WorkflowRouter {
       if (!siteSelector.canRetry(key.namespaceId(), method.kind(), context.getHeaders(), error)) {
         boolean isRefusal =
             error.hasDetail(NamespaceNotActiveFailure.class)
-                || error.getCode() == Code.RESOURCE_EXHAUSTED;
+                || error.getCode() == Code.RESOURCE_EXHAUSTED
+                || (error.getCode() == Code.NOT_FOUND && canRemoveTarget());
         // A refusal would tell the client that nothing was stored, which is unknown after a retry.
         result.completeExceptionally(
             isRefusal && envelope.getIsRetry() ? createUnavailableError(error) : error);
@@ -354,6 +355,11 @@ public final class WorkflowRouter {
       } else {
         result.completeExceptionally(createUnavailableError(error));
       }
+    }
+
+    /** Returns whether a stored attempt can be the cause of a later attempt's {@code NOT_FOUND}. */
+    private boolean canRemoveTarget() {
+      return method.isTaskResult() || method.equals(WorkflowMethods.DELETE);
     }
 
     private boolean hasTimeForRetry() {
