@@ -35,7 +35,33 @@ Each partition could return 1 MiB and one more run for a list. Partitions now sh
 `LargeCallsIT`, one run, with three nodes and the client on three cores: 1,000 reads of 2 MB all succeeded in 14 s, and 200 activities of 1 MB reached 64
 pollers in 8 s with their set-up. A Go worker's 500 random results of 400 KB took 27 s from build to last workflow, and 200 compressible ones of 1 MB took 9 s.
 
+## Large states
+
+Loads were limited to 96, whatever their size, and those of timers and replication were not counted. Reading had suggested that only slow commits
+made this dangerous. It had missed a second cause: a cache evicted only when another workflow arrived, so each of 128 partitions kept one state of any size.
+
+| Option | Result |
+| --- | --- |
+| A row with the state's size | Not built. Every load would need another read, and old data has no such row |
+| Wait for memory on the reading thread | Not built. Small loads would have no thread left |
+| Abort a load beyond 128 KiB, and repeat it with a reservation | Used, for every load of the cache. A small load costs a subtraction per row, and a large head row is read twice |
+| Never cache a state above the partition's share | Not built. With 128 partitions, a busy workflow of 500 KB would be loaded for every call |
+| Keep such states for 500 ms, within a budget of the node | Used |
+
+A repeated load reserves 40 of 128 MiB, because the size of the transitions to fold is unknown. It is then charged its estimated heap size until its commit.
+
+One node with 128 partitions and a heap of 1 GiB shared three cores with the client. Each workflow had ten pending activities of 2 MB. One run each:
+
+| Calls | Before | After |
+| --- | --- | --- |
+| Create the workflows, one after another | `OutOfMemoryError` | 63 in 100 s, with at most 288 MB after a collection |
+| Describe those 63 at once, after a restart | `OutOfMemoryError` after 48 | All succeeded in 2.6 s |
+| Read their histories at once | Not run | All succeeded in 4.7 s. Two full collections left 124 MB |
+| Signal them at once | Not run | 29 succeeded. Commits then took 10 s, and the rest got `UNAVAILABLE` |
+| 80 lists at once | Not run | 35 succeeded in 40 s. Not profiled |
+
 ## Not bounded in bytes
 
-A load reserves 1 MiB and is charged its real size only afterwards, so 96 concurrent loads of states near 20 MiB can exceed a 1 GiB heap. This was found
-by reading, and needs commits that are slower than those loads.
+The store returns a row before its size is known, so each background thread can briefly hold one unreserved row. There are 4 to 18 of them.
+Reports and scans that read head rows outside the cache are also bounded only by those threads. A state that grows without a load reserves
+nothing, and is evicted after 500 ms. A client's large load keeps its one of the 96 slots while it waits, so 96 of them delay small loads.

@@ -14,6 +14,8 @@ public final class PartitionContext {
   private static final int MAX_NEW_WORK_LOAD_COUNT = 24;
 
   private static final int MAX_HISTORY_READ_COUNT = 48;
+  private static final long MAX_LARGE_LOAD_BYTES = 128 << 20;
+  private static final long MAX_CACHE_EXCESS_BYTES = 128 << 20;
 
   private final NodeRuntime runtime;
   private final NamespaceDirectory directory;
@@ -25,6 +27,8 @@ public final class PartitionContext {
       new MemoryBudget(MAX_LOAD_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
   private final MemoryBudget newWorkBudget =
       new MemoryBudget(MAX_NEW_WORK_LOAD_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
+  private final MemoryBudget largeLoadBudget = new MemoryBudget(MAX_LARGE_LOAD_BYTES);
+  private final MemoryBudget cacheExcessBudget = new MemoryBudget(MAX_CACHE_EXCESS_BYTES);
   private final MemoryBudget queryBudget = new MemoryBudget(MAX_QUERIED_STATE_BYTES);
   private final MemoryBudget historyBudget =
       new MemoryBudget(MAX_HISTORY_READ_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
@@ -71,6 +75,14 @@ public final class PartitionContext {
 
   MemoryBudget getNewWorkBudget() {
     return newWorkBudget;
+  }
+
+  MemoryBudget getLargeLoadBudget() {
+    return largeLoadBudget;
+  }
+
+  MemoryBudget getCacheExcessBudget() {
+    return cacheExcessBudget;
   }
 
   MemoryBudget getQueryBudget() {

@@ -29,10 +29,14 @@ final class ReadLimiter {
 
   /** Starts {@code read} on the loop once memory is reserved, and holds that until it completes. */
   <T> CompletableFuture<T> runRead(Supplier<CompletableFuture<T>> read) {
+    return runRead(ESTIMATED_READ_BYTES, read);
+  }
+
+  <T> CompletableFuture<T> runRead(long byteCount, Supplier<CompletableFuture<T>> read) {
     if (!session.isOpen()) {
       return CompletableFuture.failedFuture(Failures.createSessionClosedError());
     }
-    MemoryBudget.Reservation reservation = nodeBudget.reserveBytes(ESTIMATED_READ_BYTES);
+    MemoryBudget.Reservation reservation = nodeBudget.reserveBytes(byteCount);
     CompletableFuture<T> result = awaitGrant(reservation).thenCompose(_ -> read.get());
     return result.whenComplete((_, _) -> reservation.releaseBytes());
   }

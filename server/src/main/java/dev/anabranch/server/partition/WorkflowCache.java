@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.WorkflowKey;
@@ -14,6 +15,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -41,6 +43,7 @@ public final class WorkflowCache {
   private final Map<WorkflowKey, WorkflowEntry> entries = new LinkedHashMap<>(16, 0.75f, true);
   private final Map<WorkflowKey, List<PendingAction<?>>> loads = new HashMap<>();
   private final UnsealedSlots slots;
+  private final LargeWorkflows largeWorkflows;
 
   /** The key hashes of recently evicted idle workflows. A hash replaces another at its index. */
   private final int[] evictedHashes = new int[EVICTED_HASH_COUNT];
@@ -56,10 +59,36 @@ public final class WorkflowCache {
     }
   }
 
+  /** The blocking reads of one workflow. */
+  private record Load(
+      WorkflowKey key, boolean mayBeUnsealed, BiConsumer<WorkflowRows, WorkflowEntry> extraRead) {
+
+    WorkflowEntry readEntry(KeyValueReader reader) {
+      WorkflowRows rows = new WorkflowRows(reader, key);
+      WorkflowEntry entry = WorkflowLoader.loadEntry(rows, mayBeUnsealed);
+      extraRead.accept(rows, entry);
+      return entry;
+    }
+
+    Optional<WorkflowEntry> readIfSmall(KeyValueReader reader) {
+      try {
+        return Optional.of(
+            readEntry(new SizeLimitedReader(reader, LargeWorkflows.MAX_UNRESERVED_LOAD_BYTES)));
+      } catch (SizeLimitedReader.LimitExceededException _) {
+        return Optional.empty();
+      }
+    }
+  }
+
   WorkflowCache(LeaderSession session, PartitionContext context, UnsealedSlots slots) {
     this.slots = slots;
     this.session = session;
     this.context = context;
+    this.largeWorkflows = new LargeWorkflows(session, context, this);
+  }
+
+  void close() {
+    largeWorkflows.close();
   }
 
   /** {@code handler} receives the unsealed workflows that keep the cache far above its limit. */
@@ -132,6 +161,19 @@ public final class WorkflowCache {
   /** Accounts for a change of {@code entry}, and evicts other entries if the cache is full. */
   void updateSize(WorkflowEntry entry) {
     chargedBytes += entry.updateChargedBytes();
+    evictEntries(entry.getKey());
+    if (entry.isLarge()) {
+      largeWorkflows.scheduleEviction();
+    }
+  }
+
+  /** Returns the size above the session's limit, which is negative while the cache is not full. */
+  long getExcessBytes() {
+    return chargedBytes - context.getCacheBytesPerSession();
+  }
+
+  /** Evicts entries other than {@code retainedKey} while the cache exceeds its limit. */
+  void evictEntries(@Nullable WorkflowKey retainedKey) {
     long limitBytes = context.getCacheBytesPerSession();
     Iterator<WorkflowEntry> eldestFirst = entries.values().iterator();
     int skippedCount = 0;
@@ -139,7 +181,7 @@ public final class WorkflowCache {
         && eldestFirst.hasNext()
         && skippedCount < MAX_SKIPPED_ENTRIES) {
       WorkflowEntry candidate = eldestFirst.next();
-      if (candidate.isEvictable() && !candidate.getKey().equals(entry.getKey())) {
+      if (candidate.isEvictable() && !candidate.getKey().equals(retainedKey)) {
         chargedBytes -= candidate.getChargedBytes();
         eldestFirst.remove();
       } else {
@@ -172,31 +214,25 @@ public final class WorkflowCache {
   private void loadBatch(
       List<WorkflowKey> keys, BiConsumer<WorkflowRows, WorkflowEntry> extraRead) {
     context.getMetrics().workflowLoads().increment(keys.size());
-    List<WorkflowKey> unsealedKeys =
-        keys.stream().filter(slots.getInheritedKeys()::contains).toList();
-    CompletableFuture<List<WorkflowEntry>> read =
-        session.read(
-            reader ->
-                keys.stream()
-                    .map(
-                        key ->
-                            loadEntry(
-                                new WorkflowRows(reader, key),
-                                unsealedKeys.contains(key),
-                                extraRead))
-                    .toList());
+    List<Load> batch =
+        keys.stream()
+            .map(key -> new Load(key, slots.getInheritedKeys().contains(key), extraRead))
+            .toList();
     Continuations.handleOrHalt(
         context.getRuntime(),
-        read,
-        loaded -> loaded.forEach(this::installEntry),
-        failure -> failLoads(keys, Failures.reportFailure(keys, failure)));
+        session.read(reader -> batch.stream().map(load -> load.readIfSmall(reader)).toList()),
+        loaded -> {
+          for (int index = 0; index < batch.size(); index++) {
+            Load load = batch.get(index);
+            loaded.get(index).ifPresentOrElse(this::installEntry, () -> loadLargeEntry(load));
+          }
+        },
+        failure -> failLoads(keys, failure));
   }
 
-  private static WorkflowEntry loadEntry(
-      WorkflowRows rows, boolean mayBeUnsealed, BiConsumer<WorkflowRows, WorkflowEntry> extraRead) {
-    WorkflowEntry entry = WorkflowLoader.loadEntry(rows, mayBeUnsealed);
-    extraRead.accept(rows, entry);
-    return entry;
+  private void loadLargeEntry(Load load) {
+    largeWorkflows.loadEntry(
+        load::readEntry, this::installEntry, failure -> failLoads(List.of(load.key()), failure));
   }
 
   private void installEntry(WorkflowEntry entry) {
@@ -209,7 +245,8 @@ public final class WorkflowCache {
     entry.unpin();
   }
 
-  private void failLoads(List<WorkflowKey> keys, ApiException failure) {
+  private void failLoads(List<WorkflowKey> keys, Throwable cause) {
+    ApiException failure = Failures.reportFailure(keys, cause);
     for (WorkflowKey key : keys) {
       removeActions(key).forEach(pending -> pending.result().completeExceptionally(failure));
     }

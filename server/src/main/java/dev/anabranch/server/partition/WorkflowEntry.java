@@ -240,11 +240,15 @@ public final class WorkflowEntry {
   /** Estimates the heap size again, and returns the increase. */
   long updateChargedBytes() {
     long previousBytes = chargedBytes;
+    chargedBytes = estimateHeapBytes();
+    return chargedBytes - previousBytes;
+  }
+
+  long estimateHeapBytes() {
     long serializedBytes = salvageableBytes + state.getSerializedSize();
-    chargedBytes =
+    return
         FIXED_HEAP_BYTES
             + HEAP_BYTES_PER_SERIALIZED_BYTE * serializedBytes
             + (long) HEAP_BYTES_PER_EVENT_BYTE * recentEvents.byteCount();
-    return chargedBytes - previousBytes;
   }
 }

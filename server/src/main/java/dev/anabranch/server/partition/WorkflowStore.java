@@ -75,6 +75,7 @@ public final class WorkflowStore implements Partition {
     waiters.close();
     pacer.close();
     loadQueue.close();
+    cache.close();
     historyReader.close();
   }
 

@@ -25,7 +25,7 @@ public final class VirtualMachine {
   private final List<Throwable> haltCauses = new ArrayList<>();
   private Predicate<Throwable> isHaltExpected = cause -> false;
   private @Nullable VirtualProcess process;
-  private @Nullable BackgroundTaskHold backgroundHold;
+  private final List<BackgroundTaskHold> backgroundHolds = new ArrayList<>();
   private boolean isPowered = true;
   private long throttledNanos;
 
@@ -93,12 +93,13 @@ public final class VirtualMachine {
 
   /** Holds the next background task that the named class submits. */
   public BackgroundTaskHold holdBackgroundTask(String submitterName) {
-    backgroundHold = new BackgroundTaskHold(submitterName);
-    return backgroundHold;
+    BackgroundTaskHold hold = new BackgroundTaskHold(submitterName);
+    backgroundHolds.add(hold);
+    return hold;
   }
 
   void submitUnlessHeld(Runnable submission) {
-    if (backgroundHold == null || !backgroundHold.tryHold(submission)) {
+    if (backgroundHolds.stream().noneMatch(hold -> hold.tryHold(submission))) {
       submission.run();
     }
   }
