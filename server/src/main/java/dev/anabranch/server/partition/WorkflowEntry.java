@@ -246,9 +246,8 @@ public final class WorkflowEntry {
 
   long estimateHeapBytes() {
     long serializedBytes = salvageableBytes + state.getSerializedSize();
-    return
-        FIXED_HEAP_BYTES
-            + HEAP_BYTES_PER_SERIALIZED_BYTE * serializedBytes
-            + (long) HEAP_BYTES_PER_EVENT_BYTE * recentEvents.byteCount();
+    return FIXED_HEAP_BYTES
+        + HEAP_BYTES_PER_SERIALIZED_BYTE * serializedBytes
+        + (long) HEAP_BYTES_PER_EVENT_BYTE * recentEvents.byteCount();
   }
 }

@@ -34,7 +34,10 @@ final class LostReplyScenarioTest {
 
   private final Scenario scenario =
       Scenario.start(
-          ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(3).withPartitionCount(1));
+          ScenarioOptions.DEFAULT
+              .withSites(List.of("east"))
+              .withNodesPerSite(3)
+              .withPartitionCount(1));
   private final SimulatedSite site = scenario.getSite("east");
   private final ScenarioClient client = site.getClient();
 
@@ -128,6 +131,8 @@ final class LostReplyScenarioTest {
     return client
         .getChannel()
         .call(method, request, ApiChannel.CALL_TIMEOUT)
-        .handle((_, failure) -> failure == null ? Code.OK : ApiException.fromFailure(failure).getCode());
+        .handle(
+            (_, failure) ->
+                failure == null ? Code.OK : ApiException.fromFailure(failure).getCode());
   }
 }
