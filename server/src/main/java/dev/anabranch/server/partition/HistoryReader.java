@@ -3,13 +3,17 @@ package dev.anabranch.server.partition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Runs;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.HistoryPageToken;
 import dev.anabranch.protocol.partition.RunFate;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.replication.WriteGate;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
@@ -191,9 +195,22 @@ public final class HistoryReader {
   private CompletableFuture<RunRecord> resolveRun(
       WorkflowSnapshot snapshot, HistoryPageToken token) {
     if (!snapshot.getBranch().contains(token.getPinnedId())) {
-      throw Failures.createBranchChangedError(snapshot.key());
+      throw isAwaitingReplication(snapshot, token.getPinnedId())
+          ? new ApiException(
+              Code.UNAVAILABLE,
+              "The events of next_page_token have not replicated to this site yet.")
+          : Failures.createBranchChangedError(snapshot.key());
     }
     return store.resolveRun(snapshot, token.getRunId());
+  }
+
+  /** Returns whether the transition {@code id}, which another site has shown, is yet to arrive. */
+  private boolean isAwaitingReplication(WorkflowSnapshot snapshot, TransitionId id) {
+    WriteGate gate = store.getWriteGate();
+    String namespaceId = snapshot.key().namespaceId();
+    return TransitionIds.ORDER.compare(id, snapshot.state().getTipId()) > 0
+        && !gate.isWritable(namespaceId)
+        && !gate.isStoredAtAllSites(namespaceId, id);
   }
 
   private CompletableFuture<HistoryPage> readForward(

@@ -299,25 +299,42 @@ class BranchCasesTest extends ThreeSiteFixture {
     east.holdReplication();
     sendSignal(east, "stranded");
     sendSignal(east, "stranded");
-    ByteString beforeFork = readPage(ByteString.EMPTY, 2).getNextPageToken();
-    ByteString afterFork = readPage(ByteString.EMPTY, 3).getNextPageToken();
+    ByteString beforeFork = readPage(east, ByteString.EMPTY, 2).getNextPageToken();
+    ByteString afterFork = readPage(east, ByteString.EMPTY, 3).getNextPageToken();
     central.getClient().failOverByForce();
     sendSignal(central, "rival");
     finishScenario();
 
     assertThat(
-            readPage(beforeFork, 1)
+            readPage(east, beforeFork, 1)
                 .getHistory()
                 .getEvents(0)
                 .getWorkflowExecutionSignaledEventAttributes()
                 .getSignalName())
         .isEqualTo("rival");
-    ApiException error = catchApiException(() -> readPage(afterFork, 1));
+    ApiException error = catchApiException(() -> readPage(east, afterFork, 1));
     assertThat(error.getCode()).isEqualTo(Code.INVALID_ARGUMENT);
     assertThat(error).hasMessageContaining("Current branch changed");
   }
 
-  private GetWorkflowExecutionHistoryResponse readPage(ByteString token, int pageSize) {
+  @Test
+  void pageTokenOfEventsThatHaveNotReplicatedYetIsRetryable() {
+    startReplicated(AWAIT_RELEASE);
+    central.getClient().failOverByForce();
+    central.holdReplication();
+    sendSignal(central, "delayed");
+    sendSignal(central, "delayed");
+    ByteString token = readPage(central, ByteString.EMPTY, 3).getNextPageToken();
+
+    assertThat(catchApiException(() -> readPage(east, token, 1)).getCode())
+        .isEqualTo(Code.UNAVAILABLE);
+
+    finishScenario();
+    assertThat(readPage(east, token, 1).getHistory().getEvents(0).getEventId()).isEqualTo(4);
+  }
+
+  private GetWorkflowExecutionHistoryResponse readPage(
+      SimulatedSite site, ByteString token, int pageSize) {
     var request =
         scenario
             .getRequests()
@@ -325,7 +342,7 @@ class BranchCasesTest extends ThreeSiteFixture {
             .toBuilder()
             .setMaximumPageSize(pageSize)
             .setNextPageToken(token);
-    return east.getClient()
+    return site.getClient()
         .callOnce(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), request.build());
   }
 
