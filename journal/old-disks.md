@@ -125,3 +125,18 @@ went from 500 ms to 200 ms. Tolerating fewer marks was not tried: one can be in 
 Two idle sites of three nodes and 12 partitions ran side by side on three shared cores, just after their start. In three windows
 of 7 s, a node's threads other than the compiler's used 1.76, 1.67 and 1.71% of a core at 500 ms, and 2.36, 2.25 and 2.37% at
 200 ms. The other cost is availability: nodes that lose power more than about 0.4 s apart may no longer attest each other.
+
+## A witness with a backlogged log
+
+One of 20,000 seeds (22819) showed a third cost of the shorter interval. A site lost power while it caught up on large signals. One
+node's log took 730 ms per sync, so its durable observation was four marks behind the other survivor's disk, and the site never resumed.
+
+| Option | Outcome |
+| --- | --- |
+| Tolerate more marks, or slow the marks while a witness lags | Widens the window in which a copy passes |
+| Store observations outside the log | A new file, and it does not help if the device is saturated |
+| Let a remote witness attest alone | Rejected above |
+| Require both: a local witness at most nine marks behind, and a remote one that attests | Chosen |
+
+A copy then passes only within 800 ms of the last mark that any reachable witness received, and within 2 s of the local witness's stop.
+The case still waits for the dead node if no remote witness attests, as in a deployment of one site.

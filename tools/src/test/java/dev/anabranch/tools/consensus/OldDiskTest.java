@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -192,6 +193,47 @@ class OldDiskTest {
     cluster.getScheduler().runFor(Duration.ofSeconds(7));
 
     assertThat(cluster.getHost(FORGETFUL).getStatuses()).noneMatch(ReplicaStatus::recovering);
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1200, false", "2500, true"})
+  void remoteWitnessesCoverShortStallOfLocalWitness(int stallMillis, boolean expectsRecovering) {
+    startGlobalCluster();
+    VirtualDisk witnessDisk = cluster.getMachine(BYSTANDER).getDisk();
+    witnessDisk.setSyncLatency(Duration.ofMinutes(10));
+    cluster.getScheduler().runFor(Duration.ofMillis(stallMillis));
+    NODES.forEach(node -> cluster.getMachine(node).cutPower());
+    witnessDisk.setSyncLatency(Duration.ofMillis(1));
+    cluster.startNode(FORGETFUL);
+    cluster.startNode(BYSTANDER);
+    cluster.getScheduler().runFor(Duration.ofSeconds(7));
+
+    assertThat(isRecovering(FORGETFUL, GroupId.forPartition(0))).isEqualTo(expectsRecovering);
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesCopyFromOneSecondAfterLocalWitnessStopped(boolean hasRemoteWitnesses) {
+    if (hasRemoteWitnesses) {
+      startGlobalCluster();
+    }
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+    cluster.getMachine(BYSTANDER).cutPower();
+    cluster.getScheduler().runFor(Duration.ofSeconds(1));
+    VirtualDisk.Image image = cluster.getMachine(FORGETFUL).getDisk().copyImage();
+    cluster.getScheduler().runFor(Duration.ofMillis(300));
+    cluster.getMachine(INTACT).cutPower();
+    cluster.getMachine(FORGETFUL).cutPower();
+    cluster.getMachine(FORGETFUL).getDisk().restoreImage(image);
+    cluster.startNode(FORGETFUL);
+    cluster.startNode(BYSTANDER);
+    cluster.getScheduler().runFor(Duration.ofSeconds(15));
+
+    assertThat(isRecovering(FORGETFUL, GroupId.forPartition(0))).isTrue();
     cluster.startNode(INTACT);
     cluster.verifyConvergence();
   }

@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.consensus.witness;
 
+import com.google.common.collect.SetMultimap;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
@@ -9,6 +10,7 @@ import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.cluster.wal.WriteAheadLog;
 import dev.anabranch.protocol.consensus.DiskClassification;
+import dev.anabranch.protocol.consensus.DiskClassification.Result;
 import dev.anabranch.protocol.consensus.DiskHeartbeat;
 import dev.anabranch.protocol.consensus.DiskHeartbeatReport;
 import dev.anabranch.protocol.consensus.DiskQuery;
@@ -35,8 +37,8 @@ import org.slf4j.LoggerFactory;
  * few runs before it; see {@link RecoveredIncarnations}.
  *
  * <p>Assumption: no disk is replaced by a copy that was taken within 800 ms of the moment at which
- * all its reachable witnesses stopped, or stopped hearing from it. Nothing distinguishes that from
- * a power cut.
+ * the last of its reachable witnesses stopped, or stopped hearing from it. Nothing distinguishes
+ * that from a power cut.
  */
 public final class DiskWitness {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskWitness.class);
@@ -248,11 +250,17 @@ public final class DiskWitness {
     witnesses.forEach(witness -> transport.send(witness, QUERY, query));
   }
 
-  /** A connection between sites can close while both nodes run, so local witnesses decide. */
-  private boolean isAttested(Set<NodeId> attestingWitnesses) {
-    return witnesses.stream().anyMatch(this::isLocal)
-        ? attestingWitnesses.stream().anyMatch(this::isLocal)
-        : !attestingWitnesses.isEmpty();
+  /**
+   * A connection between sites can close while both nodes run, so a local witness must show that
+   * this node stopped. If its observation lags, a remote witness can show at which mark.
+   */
+  private boolean isAttested(SetMultimap<Result, NodeId> witnessesByResult) {
+    Set<NodeId> attestingWitnesses = witnessesByResult.get(Result.CURRENT);
+    boolean hasLocalEvidence =
+        attestingWitnesses.stream().anyMatch(this::isLocal)
+            || witnessesByResult.get(Result.RECENT).stream().anyMatch(this::isLocal);
+    return !attestingWitnesses.isEmpty()
+        && (hasLocalEvidence || witnesses.stream().noneMatch(this::isLocal));
   }
 
   private boolean isLocal(NodeId node) {

@@ -32,6 +32,9 @@ final class PeerObservations {
    */
   private static final int MAX_UNSEEN_MARKS = 3;
 
+  /** The marks that can be unsynced at a witness whose log is backlogged. */
+  private static final int MAX_UNSEEN_MARKS_OF_RECENT_DISK = 9;
+
   private static final class Observation {
     private final DiskHeartbeat mark;
     private final long tickNumber;
@@ -164,9 +167,12 @@ final class PeerObservations {
     if (unseenMarks < 0) {
       return Result.OLD;
     }
-    boolean isCurrent =
-        observation.isSettled && !observation.isLapsed && unseenMarks <= MAX_UNSEEN_MARKS;
-    return isCurrent ? Result.CURRENT : Result.UNKNOWN;
+    if (!observation.isSettled
+        || observation.isLapsed
+        || unseenMarks > MAX_UNSEEN_MARKS_OF_RECENT_DISK) {
+      return Result.UNKNOWN;
+    }
+    return unseenMarks <= MAX_UNSEEN_MARKS ? Result.CURRENT : Result.RECENT;
   }
 
   private List<Observation> getRuns(NodeId peer) {

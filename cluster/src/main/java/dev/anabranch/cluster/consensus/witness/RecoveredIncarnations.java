@@ -1,6 +1,8 @@
 package dev.anabranch.cluster.consensus.witness;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.consensus.DiskClassification;
 import dev.anabranch.protocol.consensus.DiskClassification.Result;
@@ -8,8 +10,6 @@ import dev.anabranch.protocol.consensus.DiskHeartbeat;
 import dev.anabranch.protocol.consensus.DiskQuery;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
@@ -25,7 +25,7 @@ final class RecoveredIncarnations {
 
   private static final class Run {
     private final DiskHeartbeat lastMark;
-    private final Set<NodeId> attestingWitnesses = new TreeSet<>();
+    private final SetMultimap<Result, NodeId> witnessesByResult = TreeMultimap.create();
     private boolean isTrusted;
 
     Run(DiskHeartbeat lastMark) {
@@ -80,18 +80,18 @@ final class RecoveredIncarnations {
       Result result = results.get(index - firstIndex);
       if (result == Result.OLD) {
         excludedCount = index + 1;
-      } else if (result == Result.CURRENT) {
-        runs.get(index).attestingWitnesses.add(witness);
+      } else {
+        runs.get(index).witnessesByResult.put(result, witness);
       }
     }
     return excludedCount > previousExcludedCount;
   }
 
   /** Returns, once each, the runs whose witnesses and all later runs' pass {@code isSufficient}. */
-  List<Long> pollAttestedRunIds(Predicate<Set<NodeId>> isSufficient) {
+  List<Long> pollAttestedRunIds(Predicate<SetMultimap<Result, NodeId>> isSufficient) {
     List<Long> runIds = new ArrayList<>();
     for (Run run : getAttestableRuns().reversed()) {
-      if (!isSufficient.test(run.attestingWitnesses)) {
+      if (!isSufficient.test(run.witnessesByResult)) {
         break;
       }
       if (!run.isTrusted) {
