@@ -3,11 +3,11 @@ package dev.anabranch.tools.check.payment;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
 import dev.anabranch.tools.check.CheckRun;
 import dev.anabranch.tools.check.payment.AttemptLog.Acknowledgement;
 import dev.anabranch.tools.check.payment.AttemptLog.Attempt;
 import dev.anabranch.tools.check.record.SdkPayloads;
+import dev.anabranch.tools.cluster.Polling;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.io.IOException;
 import java.util.HashSet;
@@ -31,21 +31,18 @@ public final class DurabilityCheck {
   }
 
   /**
-   * Requires that {@code activeSite} has every payment that was acknowledged since the last call.
+   * Requires that {@code activeSite} has every payment that was acknowledged since the last call. A
+   * signal that is buffered behind a dead worker's task appears only after that task's timeout, so
+   * the failed site must stay cut off until this returns.
    */
-  public void checkAcknowledgedPayments(String activeSite) {
+  public void checkAcknowledgedPayments(String activeSite) throws IOException {
     SetMultimap<String, String> paymentIds = payments.listAcknowledgedPayments();
     paymentIds.values().removeIf(paymentId -> !checkedPaymentIds.add(paymentId));
     for (String workflowId : paymentIds.keySet()) {
-      Set<String> storedIds =
-          readHistory(activeSite, workflowId).stream()
-              .map(
-                  event ->
-                      SdkPayloads.decodeText(
-                          event.getWorkflowExecutionSignaledEventAttributes().getInput()))
-              .collect(Collectors.toSet());
-      Sets.difference(paymentIds.get(workflowId), storedIds)
-          .forEach(paymentId -> run.addError(activeSite + " lacks the acknowledged " + paymentId));
+      Polling.waitUntil(
+          "the acknowledged " + paymentIds.get(workflowId) + " at " + activeSite,
+          run.getReports().timeout(),
+          () -> readPaymentIds(activeSite, workflowId).containsAll(paymentIds.get(workflowId)));
     }
     run.addCount("acknowledged payments read without the failed site", paymentIds.size());
   }
@@ -100,6 +97,13 @@ public final class DurabilityCheck {
             SdkPayloads.decodeText(event.getActivityTaskCompletedEventAttributes().getResult()));
       }
     }
+  }
+
+  private Set<String> readPaymentIds(String site, String workflowId) {
+    return readHistory(site, workflowId).stream()
+        .map(event -> event.getWorkflowExecutionSignaledEventAttributes().getInput())
+        .map(SdkPayloads::decodeText)
+        .collect(Collectors.toSet());
   }
 
   private List<HistoryEvent> readHistory(String site, String workflowId) {
