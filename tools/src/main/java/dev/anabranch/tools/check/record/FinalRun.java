@@ -9,6 +9,15 @@ public record FinalRun(String workflowId, String runId, List<HistoryEvent> event
   /** Occurs in the ID of each workflow that the check's schedule starts. */
   public static final String SCHEDULED_ID_MARKER = "-scheduled";
 
+  /** Returns whether the run was terminated because only a losing branch had started it. */
+  public boolean isOrphan() {
+    return events
+        .getLast()
+        .getWorkflowExecutionTerminatedEventAttributes()
+        .getReason()
+        .contains("only a losing branch started");
+  }
+
   public boolean isScheduled() {
     return workflowId.contains(SCHEDULED_ID_MARKER);
   }

@@ -23,16 +23,16 @@ final class LosingBranchRule implements Rule {
   @Override
   public List<String> findViolations(CheckRecord record) {
     List<ActivePeriod> periods = ActivePeriods.listActivePeriods(record);
-    return findLostDispatches(record)
+    return findLostDispatches(record, record.getFinalRuns())
         .filter(step -> periods.stream().noneMatch(period -> hasLostLater(record, step, period)))
         .map(step -> "dispatched from a branch that had already lost: " + step)
         .toList();
   }
 
-  /** Returns the dispatched steps that no final history schedules. */
-  static Stream<StepDispatch> findLostDispatches(CheckRecord record) {
+  /** Returns the dispatched steps that none of {@code runs} schedules. */
+  static Stream<StepDispatch> findLostDispatches(CheckRecord record, Iterable<FinalRun> runs) {
     Set<ScheduledStep> winningSteps = new HashSet<>();
-    for (FinalRun run : record.getFinalRuns()) {
+    for (FinalRun run : runs) {
       addScheduledSteps(run, winningSteps);
     }
     return record.getObservations(StepDispatch.class).stream()

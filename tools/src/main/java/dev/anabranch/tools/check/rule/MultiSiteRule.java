@@ -1,6 +1,7 @@
 package dev.anabranch.tools.check.rule;
 
 import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.namespace.Durability;
@@ -47,7 +48,8 @@ final class MultiSiteRule implements Rule {
             record.getObservations(SavedStep.class),
             saved -> SavedStepsRule.getStepKey(saved.dispatch()));
     List<String> violations = new ArrayList<>();
-    LosingBranchRule.findLostDispatches(record)
+    LosingBranchRule.findLostDispatches(
+            record, Iterables.filter(record.getFinalRuns(), run -> !run.isOrphan()))
         .forEach(dispatch -> violations.add(dispatch + " started on a branch that lost"));
     for (StepDispatch dispatch : record.getObservations(StepDispatch.class)) {
       savedSteps.get(SavedStepsRule.getStepKey(dispatch)).stream()

@@ -21,7 +21,7 @@ final class ScheduleRule implements Rule {
     NavigableMap<Instant, FinalRun> runsByTime = new TreeMap<>();
     for (FinalRun run : Iterables.filter(record.getFinalRuns(), FinalRun::isScheduled)) {
       Instant time = run.getScheduledTime();
-      if (runsByTime.put(time, run) != null) {
+      if (!run.isOrphan() && runsByTime.put(time, run) != null) {
         violations.add("the schedule started " + run.workflowId() + " twice");
       }
       if (Timestamps.toMillis(run.events().getFirst().getEventTime())

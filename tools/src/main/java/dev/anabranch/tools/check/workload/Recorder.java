@@ -33,7 +33,6 @@ import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -62,8 +61,10 @@ public final class Recorder {
 
   /** The event that a site shows at the end of a run whose start rolled back. It is not stored. */
   static boolean isRollbackNotice(HistoryEvent event) {
-    String reason = event.getWorkflowExecutionTerminatedEventAttributes().getReason();
-    return reason.toLowerCase(Locale.ROOT).matches(".*roll(ed )?back.*");
+    return event
+        .getWorkflowExecutionTerminatedEventAttributes()
+        .getReason()
+        .endsWith("which started this run, is on a losing branch.");
   }
 
   void recordCall(Call call, boolean isWorker, Object request, Object response) {

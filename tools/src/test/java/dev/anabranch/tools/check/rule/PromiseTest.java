@@ -126,7 +126,8 @@ class PromiseTest {
         .setInput(SdkPayloads.encodeValue(pendingStep.input()));
     addResetEvent(pendingStep.scheduledMillis());
 
-    assertThat(LosingBranchRule.findLostDispatches(record.build(true)))
+    var result = record.build(true);
+    assertThat(LosingBranchRule.findLostDispatches(result, result.getFinalRuns()))
         .containsExactlyInAnyOrder(record.lostStep, laterStep, completedStep);
   }
 
