@@ -41,4 +41,8 @@ isolation and a kill. It was 6 to 8 s before.
   deliver it after the fence. The fourth needs a winning tail inside purged history. Two reorderings on three sites
   failed, because a purge with a site missing needs the current version. That case now takes five sites.
 - A site whose disks are all replaced by old copies, without the restore command, cannot know it until its first lease
-  round. It counts toward no quorum before that round. It does serve reads, because a restarted, isolated site must.
+  round. It counts toward no quorum before that round. We first let it serve reads, for the sake of a restarted, isolated
+  site. The simulator then returned 2 of 3 events that the site had shown (`SiteRestartCasesTest`), so it now refuses.
+  Requiring a lease in each process would end the last site's reads at one node's restart, and a stored flag would be
+  copied with the disks. Nodes therefore pass the flag to each other in their lease polls, in memory only.
+  Still undetected: copies from the site's last lease round or later, and copies under a namespace that needs no lease.

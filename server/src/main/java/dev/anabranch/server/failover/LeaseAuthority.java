@@ -40,6 +40,7 @@ final class LeaseAuthority implements NamespaceAuthority {
   private volatile Lease lease;
   private volatile boolean siteRegistered;
   private volatile boolean hasHeldLease;
+  private volatile boolean disksVerified;
   private @Nullable ScheduledTask expiryTask;
 
   LeaseAuthority(NodeRuntime runtime, NamespaceDirectory directory, String localSite) {
@@ -84,6 +85,11 @@ final class LeaseAuthority implements NamespaceAuthority {
   }
 
   @Override
+  public boolean areDisksVerified() {
+    return hasHeldLease || disksVerified;
+  }
+
+  @Override
   public void reportVersion(String namespaceId, long version) {
     if (version > reportedVersions.getOrDefault(namespaceId, 0L)) {
       reportedVersions.merge(namespaceId, version, Math::max);
@@ -118,6 +124,11 @@ final class LeaseAuthority implements NamespaceAuthority {
       siteRegistered = isRegistered;
       notifyActiveNamespaces();
     }
+  }
+
+  /** Call it like {@link #extendLease}. */
+  void markDisksVerified() {
+    disksVerified = true;
   }
 
   /** Call it on the control loop, after the lease's directory has been merged. */

@@ -26,6 +26,12 @@ public interface NamespaceAuthority {
   boolean hasHeldLease();
 
   /**
+   * Returns whether the site has had its lease since all of its nodes were last down at once. Until
+   * then, all its disks can be old copies. A deployment of one site needs no lease for this.
+   */
+  boolean areDisksVerified();
+
+  /**
    * Reports that a transition with {@code version} exists. From now on this node is not active
    * under a lower version.
    */

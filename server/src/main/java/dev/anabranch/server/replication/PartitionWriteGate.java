@@ -185,6 +185,16 @@ final class PartitionWriteGate implements WriteGate {
 
   @Override
   public boolean isReadable(String namespaceId) {
+    // The authority is read before the directory, because LeaseClient writes it afterwards.
+    boolean areDisksVerified = session.context().authority().areDisksVerified();
+    NamespaceRecord namespace = session.context().directory().findById(namespaceId);
+    boolean needsLease =
+        namespace == null || (namespace.getReplicated() && !namespace.getDeclarationPending());
+    return (areDisksVerified || !needsLease) && hasCaughtUp(namespaceId);
+  }
+
+  /** Returns false while the partition is known to lack data of the namespace that it once had. */
+  boolean hasCaughtUp(String namespaceId) {
     if (versionFences.isRecordStale(namespaceId)) {
       return false;
     }

@@ -11,7 +11,7 @@ record StatusReporter(
     OriginLogs logs,
     PeerSites peers,
     ConfirmationTracker confirmations,
-    WriteGate gate) {
+    PartitionWriteGate gate) {
   PartitionStatus describeStatus(String namespaceId) {
     PartitionStatus.Builder status =
         PartitionStatus.newBuilder()
@@ -32,7 +32,7 @@ record StatusReporter(
   }
 
   private boolean awaitsCopy(String namespaceId) {
-    return !gate.isReadable(namespaceId)
+    return !gate.hasCaughtUp(namespaceId)
         || peers.listPeers(namespaceId).stream()
             .anyMatch(peer -> peer.isSnapshotExpected(namespaceId));
   }

@@ -55,7 +55,8 @@ public interface WriteGate {
 
   /**
    * Returns whether clients may read the namespace here. After its site has started with empty or
-   * restored disks, a partition lacks events that it has shown, until it has caught up.
+   * restored disks, a partition lacks events that it has shown, until it has caught up. After all
+   * nodes have restarted, only a lease rules that out.
    */
   boolean isReadable(String namespaceId);
 
@@ -67,7 +68,8 @@ public interface WriteGate {
         : CompletableFuture.failedFuture(
             new ApiException(
                 Code.UNAVAILABLE,
-                "This site started with empty or restored disks, and has not caught up yet."));
+                "This site has restarted, and has not yet verified its disks with another site or"
+                    + " caught up from one."));
   }
 
   /** Returns whether every site of the namespace is known to store the transition {@code id}. */

@@ -3,6 +3,7 @@ package dev.anabranch.tools.simulation.scenario;
 import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
 import static dev.anabranch.tools.simulation.scenario.FailoverFixture.WORKFLOW_ID;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.GroupId;
@@ -233,7 +234,7 @@ final class LeaseScenarioTest {
   }
 
   @Test
-  void lastSiteServesReadsAndRefusesWritesAlsoAfterARestart() {
+  void restartedLastSiteRefusesReadsAndWritesUntilASecondSiteReturns() {
     FailoverFixture fixture = new FailoverFixture(AUTOMATIC);
     List<HistoryEvent> history = fixture.east.getClient().getHistory(WORKFLOW_ID, "");
 
@@ -246,6 +247,9 @@ final class LeaseScenarioTest {
     probe.stop();
 
     assertThat(probe.getAcknowledgementNanos()).isEmpty();
+    assertThatThrownBy(() -> fixture.east.getClient().getHistory(WORKFLOW_ID, ""))
+        .hasMessageContaining("has not yet verified its disks");
+    fixture.central.startNodes();
     assertThat(fixture.east.getClient().getHistory(WORKFLOW_ID, "")).isEqualTo(history);
     fixture.scenario.finish();
   }

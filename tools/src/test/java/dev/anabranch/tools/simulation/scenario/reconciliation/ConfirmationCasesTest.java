@@ -153,14 +153,7 @@ class ConfirmationCasesTest extends ThreeSiteFixture {
     wipeSite(west);
     ScenarioClient client = west.getClient();
 
-    List<Runnable> reads =
-        List.of(
-            () -> client.getHistory(WORKFLOW_ID, ""),
-            () -> client.describeRun(WORKFLOW_ID, ""),
-            client::listRuns);
-    for (Runnable read : reads) {
-      assertThat(catchApiException(read).getCode()).isEqualTo(Code.UNAVAILABLE);
-    }
+    SiteRestartCasesTest.assertReadsAreRefused(client);
     toWest.heal();
 
     assertThat(client.getHistory(WORKFLOW_ID, ""))

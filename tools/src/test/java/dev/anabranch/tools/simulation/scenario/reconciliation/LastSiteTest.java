@@ -91,6 +91,22 @@ class LastSiteTest extends ThreeSiteFixture {
   }
 
   @Test
+  void declarationLetsARestartedSiteServeReads() {
+    startReplicated(AWAIT_RELEASE);
+    String departed = sendSignal(east, "departed");
+    killOtherSites(west);
+    west.cutPower();
+    west.startNodes();
+    scenario.runFor(LEASE_EXPIRY);
+    SiteRestartCasesTest.assertReadsAreRefused(west.getClient());
+
+    declareLost(west, true, "east", "central");
+
+    assertThat(getSignals(west)).containsExactly(departed);
+    finishScenario();
+  }
+
+  @Test
   void lostSitesRejoinWithEmptyDisks() {
     startReplicated(AWAIT_RELEASE);
     killOtherSites(west);
