@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
 
-/** The rules on dependencies and determinism that docs/architecture.md describes. */
+/** The rules on dependencies and determinism that docs/internals/architecture.md describes. */
 class ArchitectureTest {
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
