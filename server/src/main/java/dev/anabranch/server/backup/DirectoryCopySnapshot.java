@@ -8,6 +8,7 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.DirectorySnapshot;
 import dev.anabranch.server.namespace.DirectoryStore;
 import dev.anabranch.server.namespace.FailoverVersions;
+import dev.anabranch.server.namespace.SurvivorDeclarations;
 import java.util.concurrent.CompletableFuture;
 
 /** A node's copy of the directory, as the rows of the global metadata group. */
@@ -51,7 +52,7 @@ final class DirectoryCopySnapshot implements GroupSnapshot {
       // The copy can lack failovers whose transitions are in a backup.
       long version = FailoverVersions.skipUnknownVersions(namespace.getFailoverVersion());
       DirectoryStore.writeNamespace(
-          namespace.toBuilder().setFailoverVersion(version).clearDeclarationPending().build(),
+          SurvivorDeclarations.clearPendingState(namespace).setFailoverVersion(version).build(),
           rows::put);
     }
     return CompletableFuture.completedFuture(chunk.setWrites(rows.drainEncoded()).build());

@@ -64,15 +64,35 @@ final class DeclarationManager {
     }
   }
 
+  /**
+   * Reads the stored declaration. A node with a restored disk first suspends one that no earlier
+   * leader has sent to it, because all disks of the site can then be old copies.
+   */
+  static CompletableFuture<SurvivorDeclaration> loadDeclaration(FailoverContext context, LeaderSession session) {
+    return session.read(DeclarationManager::readDeclaration).thenCompose(stored -> {
+      long knownVersion = context.cache().getDeclaration().getFailoverVersion();
+      if (!context.isDiskRestored() || stored.getFailoverVersion() <= knownVersion) {
+        return CompletableFuture.completedFuture(stored);
+      }
+      SurvivorDeclaration suspended = SurvivorDeclarations.suspendDeclaration(stored);
+      stageDeclaration(session, suspended);
+      return session.awaitCommit().thenApply(_ -> suspended);
+    });
+  }
+
+  private static void stageDeclaration(LeaderSession session, SurvivorDeclaration declaration) {
+    session.put(MetadataTable.SURVIVOR_DECLARATION.startKey().build(), declaration.toByteArray());
+  }
+
   /** Returns the stored declaration, whose version is zero if the site has never made one. */
-  static SurvivorDeclaration readDeclaration(KeyValueReader reader) {
+  private static SurvivorDeclaration readDeclaration(KeyValueReader reader) {
     byte[] row = reader.get(MetadataTable.SURVIVOR_DECLARATION.startKey().build());
     return row == null
         ? SurvivorDeclaration.getDefaultInstance()
         : StoredRows.parseRow(SurvivorDeclaration.parser(), row);
   }
 
-  /** Changes nothing if {@code request} is not confirmed, or if a declaration is pending. */
+  /** Changes nothing if {@code request} is not confirmed, or if a declaration is in effect. */
   CompletableFuture<DeclareSitesLostResponse> declareSitesLost(DeclareSitesLostRequest request) {
     DirectorySnapshot directory = context.cache().getSnapshot();
     validateRequest(request, directory);
@@ -82,7 +102,8 @@ final class DeclarationManager {
     directory.listLiveNamespaces().stream()
         .filter(namespace -> SurvivorDeclarations.canTakeOver(namespace, site))
         .forEach(namespace -> response.addNamespaces(namespace.toBuilder().clearFailovers()));
-    if (request.getConfirmed() && !SurvivorDeclarations.isPending(directory, staged)) {
+    boolean isInEffect = SurvivorDeclarations.isPending(directory, staged) && !SurvivorDeclarations.isSuspended(staged);
+    if (request.getConfirmed() && !isInEffect) {
       SurvivorDeclaration declaration = createDeclaration(request, directory);
       LOGGER.warn(
           "Site {} becomes active without a lease at failover version {}: {}",
@@ -90,7 +111,7 @@ final class DeclarationManager {
           declaration.getFailoverVersion(),
           declaration.getReason());
       staged = declaration;
-      session.put(MetadataTable.SURVIVOR_DECLARATION.startKey().build(), declaration.toByteArray());
+      stageDeclaration(session, declaration);
       return session
           .awaitCommit()
           .thenRun(() -> publishDeclaration(declaration))

@@ -14,7 +14,7 @@ record FailoverContext(
     GroupRouter router,
     Topology topology,
     DirectoryCache cache,
-    DirectoryClient directoryClient) {
+    DirectoryClient directoryClient, boolean isDiskRestored) {
 
   String getLocalSite() {
     return topology.getLocalNode().site();

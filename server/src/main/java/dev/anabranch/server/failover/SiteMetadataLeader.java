@@ -46,11 +46,7 @@ final class SiteMetadataLeader implements GroupLeader {
       FailoverContext context, LeaderSession session) {
     return DirectoryStore.loadStore(session)
         .thenCombine(
-            session.read(
-                reader ->
-                    new StoredState(
-                        LeaseHolder.readIdentity(reader),
-                        DeclarationManager.readDeclaration(reader))),
+            session.read(LeaseHolder::readIdentity).thenCombine(DeclarationManager.loadDeclaration(context, session), StoredState::new),
             (store, stored) -> new SiteMetadataLeader(context, session, store, stored));
   }
 

@@ -16,8 +16,30 @@ public final class SurvivorDeclarations {
   /** Returns whether {@code directory} lacks {@code declaration} and can still commit it. */
   public static boolean isPending(DirectorySnapshot directory, SurvivorDeclaration declaration) {
     SiteRecord site = directory.getSite(declaration.getSite());
+    long declaredVersion = isSuspended(declaration) ? declaration.getRestoredVersion() : declaration.getFailoverVersion();
     return site.getIncarnation() == declaration.getIncarnation()
-        && site.getDeclaredVersion() < declaration.getFailoverVersion();
+        && site.getDeclaredVersion() < declaredVersion;
+  }
+
+  public static boolean isSuspended(SurvivorDeclaration declaration) {
+    return declaration.getRestoredVersion() != 0;
+  }
+
+  /** Returns {@code restored} at its site's next version, which is activated only after a commit. */
+  public static SurvivorDeclaration suspendDeclaration(SurvivorDeclaration restored) {
+    if (isSuspended(restored)) {
+      return restored;
+    }
+    long version = restored.getFailoverVersion();
+    return restored.toBuilder()
+        .setRestoredVersion(version)
+        .setFailoverVersion(FailoverVersions.getNextVersion(version, FailoverVersions.getSiteIndex(version)))
+        .build();
+  }
+
+  /** Clears the fields that exist only in the view of a site with a pending declaration. */
+  public static NamespaceRecord.Builder clearPendingState(NamespaceRecord namespace) {
+    return namespace.toBuilder().clearDeclarationPending().clearDeclarationSuspended();
   }
 
   /** Returns whether a declaration of {@code site} makes it active for {@code namespace}. */
@@ -41,7 +63,7 @@ public final class SurvivorDeclarations {
     for (NamespaceRecord namespace : directory.listLiveNamespaces()) {
       NamespaceRecord updated = applyDeclaration(namespace, declaration);
       if (!updated.equals(namespace)) {
-        change.putNamespace(updated.toBuilder().clearDeclarationPending());
+        change.putNamespace(clearPendingState(updated));
       }
     }
   }
@@ -66,7 +88,7 @@ public final class SurvivorDeclarations {
     return canTakeOver(namespace, site)
         ? recordFailover(namespace, declaration, site, version)
             .setDeclaredVersion(version)
-            .setDeclarationPending(true)
+            .setDeclarationPending(true).setDeclarationSuspended(isSuspended(declaration))
             .build()
         : namespace;
   }

@@ -80,7 +80,8 @@ public final class Node implements AutoCloseable {
     api = new ApiDispatcher(runtime.getMeterRegistry());
     GroupRouter router = membership.getRouter();
     Topology topology = membership.getTopology();
-    failover = new FailoverModule(runtime, transport, router, topology, config.namespaces());
+    boolean isRestored = environment.consensusOptions().restored();
+    failover = new FailoverModule(runtime, transport, router, topology, config.namespaces(), isRestored);
     environment.network().requireFormatVersion(failover.getDirectory()::getFormatVersion);
     ReplicationContext replication =
         new ReplicationContext(

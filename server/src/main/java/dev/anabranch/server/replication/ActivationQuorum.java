@@ -73,8 +73,8 @@ final class ActivationQuorum {
                 .keySet());
     caughtUpSites.add(session.getLocalSite());
     NamespaceRecord current = session.findLiveNamespace(namespace.getId());
-    if (session.hasPendingDeclaration(namespace.getId())) {
-      return isIntact(session.getLocalSite());
+    if (current != null && current.getDeclarationPending()) {
+      return !current.getDeclarationSuspended() && isIntact(session.getLocalSite());
     }
     return current != null
         && SiteQuorums.isActivationQuorum(current, caughtUpSites, this::isIntact);

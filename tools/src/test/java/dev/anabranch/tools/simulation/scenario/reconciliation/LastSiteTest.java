@@ -17,6 +17,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import dev.anabranch.tools.simulation.environment.VirtualDisk;
+import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +90,69 @@ class LastSiteTest extends ThreeSiteFixture {
 
     finishScenario();
     assertThat(getNamespace(west).getFailoverVersion()).isEqualTo(version);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoredSurvivorResumesAtANewVersion(boolean isDeclaredAgain) {
+    startReplicated(AWAIT_RELEASE);
+    killOtherSites(west);
+    declareLost(west, true, "east", "central");
+    String copied = sendSignal(west, "copied");
+    long declaredVersion = getNamespace(west).getFailoverVersion();
+
+    restoreDisks(west, copyDisks(west));
+    assertThat(west.getClient().describeNamespace().getWritablePartitionCount()).isZero();
+    if (isDeclaredAgain) {
+      declareLost(west, true, "east", "central");
+    } else {
+      scenario.healFaults();
+    }
+    String restored = sendSignal(west, "restored");
+    finishScenario();
+
+    assertThat(getNamespace(east).getFailoverVersion()).isGreaterThan(declaredVersion);
+    assertThat(getSignals(east)).containsExactly(copied, restored);
+  }
+
+  @Test
+  void restoredCopyOfACommittedDeclarationPermitsNoWrite() {
+    startReplicated(AWAIT_RELEASE);
+    killOtherSites(west);
+    declareLost(west, true, "east", "central");
+    String copied = sendSignal(west, "copied");
+    List<VirtualDisk.Image> images = copyDisks(west);
+    String shipped = sendSignal(west, "shipped");
+    finishScenario();
+
+    west.isolate();
+    restoreDisks(west, images);
+
+    assertThat(west.getClient().describeNamespace().getWritablePartitionCount()).isZero();
+    finishScenario();
+    assertThat(getSignals(west)).containsExactly(copied, shipped);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void simultaneousDeclarationsConvergeWithEverySignal(int centralDelaySeconds) {
+    startReplicated(AWAIT_RELEASE);
+    scenario.runFor(LEASE_EXPIRY);
+    central.isolate();
+    NetworkFault westIsolation = west.isolate();
+    scenario.runFor(LEASE_EXPIRY);
+    declareLost(central, true, "east", "west");
+    declareLost(west, true, "east", "central");
+    String centralSignal = sendSignal(central, "central");
+    String westSignal = sendSignal(west, "west");
+
+    westIsolation.heal();
+    scenario.runFor(Duration.ofSeconds(centralDelaySeconds));
+    scenario.healFaults();
+    scenario.runFor(LEASE_EXPIRY);
+    finishScenario();
+
+    assertThat(getSignals(east)).containsExactly(westSignal, centralSignal);
   }
 
   @Test
@@ -218,6 +283,19 @@ class LastSiteTest extends ThreeSiteFixture {
         .filter(site -> !site.equals(survivor))
         .forEach(SimulatedSite::cutPower);
     scenario.runFor(LEASE_EXPIRY);
+  }
+
+  private static List<VirtualDisk.Image> copyDisks(SimulatedSite site) {
+    return site.getNodes().stream().map(node -> node.getMachine().getDisk().copyImage()).toList();
+  }
+
+  private void restoreDisks(SimulatedSite site, List<VirtualDisk.Image> images) {
+    site.cutPower();
+    for (int index = 0; index < images.size(); index++) {
+      site.getNodes().get(index).getMachine().getDisk().restoreImage(images.get(index));
+    }
+    site.getNodes().forEach(SimulatedNode::startRestored);
+    scenario.runFor(Duration.ofSeconds(30));
   }
 
   private static void wipeDisks(SimulatedSite site) {
