@@ -58,3 +58,17 @@ site with a lapsed lease and failed over at once, before its log had arrived. Th
 The third version only had the survivor's voters refuse leases, and told the operator to return one site at a time. The checker
 found 20 violations on three single-node sites, all of which had been killed: no lease was granted until both others were back,
 and those two then gave the old active site one. The voters now report the declaration, and a site that has heard of it takes no lease.
+
+## Restored disks
+
+Both features let a stored record permit writes without a lease, and only a lease round detects restored disks. The simulator showed
+a transition ID issued twice in each: after restoring a copy taken during a pending declaration, and one taken before a promotion.
+
+| Option | Outcome |
+| --- | --- |
+| Drop the declaration, or take a new incarnation | The site keeps a log whose version the directory never learns, which stops every site that receives it. |
+| Renew the declaration at a higher version | If the first one was committed since, the site rolls back confirmed history without an operator's decision. |
+| Move it to the next version, and activate that only after a commit or a new declaration | Chosen. It stays pending only while the global group lacks the original version. |
+
+A node started with `--restored` also waits for the site's first lease before it writes for an unreplicated namespace. Without that
+option, neither copy can be distinguished from a power cut.

@@ -31,7 +31,7 @@ public final class FailoverModule {
     DirectoryCache cache = new DirectoryCache(controlLoop);
     DirectoryClient directoryClient = new DirectoryClient(controlLoop, router, cache, localSite);
     context = new FailoverContext(runtime, transport, router, topology, cache, directoryClient, isDiskRestored);
-    authority = new LeaseAuthority(runtime, cache, localSite);
+    authority = new LeaseAuthority(runtime, cache, localSite, isDiskRestored);
     GlobalMetadataLeader.hostService(context, initialNamespaces);
     SiteMetadataLeader.hostService(context);
     FormatUpgrader.registerHandler(transport);

@@ -34,6 +34,7 @@ final class LeaseAuthority implements NamespaceAuthority {
   private final EventLoop controlLoop;
   private final NamespaceDirectory directory;
   private final String localSite;
+  private final boolean isDiskRestored;
   private final ListenerList<String> listeners = new ListenerList<>();
   private final Map<String, Long> reportedVersions = new ConcurrentHashMap<>();
   private final AtomicBoolean wasExpiryObserved = new AtomicBoolean();
@@ -43,11 +44,12 @@ final class LeaseAuthority implements NamespaceAuthority {
   private volatile boolean disksVerified;
   private @Nullable ScheduledTask expiryTask;
 
-  LeaseAuthority(NodeRuntime runtime, NamespaceDirectory directory, String localSite) {
+  LeaseAuthority(NodeRuntime runtime, NamespaceDirectory directory, String localSite, boolean isDiskRestored) {
     this.clock = runtime.getClock();
     this.controlLoop = runtime.getControlLoop();
     this.directory = directory;
     this.localSite = localSite;
+    this.isDiskRestored = isDiskRestored;
     this.lease = new Lease(ClockReading.readClock(clock), 0);
     directory.addListener(namespace -> listeners.notifyListeners(namespace.getId()));
   }
@@ -56,6 +58,8 @@ final class LeaseAuthority implements NamespaceAuthority {
   public Authority getAuthority(String namespaceId) {
     boolean hasLease = getRemainingLeaseNanos() > 0;
     boolean isRegistered = siteRegistered;
+    // A restored directory can predate the addition of sites to an unreplicated namespace.
+    boolean isDirectoryTrusted = !isDiskRestored || areDisksVerified();
     NamespaceRecord namespace = directory.findById(namespaceId);
     if (namespace == null
         || namespace.getDeleted()
@@ -70,7 +74,7 @@ final class LeaseAuthority implements NamespaceAuthority {
         namespace.getReplicated()
             ? (hasLease || (namespace.getDeclarationPending() && isRegistered))
                 && reportedVersions.getOrDefault(namespaceId, 0L) <= version
-            : isRegistered;
+            : isRegistered && isDirectoryTrusted;
     return isConfirmed ? new Authority.Active(version) : Authority.UNCONFIRMED;
   }
 
@@ -128,7 +132,10 @@ final class LeaseAuthority implements NamespaceAuthority {
 
   /** Call it like {@link #extendLease}. */
   void markDisksVerified() {
-    disksVerified = true;
+    if (!disksVerified) {
+      disksVerified = true;
+      if (isDiskRestored) { notifyActiveNamespaces(); }
+    }
   }
 
   /** Call it on the control loop, after the lease's directory has been merged. */

@@ -5,6 +5,7 @@ import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.tools.simulation.client.SiteBalancer;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
 import dev.anabranch.tools.simulation.environment.VirtualMachine;
 import dev.anabranch.tools.simulation.invariant.InvariantMonitor;
@@ -107,6 +108,19 @@ public final class SimulatedSite {
   public SimulatedWorker startWorker(WorkerContext context, WorkerOptions workerOptions) {
     return SimulatedWorker.start(
         context, workerOptions, name + "-worker-" + ++workerCount, balancer);
+  }
+
+  public List<VirtualDisk.Image> copyDisks() {
+    return nodes.stream().map(node -> node.getMachine().getDisk().copyImage()).toList();
+  }
+
+  /** Restarts every node with {@code --restored}, on its image from {@link #copyDisks}. */
+  public void restoreDisks(List<VirtualDisk.Image> images) {
+    cutPower();
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).getMachine().getDisk().restoreImage(images.get(index));
+    }
+    nodes.forEach(SimulatedNode::startRestored);
   }
 
   public void killNodes() {

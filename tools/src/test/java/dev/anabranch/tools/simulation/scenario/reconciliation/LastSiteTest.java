@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
-import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An operator declares two of three sites lost. */
 class LastSiteTest extends ThreeSiteFixture {
   private static final Duration LEASE_EXPIRY = Duration.ofSeconds(10);
+  private static final Duration RESTORE_DURATION = Duration.ofSeconds(30);
 
   LastSiteTest() {
     super(ScenarioOptions.DEFAULT.withAutomaticFailover(true));
@@ -101,7 +101,8 @@ class LastSiteTest extends ThreeSiteFixture {
     String copied = sendSignal(west, "copied");
     long declaredVersion = getNamespace(west).getFailoverVersion();
 
-    restoreDisks(west, copyDisks(west));
+    west.restoreDisks(west.copyDisks());
+ scenario.runFor(RESTORE_DURATION);
     assertThat(west.getClient().describeNamespace().getWritablePartitionCount()).isZero();
     if (isDeclaredAgain) {
       declareLost(west, true, "east", "central");
@@ -121,12 +122,13 @@ class LastSiteTest extends ThreeSiteFixture {
     killOtherSites(west);
     declareLost(west, true, "east", "central");
     String copied = sendSignal(west, "copied");
-    List<VirtualDisk.Image> images = copyDisks(west);
+    List<VirtualDisk.Image> images = west.copyDisks();
     String shipped = sendSignal(west, "shipped");
     finishScenario();
 
     west.isolate();
-    restoreDisks(west, images);
+    west.restoreDisks(images);
+ scenario.runFor(RESTORE_DURATION);
 
     assertThat(west.getClient().describeNamespace().getWritablePartitionCount()).isZero();
     finishScenario();
@@ -283,19 +285,6 @@ class LastSiteTest extends ThreeSiteFixture {
         .filter(site -> !site.equals(survivor))
         .forEach(SimulatedSite::cutPower);
     scenario.runFor(LEASE_EXPIRY);
-  }
-
-  private static List<VirtualDisk.Image> copyDisks(SimulatedSite site) {
-    return site.getNodes().stream().map(node -> node.getMachine().getDisk().copyImage()).toList();
-  }
-
-  private void restoreDisks(SimulatedSite site, List<VirtualDisk.Image> images) {
-    site.cutPower();
-    for (int index = 0; index < images.size(); index++) {
-      site.getNodes().get(index).getMachine().getDisk().restoreImage(images.get(index));
-    }
-    site.getNodes().forEach(SimulatedNode::startRestored);
-    scenario.runFor(Duration.ofSeconds(30));
   }
 
   private static void wipeDisks(SimulatedSite site) {

@@ -15,6 +15,8 @@ import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioClient;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.environment.VirtualDisk;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
@@ -82,6 +84,26 @@ class SiteChangeTest {
     scenario.getSite("east").isolate();
     scenario.runFor(SEVERAL_EXCHANGES);
     signalOnce();
+    assertThat(countSignals(east)).isEqualTo(1);
+  }
+
+  @Test
+  void restoredCopyFromBeforeAPromotionPermitsNoWrite() {
+    createNamespace("east");
+    SimulatedSite eastSite = scenario.getSite("east");
+    List<VirtualDisk.Image> images = eastSite.copyDisks();
+    changeSites("east", "central", "west", "north");
+    east.signalWorkflow(WORKFLOW_ID, "shipped");
+    scenario.runFor(SEVERAL_EXCHANGES);
+
+    NetworkFault isolation = eastSite.isolate();
+    eastSite.restoreDisks(images);
+    scenario.runFor(SEVERAL_EXCHANGES);
+
+    assertFailure(this::signalOnce, "cannot confirm");
+    isolation.heal();
+    scenario.runFor(SEVERAL_EXCHANGES);
+    scenario.finish();
     assertThat(countSignals(east)).isEqualTo(1);
   }
 
