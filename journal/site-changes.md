@@ -72,3 +72,7 @@ a transition ID issued twice in each: after restoring a copy taken during a pend
 
 A node started with `--restored` also waits for the site's first lease before it writes for an unreplicated namespace. Without that
 option, neither copy can be distinguished from a power cut.
+
+Two interleavings left a log whose version the directory never learned, after which no site wrote for the namespace. In one, a restored
+site made a declaration, and its new incarnation then discarded it; the site now commits the declaration first. In the other, a leaving
+site made one while the others completed its removal, which also lost its writes; a declaration now excludes that namespace.

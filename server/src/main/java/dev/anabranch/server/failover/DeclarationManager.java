@@ -68,16 +68,20 @@ final class DeclarationManager {
    * Reads the stored declaration. A node with a restored disk first suspends one that no earlier
    * leader has sent to it, because all disks of the site can then be old copies.
    */
-  static CompletableFuture<SurvivorDeclaration> loadDeclaration(FailoverContext context, LeaderSession session) {
-    return session.read(DeclarationManager::readDeclaration).thenCompose(stored -> {
-      long knownVersion = context.cache().getDeclaration().getFailoverVersion();
-      if (!context.isDiskRestored() || stored.getFailoverVersion() <= knownVersion) {
-        return CompletableFuture.completedFuture(stored);
-      }
-      SurvivorDeclaration suspended = SurvivorDeclarations.suspendDeclaration(stored);
-      stageDeclaration(session, suspended);
-      return session.awaitCommit().thenApply(_ -> suspended);
-    });
+  static CompletableFuture<SurvivorDeclaration> loadDeclaration(
+      FailoverContext context, LeaderSession session) {
+    return session
+        .read(DeclarationManager::readDeclaration)
+        .thenCompose(
+            stored -> {
+              long knownVersion = context.cache().getDeclaration().getFailoverVersion();
+              if (!context.isDiskRestored() || stored.getFailoverVersion() <= knownVersion) {
+                return CompletableFuture.completedFuture(stored);
+              }
+              SurvivorDeclaration suspended = SurvivorDeclarations.suspendDeclaration(stored);
+              stageDeclaration(session, suspended);
+              return session.awaitCommit().thenApply(_ -> suspended);
+            });
   }
 
   private static void stageDeclaration(LeaderSession session, SurvivorDeclaration declaration) {
@@ -100,9 +104,12 @@ final class DeclarationManager {
     DeclareSitesLostResponse.Builder response =
         DeclareSitesLostResponse.newBuilder().setSurvivingSite(site);
     directory.listLiveNamespaces().stream()
-        .filter(namespace -> SurvivorDeclarations.canTakeOver(namespace, site))
+        .filter(
+            namespace -> SurvivorDeclarations.canTakeOver(namespace, site, directory.getRevision()))
         .forEach(namespace -> response.addNamespaces(namespace.toBuilder().clearFailovers()));
-    boolean isInEffect = SurvivorDeclarations.isPending(directory, staged) && !SurvivorDeclarations.isSuspended(staged);
+    boolean isInEffect =
+        SurvivorDeclarations.isPending(directory, staged)
+            && !SurvivorDeclarations.isSuspended(staged);
     if (request.getConfirmed() && !isInEffect) {
       SurvivorDeclaration declaration = createDeclaration(request, directory);
       LOGGER.warn(

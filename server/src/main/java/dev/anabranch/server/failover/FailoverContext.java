@@ -14,7 +14,8 @@ record FailoverContext(
     GroupRouter router,
     Topology topology,
     DirectoryCache cache,
-    DirectoryClient directoryClient, boolean isDiskRestored) {
+    DirectoryClient directoryClient,
+    boolean isDiskRestored) {
 
   String getLocalSite() {
     return topology.getLocalNode().site();

@@ -44,7 +44,8 @@ final class LeaseAuthority implements NamespaceAuthority {
   private volatile boolean disksVerified;
   private @Nullable ScheduledTask expiryTask;
 
-  LeaseAuthority(NodeRuntime runtime, NamespaceDirectory directory, String localSite, boolean isDiskRestored) {
+  LeaseAuthority(
+      NodeRuntime runtime, NamespaceDirectory directory, String localSite, boolean isDiskRestored) {
     this.clock = runtime.getClock();
     this.controlLoop = runtime.getControlLoop();
     this.directory = directory;
@@ -134,7 +135,9 @@ final class LeaseAuthority implements NamespaceAuthority {
   void markDisksVerified() {
     if (!disksVerified) {
       disksVerified = true;
-      if (isDiskRestored) { notifyActiveNamespaces(); }
+      if (isDiskRestored) {
+        notifyActiveNamespaces();
+      }
     }
   }
 

@@ -186,12 +186,16 @@ final class LeaseHolder {
       return;
     }
     registering = true;
-    DirectoryCommand.Builder command =
-        DirectoryCommand.newBuilder()
-            .setRegisterSite(
-                RegisterSiteCommand.newBuilder()
-                    .setSite(context.getLocalSite())
-                    .setIncarnation(requester.getIncarnation()));
+    DirectoryCommand.Builder command = DirectoryCommand.newBuilder();
+    if (context.cache().hasPendingDeclaration()) {
+      // A registration would discard the declaration, whose version this site's logs can contain.
+      command.setCommitDeclaration(context.cache().getDeclaration());
+    } else {
+      command.setRegisterSite(
+          RegisterSiteCommand.newBuilder()
+              .setSite(context.getLocalSite())
+              .setIncarnation(requester.getIncarnation()));
+    }
     Futures.handleOnLoop(
         session.getLoop(),
         context.directoryClient().sendCommand(command, CALL_TIMEOUT),

@@ -46,7 +46,10 @@ final class SiteMetadataLeader implements GroupLeader {
       FailoverContext context, LeaderSession session) {
     return DirectoryStore.loadStore(session)
         .thenCombine(
-            session.read(LeaseHolder::readIdentity).thenCombine(DeclarationManager.loadDeclaration(context, session), StoredState::new),
+            session
+                .read(LeaseHolder::readIdentity)
+                .thenCombine(
+                    DeclarationManager.loadDeclaration(context, session), StoredState::new),
             (store, stored) -> new SiteMetadataLeader(context, session, store, stored));
   }
 

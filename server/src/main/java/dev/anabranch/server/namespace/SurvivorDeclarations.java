@@ -3,6 +3,7 @@ package dev.anabranch.server.namespace;
 import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.namespace.SiteChange;
 import dev.anabranch.protocol.namespace.SiteRecord;
 import dev.anabranch.protocol.namespace.SurvivorDeclaration;
 
@@ -16,7 +17,10 @@ public final class SurvivorDeclarations {
   /** Returns whether {@code directory} lacks {@code declaration} and can still commit it. */
   public static boolean isPending(DirectorySnapshot directory, SurvivorDeclaration declaration) {
     SiteRecord site = directory.getSite(declaration.getSite());
-    long declaredVersion = isSuspended(declaration) ? declaration.getRestoredVersion() : declaration.getFailoverVersion();
+    long declaredVersion =
+        isSuspended(declaration)
+            ? declaration.getRestoredVersion()
+            : declaration.getFailoverVersion();
     return site.getIncarnation() == declaration.getIncarnation()
         && site.getDeclaredVersion() < declaredVersion;
   }
@@ -25,7 +29,9 @@ public final class SurvivorDeclarations {
     return declaration.getRestoredVersion() != 0;
   }
 
-  /** Returns {@code restored} at its site's next version, which is activated only after a commit. */
+  /**
+   * Returns {@code restored} at its site's next version, which is activated only after a commit.
+   */
   public static SurvivorDeclaration suspendDeclaration(SurvivorDeclaration restored) {
     if (isSuspended(restored)) {
       return restored;
@@ -33,7 +39,8 @@ public final class SurvivorDeclarations {
     long version = restored.getFailoverVersion();
     return restored.toBuilder()
         .setRestoredVersion(version)
-        .setFailoverVersion(FailoverVersions.getNextVersion(version, FailoverVersions.getSiteIndex(version)))
+        .setFailoverVersion(
+            FailoverVersions.getNextVersion(version, FailoverVersions.getSiteIndex(version)))
         .build();
   }
 
@@ -42,9 +49,17 @@ public final class SurvivorDeclarations {
     return namespace.toBuilder().clearDeclarationPending().clearDeclarationSuspended();
   }
 
-  /** Returns whether a declaration of {@code site} makes it active for {@code namespace}. */
-  public static boolean canTakeOver(NamespaceRecord namespace, String site) {
-    return !namespace.getDeleted()
+  /**
+   * Returns whether a declaration of {@code site} at the directory's {@code revision} makes it
+   * active for {@code namespace}. A removal of {@code site} that had started by then can have
+   * completed without its knowledge.
+   */
+  public static boolean canTakeOver(NamespaceRecord namespace, String site, long revision) {
+    SiteChange siteChange = namespace.getSiteChange();
+    boolean mayBeRemoved =
+        siteChange.getLeavingSitesList().contains(site) && siteChange.getRevision() <= revision;
+    return !mayBeRemoved
+        && !namespace.getDeleted()
         && namespace.getReplicated()
         && namespace.getSitesList().contains(site)
         && !NamespaceSites.isJoining(namespace, site);
@@ -85,10 +100,11 @@ public final class SurvivorDeclarations {
               FailoverVersions.getNextVersion(version, activeIndex))
           .build();
     }
-    return canTakeOver(namespace, site)
+    return canTakeOver(namespace, site, declaration.getRevision())
         ? recordFailover(namespace, declaration, site, version)
             .setDeclaredVersion(version)
-            .setDeclarationPending(true).setDeclarationSuspended(isSuspended(declaration))
+            .setDeclarationPending(true)
+            .setDeclarationSuspended(isSuspended(declaration))
             .build()
         : namespace;
   }

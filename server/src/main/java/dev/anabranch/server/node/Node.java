@@ -81,7 +81,8 @@ public final class Node implements AutoCloseable {
     GroupRouter router = membership.getRouter();
     Topology topology = membership.getTopology();
     boolean isRestored = environment.consensusOptions().restored();
-    failover = new FailoverModule(runtime, transport, router, topology, config.namespaces(), isRestored);
+    failover =
+        new FailoverModule(runtime, transport, router, topology, config.namespaces(), isRestored);
     environment.network().requireFormatVersion(failover.getDirectory()::getFormatVersion);
     ReplicationContext replication =
         new ReplicationContext(

@@ -189,7 +189,9 @@ final class PartitionWriteGate implements WriteGate {
     boolean areDisksVerified = session.context().authority().areDisksVerified();
     NamespaceRecord namespace = session.context().directory().findById(namespaceId);
     boolean needsLease =
-        namespace == null || namespace.getDeclarationSuspended() || (namespace.getReplicated() && !namespace.getDeclarationPending());
+        namespace == null
+            || namespace.getDeclarationSuspended()
+            || (namespace.getReplicated() && !namespace.getDeclarationPending());
     return (areDisksVerified || !needsLease) && hasCaughtUp(namespaceId);
   }
 

@@ -10,6 +10,7 @@ import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedBackup;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
@@ -17,7 +18,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,7 +102,7 @@ class LastSiteTest extends ThreeSiteFixture {
     long declaredVersion = getNamespace(west).getFailoverVersion();
 
     west.restoreDisks(west.copyDisks());
- scenario.runFor(RESTORE_DURATION);
+    scenario.runFor(RESTORE_DURATION);
     assertThat(west.getClient().describeNamespace().getWritablePartitionCount()).isZero();
     if (isDeclaredAgain) {
       declareLost(west, true, "east", "central");
@@ -128,7 +128,7 @@ class LastSiteTest extends ThreeSiteFixture {
 
     west.isolate();
     west.restoreDisks(images);
- scenario.runFor(RESTORE_DURATION);
+    scenario.runFor(RESTORE_DURATION);
 
     assertThat(west.getClient().describeNamespace().getWritablePartitionCount()).isZero();
     finishScenario();
@@ -171,6 +171,26 @@ class LastSiteTest extends ThreeSiteFixture {
 
     assertThat(getSignals(west)).containsExactly(departed);
     finishScenario();
+  }
+
+  @Test
+  void declarationAtAnOldCopyIsCommittedBeforeItsNewIncarnation() {
+    startReplicated(AWAIT_RELEASE);
+    scenario.runFor(LEASE_EXPIRY);
+    List<VirtualDisk.Image> images = west.copyDisks();
+    scenario.runFor(LEASE_EXPIRY);
+    west.isolate();
+    west.restoreDisks(images);
+    scenario.runFor(RESTORE_DURATION);
+    declareLost(west, true, "east", "central");
+    String resumed = sendSignal(west, "resumed");
+
+    scenario.healFaults();
+    scenario.runFor(RESTORE_DURATION);
+    String later = sendSignal(scenario.getSite(getNamespace(east).getActiveSite()), "later");
+    finishScenario();
+
+    assertThat(getSignals(central)).containsExactly(resumed, later);
   }
 
   @Test

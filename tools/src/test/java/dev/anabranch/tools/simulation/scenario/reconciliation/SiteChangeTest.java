@@ -6,16 +6,17 @@ import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
+import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
 import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioClient;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
-import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
@@ -191,6 +192,33 @@ class SiteChangeTest {
     scenario.waitUntil("re-injection", () -> countSignals(central) == 2);
     assertFailure(() -> countSignals(east), "is not stored at site east");
     finishAtAllSites();
+  }
+
+  @Test
+  void declarationAtALeavingSiteExcludesTheNamespace() {
+    createNamespace("east", "central", "west");
+    NetworkFault hold = holdReplicationTo("central");
+    east.signalWorkflow(WORKFLOW_ID, "departed");
+    requestSites("east", "central");
+    scenario.runFor(SEVERAL_EXCHANGES);
+    scenario.getSite("west").isolate();
+    hold.heal();
+    awaitSites("east", "central");
+    scenario.runFor(SEVERAL_EXCHANGES);
+
+    west.callOnce(
+        AdminServiceGrpc.getDeclareSitesLostMethod(),
+        DeclareSitesLostRequest.newBuilder()
+            .addAllLostSites(List.of("east", "central", "north"))
+            .setConfirmed(true)
+            .build());
+    scenario.runFor(SEVERAL_EXCHANGES);
+
+    assertThat(west.describeNamespace().getWritablePartitionCount()).isZero();
+    scenario.healFaults();
+    scenario.runFor(SEVERAL_EXCHANGES);
+    finishAtAllSites();
+    signalOnce();
   }
 
   @Test
