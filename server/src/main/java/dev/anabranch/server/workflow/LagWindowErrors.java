@@ -29,7 +29,7 @@ final class LagWindowErrors {
       return failure;
     }
     String message =
-        "%s. The replication-lag window of %s is open: a start that the earlier site accepted may not have arrived yet."
+        "%s. The replication-lag window of %s is open: a start that the earlier site accepted may not have arrived yet, and an earlier attempt of this request can still take effect."
             .formatted(
                 CharMatcher.is('.').trimTrailingFrom(error.getStatus().getMessage()),
                 describeFailover(namespaceId));
