@@ -3,6 +3,7 @@ package dev.anabranch.cluster.consensus.witness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.consensus.DiskClassification.Result;
 import dev.anabranch.protocol.consensus.DiskHeartbeat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -72,7 +73,7 @@ class RecoveredIncarnationsTest {
   }
 
   private List<Long> pollAttestedRunIds() {
-    return runs.pollAttestedRunIds(witnesses -> !witnesses.isEmpty());
+    return runs.pollAttestedRunIds(witnesses -> witnesses.containsKey(Result.CURRENT));
   }
 
   private static DiskHeartbeat createMark(long runId, long sequence) {
