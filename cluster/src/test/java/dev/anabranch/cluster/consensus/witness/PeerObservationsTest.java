@@ -15,7 +15,14 @@ final class PeerObservationsTest {
   private static final NodeId PEER = new NodeId("east", "east-1");
 
   @ParameterizedTest
-  @CsvSource({"-1, OLD", "0, CURRENT", "799, CURRENT", "800, RECENT", "1999, RECENT", "2000, UNKNOWN"})
+  @CsvSource({
+    "-1, OLD",
+    "0, CURRENT",
+    "799, CURRENT",
+    "800, RECENT",
+    "1999, RECENT",
+    "2000, UNKNOWN"
+  })
   void attestsOnlyADiskFromWithin800MillisOfTheLastObservation(
       long offsetMillis, Result expectedResult) {
     Duration observationTime = Duration.ofSeconds(10);

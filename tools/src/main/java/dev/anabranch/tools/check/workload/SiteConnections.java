@@ -5,6 +5,7 @@ import dev.anabranch.tools.client.SiteClient;
 import io.grpc.ClientInterceptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -42,7 +43,9 @@ public final class SiteConnections implements AutoCloseable {
 
   /** Returns whether a retry can succeed. The failed attempt may have taken effect. */
   public static boolean isTransient(StatusRuntimeException failure) {
-    return TRANSIENT_CODES.contains(failure.getStatus().getCode());
+    // gRPC reports UNKNOWN if the connection closes while the request is being written.
+    return TRANSIENT_CODES.contains(failure.getStatus().getCode())
+        || failure.getCause() instanceof ClosedChannelException;
   }
 
   public List<String> getSites() {
