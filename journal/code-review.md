@@ -41,7 +41,7 @@ A second model read the code that changed after e733575, and the parts that the 
 
 | Suspicion | Why it is safe |
 | --- | --- |
-| A direct write repeats a block that holds acknowledged records | The bytes are the same, as with the page cache. [Storage](../docs/storage.md#assumptions) states the assumption |
+| A direct write repeats a block that holds acknowledged records | The bytes are the same, as with the page cache. [Storage](../docs/internals/storage.md#assumptions) states the assumption |
 | `O_DSYNC` covers only its own write | A batch that was written in parts ends with `fdatasync` |
 | A file system refuses `O_DIRECT`, or has larger blocks | The open or the block size check fails, and the log uses the page cache |
 | Logs of e733575 | The format and the scanner are unchanged |

@@ -8,7 +8,7 @@ losing branches, and an isolated site returned results that had lost.
 
 ## Decision
 
-Quorum intersection, as in the first phase of Paxos: R9 in docs/architecture.md.
+Quorum intersection, as in the first phase of Paxos: R9 in docs/internals/architecture.md.
 
 | Question | Options | Choice |
 | --- | --- | --- |

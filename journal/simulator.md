@@ -257,7 +257,7 @@ Seed 11042593 failed `PartialOutage`: central stored nothing after 22 s. The fir
 had no leader. Central lost power with stalled disks, and the stall delayed the start of its replica loops from 23.4 s to 38.4 s.
 A replica had no status before its first cycle, so the nodes reported no recovering replica, and the outage began at 37.7 s. It took
 central-2, the only local witness of the last marks of central-3 (central-1 had mark 27 of 38). The group then waited for central-2,
-as `docs/storage.md` specifies for a survivor that had stopped earlier.
+as `docs/internals/storage.md` specifies for a survivor that had stopped earlier.
 
 The defect was the report, which readiness and `DiskWitness` also read. A replica now has a recovering status from its construction.
 The check is unchanged. With the fix the seed has the same stall, and its outage begins after the election at 38.3 s.
