@@ -98,3 +98,10 @@ Three sites, 40 to 150 ms with 1% loss, Java workers in their own processes, on 
 | `payments`, 20 kills, with confirmed history | 3 | 10,146 | 306 | 0 | 316 |
 | `salvage`, 400 completed payments stranded | 1 | 750 | 0 | 0 | 0 |
 | The same, with confirmed history | 3 | 750 | 0 | 0 | 0 |
+
+## Equal steps on one losing branch
+
+If a losing branch ran one type and input twice and the winner once, the report pairs the winner's execution with the first lost one.
+The simulator identifies steps more exactly, and in about one seed in 50,000 the second was the repeated one. Listing both in the row
+(b949b73) made `rollback list` call two steps repeated where one was, so it was removed. Preferring an execution of the same run
+ID is the next thing to try.

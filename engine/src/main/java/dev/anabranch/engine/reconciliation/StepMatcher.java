@@ -2,9 +2,7 @@ package dev.anabranch.engine.reconciliation;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.state.Fingerprints;
@@ -73,22 +71,6 @@ final class StepMatcher {
         }
       }
     }
-    Multimaps.asMap(stepsByInputKey)
-        .values()
-        .forEach(equalSteps -> mergeSurplusSteps(equalSteps, winner));
     return List.copyOf(steps);
-  }
-
-  /** Any of {@code equalSteps} that the winner lacks can be the one that it repeated. */
-  private void mergeSurplusSteps(List<TrackedStep> equalSteps, Branch winner) {
-    TrackedStep repeatedStep = null;
-    for (TrackedStep step : Iterables.filter(equalSteps, steps::contains)) {
-      if (step.isRepeated()) {
-        repeatedStep = step;
-      } else if (repeatedStep != null && !step.occursOn(winner)) {
-        repeatedStep.mergeStep(step);
-        steps.remove(step);
-      }
-    }
   }
 }

@@ -122,22 +122,6 @@ class RepeatedStepsTest extends PaymentFixture {
   }
 
   @Test
-  void repeatedStepListsEveryLostExecutionWithItsInput() {
-    east.holdReplication();
-    runCharge(east, "x");
-    runCharge(east, "x");
-    central.getClient().failOverByForce();
-    runCharge(central, "x");
-    finishScenario();
-
-    assertRepetition(
-        STEP_OUTCOME_REPEATED,
-        EXECUTION_STATUS_COMPLETED,
-        EXECUTION_STATUS_COMPLETED,
-        EXECUTION_STATUS_COMPLETED);
-  }
-
-  @Test
   void stepOfRivalRunsIsRepeated() {
     east.getClient().terminateWorkflow(WORKFLOW_ID);
     scenario.awaitReplication();
