@@ -124,3 +124,56 @@ Three reports were errors of the audit's rules. Each was traced in the history b
 - A power cut of one site while the others keep running. Each machine held a node of every site, so a
   whole site lost power only together with the others, and no power cut caused a failover.
 - That a local activity is not repeated, and the status code that a stale task token gets.
+
+## Second audit: multi-site durability, repeated steps and routing
+
+A model that wrote none of the code ran this audit too. Eight runs recorded 138,543 calls, 59,692 activity executions and
+41 failovers. No acknowledged signal was lost or duplicated, and no multi-site step ran again after its acknowledgement.
+The five findings below are **not fixed**.
+
+**Method.** Three sites of three nodes had round trips of 40 to 150 ms, 1% loss and a workflow cache of 128 KiB. A Python client
+(SDK 1.38) and two workers each in Python and Go (SDK 1.53) used default options and the address that follows the active site.
+They ran 300 long workflows and 150 reused workflow IDs, with signals, updates, queries, timers, children, continue-as-new
+and two activity types, at 35 to 70 operations per second. The faults were kills, pauses and isolation of nodes and sites, one
+wiped node, killed workers, held replication, and graceful and forced failovers. The harness is not in the repository.
+
+| Source | Promise that a separate script checked |
+| --- | --- |
+| Guarantees 1 and 3 | An acknowledged step repeats or rolls back only inside a lag window, and a rollback record lists it |
+| Guarantees 2 | A list has one open run per ID. A site's history changes only by a recorded branch switch |
+| Guarantees 3 | An acknowledged signal or update is applied once, or reported as late or dropped. Outside lag windows, answers match the final state |
+| Guarantees 4 | Each decision follows from the results on its own branch |
+| Brief | All sites end with identical histories, and every workflow finishes |
+| Multi-site durability | An acknowledged result stays and is not repeated. All attempts share a run ID and an activity ID. A multi-site namespace loses nothing acknowledged |
+| Repeated steps | Each site lists every step that ran twice, and a `repeated` step did run twice |
+| Routing | Clients and workers follow failovers through one address, and a refused write has no effect |
+
+| Commit | Namespace settings | Calls | Failovers | Events rolled back | Findings |
+| --- | --- | --- | --- | --- | --- |
+| 2ae2657 | One marked type | 32,651 | 9 | 22,375 | 1 (29 of 734 steps), 2 |
+| 2ae2657 | Multi-site, forwarding | 20,334 | 6 | 1,889 | 3 |
+| 1f80fc1 | One marked type, salvage by input, forwarding | 22,272 | 6 | 9,781 | None |
+| 1f80fc1 | Default | 12,413 | 4 | 9,744 | 1 (25 of 465) |
+| e37f006 | One marked type | 21,633 | 7 | 8,469 | 2, 5 |
+| e37f006 | Multi-site, forwarding | 6,166 | 3 | 1,067 | None |
+| e37f006 | Default | 11,535 | 3 | 11,409 | 1 (21 of 533), 2, 4 |
+| 125dc76, final | One marked type | 11,539 | 3 | 6,196 | 2 |
+
+1. **`rollback steps` omits the steps of a child that is started twice.** The parent's first start rolls back, and a later run of the
+   parent starts the same workflow ID again. Both runs are on the child's winning branch, so their steps are not matched, and the
+   parent can get a signal from each. The namespace's report says `INCOMPLETE`, but the child's says only "No repeated steps."
+   In the first run a marked step completed twice in this way. Since 9470971, only namespaces with default durability and no marked type showed it.
+2. **A `repeated` row can include another step.** A lost step that ran once, with another input, makes it "repeated x3" instead of x2.
+3. **Three signals got `NOT_FOUND` in an open lag window, and were delivered later.** The likely cause is a first attempt that the
+   old site had stored. `docs/routing.md` now says so.
+4. **A parent can adopt a child that no longer exists.** After two failovers, the starts of two orphans had rolled back too. The
+   parent adopted them and at once saw them as terminated, although their workflow IDs had no open run.
+5. **A start got "already started", and took effect 3 s later,** when a paused node resumed. That node probably held an earlier attempt.
+   No document promises otherwise.
+
+In the second run the harness stopped its workers while one workflow was still working through a backlog, so that workflow did not
+finish. Its acknowledged inputs were each in its history once. Go workers fell far behind in that run, and the cause was not
+established. The later multi-site run had a lower rate: 35 operations per second instead of 60.
+
+**Not checked:** the lease intervals of promise 5, the version of each dispatch, the order of re-injected signals, the TypeScript SDK,
+HAProxy, schedules, local activities, retention, power cuts, old disks, two sites down, and the upgrade.
