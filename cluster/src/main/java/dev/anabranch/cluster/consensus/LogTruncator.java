@@ -19,7 +19,9 @@ final class LogTruncator {
     log.raiseVoteFloor(flushed);
     long expiredIndex = log.findLastIndexBefore(retainedSegment);
     log.advanceBase(Math.min(flushed.getIndex(), Math.max(replicatedIndex, expiredIndex)));
-    isRewriteDue = expiredIndex > log.getBaseIndex();
+    // A rewrite makes the entries unsynced again, so on a slow disk they could never commit.
+    boolean isSynced = log.getDurableIndex() == log.getLastIndex();
+    isRewriteDue = isSynced && expiredIndex > log.getBaseIndex();
     return log.getFirstSegment();
   }
 

@@ -168,6 +168,22 @@ class CatchUpTest {
   }
 
   @Test
+  void commitsBurstThatExceedsTheRetainedLogOnSlowDisks() {
+    var cluster = ReplicaCluster.startCluster(1, SMALL_LOG, NODES, 1);
+    cluster.waitUntilCaughtUp();
+    cluster.getMachine(ABSENT).killProcess();
+    NODES.forEach(
+        node -> cluster.getMachine(node).getDisk().setSyncLatency(Duration.ofMillis(100)));
+    cluster.getLedger(GROUP).setLoad(Duration.ofMillis(2), 30_000);
+    cluster.getScheduler().runFor(Duration.ofMillis(200));
+    cluster.getLedger(GROUP).setLoad(Duration.ofMillis(40), VALUE_BYTES);
+
+    cluster.waitForWrites(300);
+    cluster.startNode(ABSENT);
+    cluster.verifyConvergence();
+  }
+
+  @Test
   void copiesStateIfLeadersOldSegmentIsCorrupt() {
     var cluster = ReplicaCluster.startCluster(1, SMALL_LOG, NODES, 1);
     cluster.waitUntilCaughtUp();
