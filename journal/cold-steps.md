@@ -181,6 +181,18 @@ Three sites on an idle 32-vCPU guest, alternating runs, with the command in docs
 at the active site and by more at the standbys. The additional writes probably come from an unrelated change, which
 copied each transition into its origin log row.
 
+The same comparison with 56b50cb, which also has admission control and copies transitions only while a site lags:
+
+| | 0998b2c | 56b50cb |
+| --- | --- | --- |
+| Steps/s per core | 225; 184; 338 | 204; 322; 291 |
+| Active µs at 3,000 steps/s | 2,423; 2,291; 2,232 | 1,815; 1,918; 2,010 |
+| Standby µs at 3,000 steps/s | 698; 675; 596 | 497; 479; 422 |
+
+The host delayed the processors in the first two runs of 0998b2c. In the first run of 56b50cb, a phase at 2,711 steps/s had a p99
+of 12 s and refused requests on a quiet host. No run of 0998b2c did that, so it can be a regression. Untested suspects: a write
+stall behind the rate limit or the low priority of compactions, and the admission limit.
+
 ### Why it is missed
 
 At the highest rate that holds the p99, the site uses little more than half of its 12 cores. So there are two gaps: a step

@@ -91,3 +91,9 @@ A restore founds each group with the backup's rows as its state in term 0. Only 
 and the ordinary transfer supplies the others. The site's metadata is left out on purpose: the site then
 registers as a new incarnation and gets new failover versions. Under load, a backup of 102 MB took 10 s
 with the JVM's start, and three empty nodes were ready 8 s after they started from it.
+
+## A livelock in moving uncommitted entries
+
+One simulator seed in 100,000 stalled a partition for good. A burst left more uncommitted entries than `retained-log-size`, so every
+checkpoint moved them to the newest segment. That made them unsynced again, and the disk needed longer than the second between two
+checkpoints. Entries now move only while all of them are synced. The seed had a retained log of about 1 MiB at most; the default is 4 GiB.
