@@ -242,7 +242,7 @@ final class NamespacePrinter {
     if (!lag.getReachable()) {
       return "unreachable";
     }
-    return lag.getSeeding() ? "seeding" : "connected";
+    return lag.getReceivingSnapshot() ? "seeding" : "connected";
   }
 
   /** Prints one aligned line, unless {@code value} is empty. */

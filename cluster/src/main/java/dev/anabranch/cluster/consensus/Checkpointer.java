@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
  * Truncates the write-ahead log each time it starts a new segment. The steps run in this order:
  *
  * <ol>
- *   <li>Observation each replica's applied entry.
+ *   <li>Record each replica's applied entry.
  *   <li>Flush the store, which makes those entries redundant for recovery.
  *   <li>Let each replica write its hard state again and forget the entries that it can.
  *   <li>Sync the log, then delete the segments that no replica needs.

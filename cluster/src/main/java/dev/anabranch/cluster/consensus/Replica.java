@@ -236,10 +236,11 @@ final class Replica {
   }
 
   /**
-   * Ends recovery if the replica could vote safely in run {@code runId} and has lost nothing since.
+   * Ends recovery if the replica could vote safely in incarnation {@code incarnationId} and has
+   * lost nothing since.
    */
-  void trustRun(long runId) {
-    if (log.getHardState().getAdmittedRunId() == runId) {
+  void trustIncarnation(long incarnationId) {
+    if (log.getHardState().getAdmittedIncarnationId() == incarnationId) {
       replicatedLog.finishRecovery();
       requestCycle();
     }
@@ -276,13 +277,16 @@ final class Replica {
   }
 
   /**
-   * Records durably that the replica can vote safely in this run, so that witnesses can attest it.
+   * Records durably that the replica can vote safely in this incarnation, so that witnesses can
+   * attest it.
    */
   private void recordAdmission() {
-    long runId = host.witness().getRunId();
-    if (replicatedLog.isVoteSafe() && log.getHardState().getAdmittedRunId() != runId) {
-      host.witness().startRun();
-      log.saveHardState(log.getHardState().toBuilder().setAdmittedRunId(runId).build());
+    long incarnationId = host.witness().getIncarnationId();
+    if (replicatedLog.isVoteSafe()
+        && log.getHardState().getAdmittedIncarnationId() != incarnationId) {
+      host.witness().startIncarnation();
+      log.saveHardState(
+          log.getHardState().toBuilder().setAdmittedIncarnationId(incarnationId).build());
     }
   }
 

@@ -154,7 +154,7 @@ final class ReplicaLog implements RaftStorage {
 
   /** Like {@link #resetEntries}, for entries that the replica may have acknowledged. */
   void discardEntries(AppliedState applied) {
-    hardState = hardState.toBuilder().clearAdmittedRunId().build();
+    hardState = hardState.toBuilder().clearAdmittedIncarnationId().build();
     raiseVoteFloor(ReplicaRows.getEntryId(applied));
     resetEntries(applied);
   }

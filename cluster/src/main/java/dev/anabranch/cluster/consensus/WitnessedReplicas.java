@@ -22,9 +22,11 @@ record WitnessedReplicas(List<ReplicaLoop> replicaLoops) implements DiskWitness.
   }
 
   @Override
-  public void trustRun(long runId) {
+  public void trustIncarnation(long incarnationId) {
     for (ReplicaLoop loop : replicaLoops) {
-      loop.getLoop().execute(() -> loop.getReplicas().forEach(replica -> replica.trustRun(runId)));
+      loop.getLoop()
+          .execute(
+              () -> loop.getReplicas().forEach(replica -> replica.trustIncarnation(incarnationId)));
     }
   }
 

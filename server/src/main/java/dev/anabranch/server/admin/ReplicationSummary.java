@@ -151,7 +151,7 @@ record ReplicationSummary(
         .setEventCount(first.getEventCount() + second.getEventCount())
         .setAgeMillis(Math.max(first.getAgeMillis(), second.getAgeMillis()))
         .setReachable(first.getReachable() && second.getReachable())
-        .setSeeding(first.getSeeding() || second.getSeeding())
+        .setReceivingSnapshot(first.getReceivingSnapshot() || second.getReceivingSnapshot())
         .build();
   }
 }

@@ -49,7 +49,7 @@ final class FailoverRequests {
     }
     CompletableFuture<?> precondition =
         command.getForce()
-            ? requireCompleteCopy(namespace, command.getTargetSite())
+            ? requireCompleteSnapshot(namespace, command.getTargetSite())
             : awaitLowLag(namespace, command);
     return precondition.thenRunAsync(
         () -> writer.stageChange(change -> recordAttempt(change, command)), controlLoop);
@@ -59,17 +59,18 @@ final class FailoverRequests {
    * Fails if {@code targetSite} could not activate until a snapshot has arrived. Without a better
    * site that has a lease it passes, since a lost site can be retired only after a failover.
    */
-  private CompletableFuture<?> requireCompleteCopy(NamespaceRecord namespace, String targetSite) {
+  private CompletableFuture<?> requireCompleteSnapshot(
+      NamespaceRecord namespace, String targetSite) {
     List<String> otherLiveSites =
         namespace.getSitesList().stream()
             .filter(site -> !NamespaceSites.isJoining(namespace, site))
             .filter(site -> !site.equals(targetSite) && !monitor.hasLapsed(site, Duration.ZERO))
             .toList();
     return probe
-        .countCopyingPartitions(namespace.getId(), targetSite)
+        .countPendingSnapshots(namespace.getId(), targetSite)
         .thenCompose(
-            copyingCount ->
-                copyingCount == 0
+            pendingCount ->
+                pendingCount == 0
                     ? CompletableFuture.completedFuture(List.<String>of())
                     : probe.rankEligibleSites(namespace.getId(), otherLiveSites))
         .thenAccept(

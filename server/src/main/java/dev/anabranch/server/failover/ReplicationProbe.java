@@ -87,16 +87,16 @@ final class ReplicationProbe {
         .thenApply(
             measurements ->
                 measurements.stream()
-                    .filter(progress -> progress.copyingPartitionCount() == 0)
+                    .filter(progress -> progress.pendingSnapshotCount() == 0)
                     .sorted(order.reversed())
                     .map(SiteProgress::site)
                     .toList());
   }
 
   /** Returns how many partitions of {@code site} report that they await a snapshot. */
-  CompletableFuture<Long> countCopyingPartitions(String namespaceId, String site) {
+  CompletableFuture<Long> countPendingSnapshots(String namespaceId, String site) {
     return measureProgress(namespaceId, site, TARGET_CHECK_TIMEOUT)
-        .thenApply(SiteProgress::copyingPartitionCount);
+        .thenApply(SiteProgress::pendingSnapshotCount);
   }
 
   private CompletableFuture<SiteProgress> measureProgress(
@@ -114,7 +114,7 @@ final class ReplicationProbe {
                     site,
                     statuses.size(),
                     statuses.stream().mapToLong(ReplicationProbe::countEntries).sum(),
-                    statuses.stream().filter(PartitionStatus::getAwaitsCopy).count()));
+                    statuses.stream().filter(PartitionStatus::getAwaitsSnapshot).count()));
   }
 
   private <T> CompletableFuture<List<T>> retryOnAllPartitions(
@@ -147,8 +147,8 @@ final class ReplicationProbe {
             .filter(peer -> peer.getSite().equals(targetSite))
             .findFirst()
             .orElse(PeerLag.getDefaultInstance());
-    if (!lag.getReachable() || lag.getSeeding()) {
-      String state = lag.getSeeding() ? "is receiving a snapshot" : "is unreachable";
+    if (!lag.getReachable() || lag.getReceivingSnapshot()) {
+      String state = lag.getReceivingSnapshot() ? "is receiving a snapshot" : "is unreachable";
       throw new ApiException(Code.UNAVAILABLE, "site " + targetSite + " " + state);
     }
     if (lag.getAgeMillis() > MAX_GRACEFUL_LAG.toMillis()) {
@@ -163,5 +163,5 @@ final class ReplicationProbe {
   }
 
   private record SiteProgress(
-      String site, int partitionCount, long entryCount, long copyingPartitionCount) {}
+      String site, int partitionCount, long entryCount, long pendingSnapshotCount) {}
 }

@@ -14,9 +14,10 @@ import java.util.function.BiConsumer;
  * Makes a worker drop a cached run, and then starts the run's task for that same worker. The leader
  * asks for this by returning an eviction task instead of starting the real one. Thread-safe.
  *
- * <p>Safety: a worker gets a stamp only by a call that carries the token of an eviction task, and
- * it makes that call only when the run has left its cache (see {@link EvictionTaskKind}). Without
- * the stamp the leader starts nothing, so a lost task or confirmation only causes another eviction.
+ * <p>Safety: a worker gets an eviction epoch only by a call that carries the token of an eviction
+ * task, and it makes that call only when the run has left its cache (see {@link EvictionTaskKind}).
+ * Without the epoch the leader starts nothing, so a lost task or confirmation only causes another
+ * eviction.
  */
 public final class CacheEvictions {
   private static final String TOKEN_PREFIX = "cache-eviction/";
@@ -60,8 +61,8 @@ public final class CacheEvictions {
     }
   }
 
-  /** Returns the stamp of the worker's last eviction of the workflow, or the empty string. */
-  String getStamp(Poller poller, TaskHint hint) {
+  /** Returns the epoch of the worker's last eviction of the workflow, or the empty string. */
+  String getEvictionEpoch(Poller poller, TaskHint hint) {
     return poller.getCacheKey().isEmpty()
         ? ""
         : ledger.getConfirmedEpoch(CachedWorkflow.fromPoller(poller, hint));
@@ -98,7 +99,7 @@ public final class CacheEvictions {
     }
   }
 
-  /** Without a stamp, the leader answers the start with another eviction task. */
+  /** Without an eviction epoch, the leader answers the start with another eviction task. */
   private void handleTimeout(Eviction eviction) {
     if (ledger.isLastUnconfirmed(eviction)) {
       timeoutCount.increment();

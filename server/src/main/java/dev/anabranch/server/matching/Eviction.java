@@ -7,9 +7,9 @@ import dev.anabranch.protocol.matching.TaskHint;
  *
  * @param claim the claim of the poll that received it
  * @param hint the task that waits for the confirmation
- * @param stamp names the run and the failover versions
+ * @param epoch names the run and the failover versions
  */
-record Eviction(String token, EvictionTaskKind kind, PollClaim claim, TaskHint hint, String stamp) {
+record Eviction(String token, EvictionTaskKind kind, PollClaim claim, TaskHint hint, String epoch) {
   CachedWorkflow getWorkflow() {
     return CachedWorkflow.fromPoller(claim.getPoller(), hint);
   }

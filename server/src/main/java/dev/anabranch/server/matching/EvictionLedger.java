@@ -18,7 +18,7 @@ final class EvictionLedger {
   private final SequencedMap<CachedWorkflow, String> confirmedEpochs = new LinkedHashMap<>();
   private final SequencedMap<String, EvictionTaskKind> confirmedKinds = new LinkedHashMap<>();
 
-  /** Returns the stamp of the last confirmed eviction, or the empty string. */
+  /** Returns the epoch of the last confirmed eviction, or the empty string. */
   synchronized String getConfirmedEpoch(CachedWorkflow workflow) {
     return confirmedEpochs.getOrDefault(workflow, "");
   }
@@ -49,7 +49,7 @@ final class EvictionLedger {
     }
     unconfirmedByToken.remove(token);
     lastUnconfirmed.remove(eviction.getWorkflow());
-    putBounded(confirmedEpochs, eviction.getWorkflow(), eviction.stamp());
+    putBounded(confirmedEpochs, eviction.getWorkflow(), eviction.epoch());
     putBounded(confirmedKinds, eviction.getWorkflow().cacheKey(), eviction.kind());
     return eviction;
   }

@@ -60,8 +60,8 @@ final class LeaderClient {
   }
 
   void startTask(PollClaim claim, TaskHint hint) {
-    String stamp = evictions.getStamp(claim.getPoller(), hint);
-    Poller poller = claim.getPoller().toBuilder().setEvictionEpoch(stamp).build();
+    String epoch = evictions.getEvictionEpoch(claim.getPoller(), hint);
+    Poller poller = claim.getPoller().toBuilder().setEvictionEpoch(epoch).build();
     var request =
         StartTaskRequest.newBuilder()
             .setPoller(poller)

@@ -26,9 +26,9 @@ public final class StartedTasks {
 
   /** {@code response} has no token and no events: the node of the poll adds them. */
   public static StartedTask forEviction(
-      String claimId, String stamp, PollWorkflowTaskQueueResponse response) {
+      String claimId, String epoch, PollWorkflowTaskQueueResponse response) {
     return createTask(claimId, TaskKind.TASK_KIND_EVICTION, ByteString.EMPTY, response).toBuilder()
-        .setEvictionEpoch(stamp)
+        .setEvictionEpoch(epoch)
         .build();
   }
 

@@ -67,7 +67,7 @@ final class DirtyWorkflows {
   }
 
   /** Enqueues every workflow that has a row. */
-  void scanMarks() {
+  void scanDirtyFlags() {
     isScanRequested = true;
     scheduleDispatch();
   }
@@ -82,7 +82,7 @@ final class DirtyWorkflows {
     return shortQueue;
   }
 
-  boolean isMarkedAgain(WorkflowKey key) {
+  boolean isDirtyAgain(WorkflowKey key) {
     return runningKeys.getOrDefault(key, false);
   }
 

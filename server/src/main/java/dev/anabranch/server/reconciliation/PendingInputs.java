@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * The durable index of the inputs of losing branches (R7). Rows sort by the transition that first
  * accepted the input, so a copy that is lost again returns to its original position.
  *
- * <p>An instance makes all writes of one session, and caches the rows of recently marked workflows.
+ * <p>An instance makes all writes of one session, and caches the rows of recently flagged
+ * workflows.
  */
 final class PendingInputs {
   private static final int MAX_PAGE_SIZE = 128;
@@ -52,12 +53,12 @@ final class PendingInputs {
     this.session = session;
   }
 
-  /** The caller marks the workflow in the same loop task. */
+  /** The caller sets the workflow's dirty flag in the same loop task. */
   void writeRow(WorkflowEntry entry, WorkflowInput input) {
     byte[] rowKey = getRowKey(entry.getKey(), input);
     byte[] value = input.toByteArray();
     session.put(rowKey, value);
-    // A workflow without a mark has no earlier rows.
+    // A workflow without a dirty flag has no earlier rows.
     CachedRows rows =
         entry.getHead().getReconciling()
             ? cachedRows.get(entry.getKey())
@@ -82,7 +83,7 @@ final class PendingInputs {
     }
   }
 
-  /** Call it when the workflow's mark is deleted. */
+  /** Call it when the workflow's dirty flag is deleted. */
   void evictWorkflow(WorkflowKey key) {
     cachedRows.remove(key);
   }

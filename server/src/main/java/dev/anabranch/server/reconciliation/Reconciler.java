@@ -22,12 +22,13 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * Brings each marked workflow up to date: rebuilds its state, re-injects its pending inputs and
+ * Brings each dirty workflow up to date: rebuilds its state, re-injects its pending inputs and
  * salvages its pending steps, in that order.
  *
- * <p>The mark is a durable row that commits with whatever made the work necessary. It is deleted
- * only after a whole pass during which the workflow was not marked again. A standby site keeps the
- * mark while work remains for the active site, and does that work if it activates first.
+ * <p>The dirty flag is a durable row that commits with whatever made the work necessary. It is
+ * deleted only after a whole pass during which the workflow was not flagged again. A standby site
+ * keeps the dirty flag while work remains for the active site, and does that work if it activates
+ * first.
  */
 final class Reconciler {
   private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
@@ -56,8 +57,8 @@ final class Reconciler {
 
   void start() {
     store.getQueues().setRebuildRequestHandler(this::expediteRebuild);
-    store.getWriteGate().addWritableListener(_ -> dirtyWorkflows.scanMarks());
-    dirtyWorkflows.scanMarks();
+    store.getWriteGate().addWritableListener(_ -> dirtyWorkflows.scanDirtyFlags());
+    dirtyWorkflows.scanDirtyFlags();
   }
 
   void close() {
@@ -75,7 +76,7 @@ final class Reconciler {
   }
 
   void setDirtyFlag(WorkflowEntry entry) {
-    writeMark(entry);
+    writeDirtyFlag(entry);
     dirtyWorkflows.enqueueWorkflow(entry.getKey());
   }
 
@@ -84,7 +85,7 @@ final class Reconciler {
         .log("Workflow {} is quarantined: {}", entry.getKey(), reason);
     store.getContext().getMetrics().quarantines().increment();
     store.getHeads().beginQuarantine(entry, reason);
-    writeMark(entry);
+    writeDirtyFlag(entry);
     store.getQueues().resumeQueue(entry.getKey());
   }
 
@@ -101,7 +102,7 @@ final class Reconciler {
     return dirtyWorkflows.awaitShortQueue();
   }
 
-  /** Runs another pass over a marked workflow. */
+  /** Runs another pass over a dirty workflow. */
   void recheckWorkflow(WorkflowKey key) {
     dirtyWorkflows.enqueueWorkflow(key);
   }
@@ -129,7 +130,8 @@ final class Reconciler {
                         }))
         .thenCompose(
             tipId ->
-                Reinjection.drainInputs(store, pendingInputs, key, tipId, this::salvageAndUnmark))
+                Reinjection.drainInputs(
+                    store, pendingInputs, key, tipId, this::salvageAndClearDirtyFlag))
         .thenRun(gauges::scheduleRecount);
   }
 
@@ -170,7 +172,7 @@ final class Reconciler {
     entry.unpin();
     if (failure.isEmpty()) {
       store.getContext().getMetrics().rebuilds().increment();
-      writeMark(entry);
+      writeDirtyFlag(entry);
       store.getQueues().resumeQueue(entry.getKey());
     } else if (!failure.equals(entry.getHead().getQuarantineReason())) {
       quarantineWorkflow(entry, failure);
@@ -181,7 +183,7 @@ final class Reconciler {
     running.finished().complete(null);
   }
 
-  private CompletableFuture<Void> salvageAndUnmark(
+  private CompletableFuture<Void> salvageAndClearDirtyFlag(
       WorkflowEntry entry, InputLookup inputs, boolean isDrained) {
     CompletableFuture<Void> salvage = completedFuture(null);
     if (entry.isQuarantined()) {
@@ -194,18 +196,18 @@ final class Reconciler {
       // Every decision salvages what it can.
       salvage = store.getPipeline().decide(entry, inputs, _ -> true).thenAccept(_ -> {});
     }
-    if (isDrained && !dirtyWorkflows.isMarkedAgain(entry.getKey())) {
-      deleteMark(entry);
+    if (isDrained && !dirtyWorkflows.isDirtyAgain(entry.getKey())) {
+      deleteDirtyFlag(entry);
     }
     return salvage;
   }
 
-  private void writeMark(WorkflowEntry entry) {
+  private void writeDirtyFlag(WorkflowEntry entry) {
     store.getHeads().setDirtyFlag(entry);
     gauges.scheduleRecount();
   }
 
-  private void deleteMark(WorkflowEntry entry) {
+  private void deleteDirtyFlag(WorkflowEntry entry) {
     if (entry.getHead().getReconciling()) {
       store.getHeads().clearDirtyFlag(entry);
       pendingInputs.evictWorkflow(entry.getKey());

@@ -41,9 +41,9 @@ import java.util.concurrent.CompletableFuture;
  * Stores the transitions of other sites in their trees (R2, R5).
  *
  * <p>A transition that extends the winner is applied at once. One that replaces the winner commits
- * together with the rollback record (R8), the lost inputs (R7), the lost steps, and the mark that
- * blocks the workflow until it is rebuilt (R4). One that arrives as a loser commits with the same
- * rows for itself. Neither a rebuild nor a quarantine delays the stream: transitions are then
+ * together with the rollback record (R8), the lost inputs (R7), the lost steps, and the dirty flag
+ * that blocks the workflow until it is rebuilt (R4). One that arrives as a loser commits with the
+ * same rows for itself. Neither a rebuild nor a quarantine delays the stream: transitions are then
  * stored without being applied.
  */
 final class ReplicatedTransitionStore implements TransitionSink {
@@ -190,7 +190,7 @@ final class ReplicatedTransitionStore implements TransitionSink {
     if (entry.getHead().getReconciling()
         && ((hadSalvageableActivity && !entry.hasSalvageableActivity())
             || !Transitions.getInputIds(transition).isEmpty())) {
-      // The active site may have done the work for which this site keeps the mark.
+      // The active site may have done the work for which this site keeps the dirty flag.
       Transitions.getInputs(transition)
           .forEach(input -> pendingInputs.deleteRow(entry.getKey(), input));
       reconciler.recheckWorkflow(entry.getKey());

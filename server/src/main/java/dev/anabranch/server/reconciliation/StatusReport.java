@@ -22,7 +22,8 @@ final class StatusReport {
     ReconciliationStatus.Builder status = ReconciliationStatus.newBuilder();
     new NamespaceScan(reader, PartitionTable.RECONCILIATION, namespaceId)
         .scanAll(
-            (key, value) -> addMark(status, key, StoredRows.parseRow(DirtyFlag.parser(), value)));
+            (key, value) ->
+                addDirtyFlag(status, key, StoredRows.parseRow(DirtyFlag.parser(), value)));
     new NamespaceScan(reader, PartitionTable.PENDING_INPUT, namespaceId)
         .scanAll((_, _) -> status.setPendingInputCount(status.getPendingInputCount() + 1));
     new NamespaceScan(reader, PartitionTable.LATE_SIGNAL, namespaceId)
@@ -40,11 +41,11 @@ final class StatusReport {
     return status.build();
   }
 
-  private static void addMark(
-      ReconciliationStatus.Builder status, WorkflowKey key, DirtyFlag mark) {
+  private static void addDirtyFlag(
+      ReconciliationStatus.Builder status, WorkflowKey key, DirtyFlag flag) {
     status.setReconcilingCount(status.getReconcilingCount() + 1);
-    if (mark.getQuarantineReason().isEmpty()) {
-      status.setRebuildingCount(status.getRebuildingCount() + (mark.getRebuilding() ? 1 : 0));
+    if (flag.getQuarantineReason().isEmpty()) {
+      status.setRebuildingCount(status.getRebuildingCount() + (flag.getRebuilding() ? 1 : 0));
       return;
     }
     status.setQuarantinedCount(status.getQuarantinedCount() + 1);
@@ -52,7 +53,7 @@ final class StatusReport {
       status.addQuarantinedWorkflows(
           QuarantinedWorkflow.newBuilder()
               .setWorkflowId(key.workflowId())
-              .setReason(mark.getQuarantineReason()));
+              .setReason(flag.getQuarantineReason()));
     }
   }
 }

@@ -42,7 +42,7 @@ public final class ReplicationMetrics {
               .tag("peer", site)
               .register(registry);
       snapshotTransfers =
-          Counter.builder("anabranch.replication.copies")
+          Counter.builder("anabranch.replication.snapshot.transfers")
               .description("Snapshot transfers of a partition's namespace to the peer site")
               .tag("peer", site)
               .register(registry);

@@ -19,7 +19,7 @@ record StatusReporter(
             .setWritable(gate.isWritable(namespaceId))
             .setConfirmationStalled(
                 gate.isWritable(namespaceId) && !gate.canConfirmWrites(namespaceId))
-            .setAwaitsCopy(awaitsCopy(namespaceId))
+            .setAwaitsSnapshot(awaitsSnapshot(namespaceId))
             .addAllAwaitedVersions(gate.listAwaitedVersions(namespaceId));
     for (LogStatus log : logs.describeLogs(namespaceId)) {
       long version = log.getWatermark().getFailoverVersion();
@@ -31,7 +31,7 @@ record StatusReporter(
     return status.build();
   }
 
-  private boolean awaitsCopy(String namespaceId) {
+  private boolean awaitsSnapshot(String namespaceId) {
     return !gate.hasCaughtUp(namespaceId)
         || peers.listPeers(namespaceId).stream()
             .anyMatch(peer -> peer.isSnapshotExpected(namespaceId));
@@ -42,7 +42,7 @@ record StatusReporter(
         PeerLag.newBuilder()
             .setSite(peer.getSite())
             .setReachable(peer.getReachability() == PeerSite.Reachability.REACHABLE)
-            .setSeeding(peer.isTransferringSnapshot(namespaceId));
+            .setReceivingSnapshot(peer.isTransferringSnapshot(namespaceId));
     for (OriginLog log : logs.listLogs(namespaceId)) {
       LagTracker tracker = peer.getShipper(log).getLagTracker();
       if (tracker.isBehind()) {

@@ -46,9 +46,9 @@ final class WorkerCachePolicy {
       return null;
     }
     Decision decision = update.getDecision();
-    String stamp = run.getRunId() + "@" + decision.getFailoverVersion();
+    String epoch = run.getRunId() + "@" + decision.getFailoverVersion();
     List<FailoverRecord> failovers = listFailovers(decision);
-    if (stamp.equals(poller.getEvictionEpoch())
+    if (epoch.equals(poller.getEvictionEpoch())
         || isLossless(
             failovers, getEarliestVersion(run, failovers), decision.getFailoverVersion())) {
       return null;
@@ -60,10 +60,10 @@ final class WorkerCachePolicy {
             .setWorkflowExecutionTaskQueue(run.getStart().getTaskQueue())
             .setAttempt(1)
             .setHistory(History.getDefaultInstance());
-    // The stamp must not name a tip that fails to commit.
+    // The epoch must not name a tip that fails to commit.
     return update
         .getCommit()
-        .thenApply(snapshot -> StartedTasks.forEviction(poller.getClaimId(), stamp, task.build()));
+        .thenApply(snapshot -> StartedTasks.forEviction(poller.getClaimId(), epoch, task.build()));
   }
 
   /**

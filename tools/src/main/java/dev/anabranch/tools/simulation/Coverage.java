@@ -32,7 +32,7 @@ public final class Coverage {
           .put("server.tasks-from-backlog", "anabranch.matching.indexed")
           .put("server.worker-evictions", "anabranch.matching.evictions")
           .put("server.tasks-released", "anabranch.matching.released")
-          .put("server.namespace-copies", "anabranch.replication.copies")
+          .put("server.snapshot-transfers", "anabranch.replication.snapshot.transfers")
           .put("state-transfers", "anabranch.consensus.transfers")
           .buildOrThrow();
 

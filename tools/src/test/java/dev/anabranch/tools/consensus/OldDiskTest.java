@@ -102,7 +102,10 @@ class OldDiskTest {
     cluster.verifyConvergence();
   }
 
-  /** A mark takes up to 200 ms to be written, and as long again to be durable at the witness. */
+  /**
+   * A disk heartbeat takes up to 200 ms to be written, and as long again to be durable at the
+   * witness.
+   */
   @ParameterizedTest
   @ValueSource(ints = {0, 50, 100, 150, 200, 300, 400})
   void refusesCopyFromHalfASecondBeforeOnlyWitnessStopped(int phaseMillis) {

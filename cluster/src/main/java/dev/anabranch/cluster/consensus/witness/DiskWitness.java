@@ -29,12 +29,12 @@ import org.slf4j.LoggerFactory;
  * The last resort for replicas that no leader can admit while a voter is down, as after a power cut
  * that one node does not survive. It runs on the control loop.
  *
- * <p>A <em>run</em> is the life of a process from the moment at which one of its replicas counts
- * towards a majority. During a run the node writes a numbered mark to its log every 200 ms and,
- * once that is durable, sends it to its witnesses, which store it in their own logs. After a
- * restart the node asks them about the last mark on its disk. If one finds it current and none
- * finds it old, the replicas that counted in that mark's run count again. The same holds for the
- * few runs before it; see {@link RecoveredIncarnations}.
+ * <p>An <em>incarnation</em> is the life of a process from the moment at which one of its replicas
+ * counts towards a majority. During an incarnation the node writes a numbered disk heartbeat to its
+ * log every 200 ms and, once that is durable, sends it to its witnesses, which store it in their
+ * own logs. After a restart the node asks them about the last heartbeat on its disk. If one finds
+ * it current and none finds it old, the replicas that counted in that heartbeat's incarnation count
+ * again. The same holds for the few incarnations before it; see {@link RecoveredIncarnations}.
  *
  * <p>Assumption: no disk is replaced by a copy that was taken within 800 ms of the moment at which
  * the last of its reachable witnesses stopped, or stopped hearing from it. Nothing distinguishes
@@ -44,13 +44,13 @@ public final class DiskWitness {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskWitness.class);
 
   /** A witness attests a disk that is less than four intervals ahead of its observation. */
-  static final Duration MARK_INTERVAL = Duration.ofMillis(200);
+  static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
 
   /** Gives the safer ways of recovery, and witnesses that would object, five seconds. */
   private static final long ATTESTATION_DELAY_TICKS =
-      Duration.ofSeconds(5).dividedBy(MARK_INTERVAL);
+      Duration.ofSeconds(5).dividedBy(HEARTBEAT_INTERVAL);
 
-  private static final PeerMessageType<DiskHeartbeatReport> MARK =
+  private static final PeerMessageType<DiskHeartbeatReport> HEARTBEAT =
       new PeerMessageType<>("witness.mark", TrafficClass.CONTROL, DiskHeartbeatReport.parser());
   private static final PeerMessageType<DiskQuery> QUERY =
       new PeerMessageType<>("witness.query", TrafficClass.CONTROL, DiskQuery.parser());
@@ -65,8 +65,11 @@ public final class DiskWitness {
 
     boolean hasRecoveringReplica();
 
-    /** Ends the recovery of the replicas that counted towards majorities in run {@code runId}. */
-    void trustRun(long runId);
+    /**
+     * Ends the recovery of the replicas that counted towards majorities in incarnation {@code
+     * incarnationId}.
+     */
+    void trustIncarnation(long incarnationId);
   }
 
   private final EventLoop loop;
@@ -74,14 +77,14 @@ public final class DiskWitness {
   private final Transport transport;
   private final WriteAheadLog writeAheadLog;
   private final PeerObservations peerObservations;
-  private final long runId;
+  private final long incarnationId;
   private final boolean isLogDamaged;
-  private final DiskHeartbeat recoveredMark;
-  private final AtomicBoolean isRunRequested = new AtomicBoolean();
-  private final RecoveredIncarnations recoveredRuns;
+  private final DiskHeartbeat recoveredHeartbeat;
+  private final AtomicBoolean isIncarnationRequested = new AtomicBoolean();
+  private final RecoveredIncarnations recoveredIncarnations;
   private List<NodeId> witnesses = List.of();
-  private DiskHeartbeat mark;
-  private DiskHeartbeat durableMark = DiskHeartbeat.getDefaultInstance();
+  private DiskHeartbeat heartbeat;
+  private DiskHeartbeat durableHeartbeat = DiskHeartbeat.getDefaultInstance();
   private boolean isSyncRunning;
   private long syncStartNanos;
   private long lastSyncNanos;
@@ -99,21 +102,21 @@ public final class DiskWitness {
     loop = runtime.getControlLoop();
     clock = runtime.getClock();
     peerObservations = new PeerObservations(recovered.getObservationsList());
-    runId = runtime.getRandom().nextLong() | 1;
+    incarnationId = runtime.getRandom().nextLong() | 1;
     isLogDamaged = recovered.getLogDamaged();
-    recoveredMark = recovered.getMark();
-    mark = isDiskSuspect ? createFirstMark() : recoveredMark;
-    List<DiskHeartbeat> lastMarks = new ArrayList<>(recovered.getEarlierMarksList());
-    lastMarks.add(recoveredMark);
-    boolean isAttestable = !isDiskSuspect && recoveredMark.getRunId() != 0;
-    recoveredRuns = new RecoveredIncarnations(isAttestable ? lastMarks : List.of());
+    recoveredHeartbeat = recovered.getHeartbeat();
+    heartbeat = isDiskSuspect ? createFirstHeartbeat() : recoveredHeartbeat;
+    List<DiskHeartbeat> lastHeartbeats = new ArrayList<>(recovered.getEarlierHeartbeatsList());
+    lastHeartbeats.add(recoveredHeartbeat);
+    boolean isAttestable = !isDiskSuspect && recoveredHeartbeat.getIncarnationId() != 0;
+    recoveredIncarnations = new RecoveredIncarnations(isAttestable ? lastHeartbeats : List.of());
     if (isDiskSuspect) {
       appendState();
     }
   }
 
-  public long getRunId() {
-    return runId;
+  public long getIncarnationId() {
+    return incarnationId;
   }
 
   /** Returns whether synced records have ever been lost from this disk's log. */
@@ -121,14 +124,17 @@ public final class DiskWitness {
     return isLogDamaged;
   }
 
-  /** Returns the time to sync the last mark, or the age of the running sync if that is longer. */
+  /**
+   * Returns the time to sync the last heartbeat, or the age of the running sync if that is longer.
+   */
   public Duration getSyncLatency() {
     long runningNanos = isSyncRunning ? clock.getMonotonicNanos() - syncStartNanos : 0;
     return Duration.ofNanos(Math.max(lastSyncNanos, runningNanos));
   }
 
   public void start(Replicas replicas) {
-    transport.subscribe(MARK, (peer, report) -> loop.execute(() -> handleMark(peer, report)));
+    transport.subscribe(
+        HEARTBEAT, (peer, report) -> loop.execute(() -> handleHeartbeat(peer, report)));
     transport.subscribe(QUERY, (peer, query) -> loop.execute(() -> handleQuery(peer, query)));
     transport.subscribe(
         CLASSIFICATION,
@@ -142,32 +148,34 @@ public final class DiskWitness {
     loop.execute(() -> handleTick(replicas));
   }
 
-  /** Starts the run, unless it has started. Any thread can call this. */
-  public void startRun() {
-    if (!isRunRequested.getAndSet(true)) {
+  /** Starts the incarnation, unless it has started. Any thread can call this. */
+  public void startIncarnation() {
+    if (!isIncarnationRequested.getAndSet(true)) {
       loop.execute(
           () -> {
-            mark = mark.getRunId() == runId ? mark : createFirstMark();
-            writeMark();
+            heartbeat =
+                heartbeat.getIncarnationId() == incarnationId ? heartbeat : createFirstHeartbeat();
+            writeHeartbeat();
           });
     }
   }
 
-  /** Appends the mark and the observations, which makes their earlier records redundant. */
+  /** Appends the heartbeat and the observations, which makes their earlier records redundant. */
   public void appendState() {
     WitnessState.Builder state =
         WitnessState.newBuilder()
-            .setMark(mark)
-            .addAllEarlierMarks(recoveredRuns.getMarksBefore(mark.getRunId()))
+            .setHeartbeat(heartbeat)
+            .addAllEarlierHeartbeats(
+                recoveredIncarnations.getHeartbeatsBefore(heartbeat.getIncarnationId()))
             .setLogDamaged(isLogDamaged)
             .addAllObservations(peerObservations.encodeObservations());
     writeAheadLog.append(LogRecord.newBuilder().setWitnessState(state).build());
   }
 
-  private DiskHeartbeat createFirstMark() {
+  private DiskHeartbeat createFirstHeartbeat() {
     return DiskHeartbeat.newBuilder()
-        .setRunNumber(recoveredMark.getRunNumber() + 1)
-        .setRunId(runId)
+        .setIncarnationNumber(recoveredHeartbeat.getIncarnationNumber() + 1)
+        .setIncarnationId(incarnationId)
         .build();
   }
 
@@ -176,21 +184,21 @@ public final class DiskWitness {
     peerObservations.handleTick();
     if (isSyncRunning) {
       // A stalled disk must not look like a network cut, which would make the observations lapse.
-      sendDurableMark();
+      sendDurableHeartbeat();
     } else if (!witnesses.isEmpty() || !peerObservations.isEmpty()) {
-      writeMark();
+      writeHeartbeat();
     }
-    if (recoveredRuns.hasUndecidedRun()) {
+    if (recoveredIncarnations.hasUndecidedIncarnation()) {
       requestClassifications(replicas);
     }
-    loop.scheduleTick(MARK_INTERVAL, () -> handleTick(replicas));
+    loop.scheduleTick(HEARTBEAT_INTERVAL, () -> handleTick(replicas));
   }
 
-  private void writeMark() {
-    if (mark.getRunId() == runId) {
-      mark = mark.toBuilder().setSequence(mark.getSequence() + 1).build();
+  private void writeHeartbeat() {
+    if (heartbeat.getIncarnationId() == incarnationId) {
+      heartbeat = heartbeat.toBuilder().setSequence(heartbeat.getSequence() + 1).build();
     }
-    DiskHeartbeat writtenMark = mark;
+    DiskHeartbeat writtenHeartbeat = heartbeat;
     appendState();
     isSyncRunning = true;
     syncStartNanos = clock.getMonotonicNanos();
@@ -200,25 +208,25 @@ public final class DiskWitness {
                 () -> {
                   isSyncRunning = false;
                   lastSyncNanos = clock.getMonotonicNanos() - syncStartNanos;
-                  durableMark = writtenMark;
-                  sendDurableMark();
+                  durableHeartbeat = writtenHeartbeat;
+                  sendDurableHeartbeat();
                 }));
   }
 
-  private void sendDurableMark() {
-    if (durableMark.getRunId() == runId) {
+  private void sendDurableHeartbeat() {
+    if (durableHeartbeat.getIncarnationId() == incarnationId) {
       DiskHeartbeatReport report =
           DiskHeartbeatReport.newBuilder()
-              .setMark(durableMark)
+              .setHeartbeat(durableHeartbeat)
               .addAllSilentNodes(peerObservations.encodeSilentNodes())
               .build();
-      witnesses.forEach(witness -> transport.send(witness, MARK, report));
+      witnesses.forEach(witness -> transport.send(witness, HEARTBEAT, report));
     }
   }
 
-  private void handleMark(NodeId peer, DiskHeartbeatReport report) {
+  private void handleHeartbeat(NodeId peer, DiskHeartbeatReport report) {
     report.getSilentNodesList().forEach(peerObservations::confirmHeartbeatTimeout);
-    if (peerObservations.recordMark(peer, report.getMark())) {
+    if (peerObservations.recordHeartbeat(peer, report.getHeartbeat())) {
       appendState();
       writeAheadLog.sync(() -> {});
     }
@@ -229,8 +237,8 @@ public final class DiskWitness {
   }
 
   private void handleClassification(NodeId witness, DiskClassification classification) {
-    if (classification.getCurrentRunId() == runId
-        && recoveredRuns.recordClassification(witness, classification)) {
+    if (classification.getCurrentIncarnationId() == incarnationId
+        && recoveredIncarnations.recordClassification(witness, classification)) {
       LOGGER.warn("Witness {} has seen a newer disk of this node. Catching up first", witness);
     }
   }
@@ -238,21 +246,22 @@ public final class DiskWitness {
   private void requestClassifications(Replicas replicas) {
     if (++tickCount > ATTESTATION_DELAY_TICKS) {
       if (!replicas.hasRecoveringReplica()) {
-        recoveredRuns.excludeAllRuns();
+        recoveredIncarnations.excludeAllIncarnations();
         return;
       }
-      for (long attestedRunId : recoveredRuns.pollAttestedRunIds(this::isAttested)) {
-        LOGGER.info("Witnesses attest this node's disk for run {}", attestedRunId);
-        replicas.trustRun(attestedRunId);
+      for (long attestedIncarnationId :
+          recoveredIncarnations.pollAttestedIncarnationIds(this::isAttested)) {
+        LOGGER.info("Witnesses attest this node's disk for incarnation {}", attestedIncarnationId);
+        replicas.trustIncarnation(attestedIncarnationId);
       }
     }
-    DiskQuery query = recoveredRuns.createQuery(runId);
+    DiskQuery query = recoveredIncarnations.createQuery(incarnationId);
     witnesses.forEach(witness -> transport.send(witness, QUERY, query));
   }
 
   /**
    * A connection between sites can close while both nodes run, so a local witness must show that
-   * this node stopped. If its observation lags, a remote witness can show at which mark.
+   * this node stopped. If its observation lags, a remote witness can show at which heartbeat.
    */
   private boolean isAttested(SetMultimap<Result, NodeId> witnessesByResult) {
     Set<NodeId> attestingWitnesses = witnessesByResult.get(Result.CURRENT);

@@ -17,38 +17,40 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last mark that this node has received from each recent run of each peer, and the
+ * The last heartbeat that this node has received from each recent incarnation of each peer, and the
  * classifications that follow from it.
  *
- * <p>An observation shows that a disk is old if the disk's mark is lower. It shows that a disk is
- * current only if the peer stopped when its marks did: the disk's mark must be close to the
- * observation, and this node must have stopped too, have seen the peer's connection close, or have
- * heard from another witness that the marks ended there at the same point. After silence without
- * any of these, the peer may have continued behind a network cut, and the observation has lapsed.
+ * <p>An observation shows that a disk is old if the disk's heartbeat is lower. It shows that a disk
+ * is current only if the peer stopped when its heartbeats did: the disk's heartbeat must be close
+ * to the observation, and this node must have stopped too, have seen the peer's connection close,
+ * or have heard from another witness that the heartbeats ended there at the same point. After
+ * silence without any of these, the peer may have continued behind a network cut, and the
+ * observation has lapsed.
  */
 final class PeerObservations {
   /**
-   * The marks that can be in flight or unsynced at the witness, and one for an uneven power cut.
+   * The heartbeats that can be in flight or unsynced at the witness, and one for an uneven power
+   * cut.
    */
-  private static final int MAX_UNSEEN_MARKS = 3;
+  private static final int MAX_UNSEEN_HEARTBEATS = 3;
 
-  /** The marks that can be unsynced at a witness whose log is backlogged. */
-  private static final int MAX_UNSEEN_MARKS_OF_RECENT_DISK = 9;
+  /** The heartbeats that can be unsynced at a witness whose log is backlogged. */
+  private static final int MAX_UNSEEN_HEARTBEATS_OF_RECENT_DISK = 9;
 
   private static final class Observation {
-    private final DiskHeartbeat mark;
+    private final DiskHeartbeat heartbeat;
     private final long tickNumber;
     private boolean isSettled;
     private boolean isLapsed;
     private boolean isRecovered;
 
-    Observation(DiskHeartbeat mark, long tickNumber) {
-      this.mark = mark;
+    Observation(DiskHeartbeat heartbeat, long tickNumber) {
+      this.heartbeat = heartbeat;
       this.tickNumber = tickNumber;
     }
   }
 
-  /** Per peer, one observation for each recent run, oldest first. No list is empty. */
+  /** Per peer, one observation for each recent incarnation, oldest first. No list is empty. */
   private final Map<NodeId, List<Observation>> observations = new TreeMap<>();
 
   private final Map<NodeId, Long> disconnectTicks = new TreeMap<>();
@@ -56,11 +58,11 @@ final class PeerObservations {
 
   PeerObservations(List<DiskHeartbeatObservation> recoveredObservations) {
     for (DiskHeartbeatObservation recovered : recoveredObservations) {
-      var observation = new Observation(recovered.getMark(), tickNumber);
+      var observation = new Observation(recovered.getHeartbeat(), tickNumber);
       observation.isSettled = true;
       observation.isRecovered = true;
       observation.isLapsed = recovered.getLapsed();
-      addRun(GroupMembers.decodeMember(recovered.getNode()), observation);
+      addIncarnation(GroupMembers.decodeMember(recovered.getNode()), observation);
     }
   }
 
@@ -71,16 +73,19 @@ final class PeerObservations {
   List<DiskHeartbeatObservation> encodeObservations() {
     List<DiskHeartbeatObservation> encoded = new ArrayList<>();
     observations.forEach(
-        (peer, runs) -> runs.forEach(run -> encoded.add(encodeObservation(peer, run))));
+        (peer, incarnations) ->
+            incarnations.forEach(incarnation -> encoded.add(encodeObservation(peer, incarnation))));
     return encoded;
   }
 
-  /** Returns the observations of the peers whose marks ended while this process was listening. */
+  /**
+   * Returns the observations of the peers whose heartbeats ended while this process was listening.
+   */
   List<DiskHeartbeatObservation> encodeSilentNodes() {
     List<DiskHeartbeatObservation> encoded = new ArrayList<>();
     observations.forEach(
-        (peer, runs) -> {
-          Observation last = runs.getLast();
+        (peer, incarnations) -> {
+          Observation last = incarnations.getLast();
           if (last.isSettled && !last.isRecovered) {
             encoded.add(encodeObservation(peer, last));
           }
@@ -92,27 +97,28 @@ final class PeerObservations {
   void confirmHeartbeatTimeout(DiskHeartbeatObservation other) {
     Observation observation = findLastObservation(GroupMembers.decodeMember(other.getNode()));
     if (observation != null
-        && observation.mark.getRunId() == other.getMark().getRunId()
-        && Math.abs(observation.mark.getSequence() - other.getMark().getSequence()) <= 1) {
+        && observation.heartbeat.getIncarnationId() == other.getHeartbeat().getIncarnationId()
+        && Math.abs(observation.heartbeat.getSequence() - other.getHeartbeat().getSequence())
+            <= 1) {
       observation.isLapsed = false;
     }
   }
 
-  /** Returns whether {@code mark} is the first of its run. */
-  boolean recordMark(NodeId peer, DiskHeartbeat mark) {
+  /** Returns whether {@code heartbeat} is the first of its incarnation. */
+  boolean recordHeartbeat(NodeId peer, DiskHeartbeat heartbeat) {
     Observation last = findLastObservation(peer);
-    var observation = new Observation(mark, tickNumber);
-    if (last != null && last.mark.getRunId() == mark.getRunId()) {
-      if (mark.getSequence() >= last.mark.getSequence()) {
-        List<Observation> runs = getRuns(peer);
-        runs.set(runs.size() - 1, observation);
+    var observation = new Observation(heartbeat, tickNumber);
+    if (last != null && last.heartbeat.getIncarnationId() == heartbeat.getIncarnationId()) {
+      if (heartbeat.getSequence() >= last.heartbeat.getSequence()) {
+        List<Observation> incarnations = getIncarnations(peer);
+        incarnations.set(incarnations.size() - 1, observation);
       }
       return false;
     }
     if (last != null) {
       settleObservation(peer, last);
     }
-    addRun(peer, observation);
+    addIncarnation(peer, observation);
     return true;
   }
 
@@ -125,77 +131,82 @@ final class PeerObservations {
   void handleTick() {
     tickNumber++;
     observations.forEach(
-        (peer, runs) -> {
-          Observation observation = runs.getLast();
-          if (tickNumber - observation.tickNumber > MAX_UNSEEN_MARKS) {
+        (peer, incarnations) -> {
+          Observation observation = incarnations.getLast();
+          if (tickNumber - observation.tickNumber > MAX_UNSEEN_HEARTBEATS) {
             settleObservation(peer, observation);
           }
         });
   }
 
   DiskClassification classifyDisk(NodeId peer, DiskQuery query) {
-    Set<Long> laterRunIds = new TreeSet<>();
-    laterRunIds.add(query.getCurrentRunId());
-    Result result = classifyMark(peer, query.getRecoveredMark(), laterRunIds);
-    laterRunIds.add(query.getRecoveredMark().getRunId());
+    Set<Long> laterIncarnationIds = new TreeSet<>();
+    laterIncarnationIds.add(query.getCurrentIncarnationId());
+    Result result = classifyHeartbeat(peer, query.getRecoveredHeartbeat(), laterIncarnationIds);
+    laterIncarnationIds.add(query.getRecoveredHeartbeat().getIncarnationId());
     List<Result> earlierResults = new ArrayList<>();
-    for (DiskHeartbeat mark : query.getEarlierMarksList().reversed()) {
-      earlierResults.addFirst(classifyMark(peer, mark, laterRunIds));
-      laterRunIds.add(mark.getRunId());
+    for (DiskHeartbeat heartbeat : query.getEarlierHeartbeatsList().reversed()) {
+      earlierResults.addFirst(classifyHeartbeat(peer, heartbeat, laterIncarnationIds));
+      laterIncarnationIds.add(heartbeat.getIncarnationId());
     }
     return DiskClassification.newBuilder()
-        .setCurrentRunId(query.getCurrentRunId())
+        .setCurrentIncarnationId(query.getCurrentIncarnationId())
         .setResult(result)
         .addAllEarlierResults(earlierResults)
         .build();
   }
 
-  /** Compares {@code disk} with the newest observation that is not of {@code laterRunIds}. */
-  private Result classifyMark(NodeId peer, DiskHeartbeat disk, Set<Long> laterRunIds) {
-    return getRuns(peer).reversed().stream()
-        .filter(observation -> !laterRunIds.contains(observation.mark.getRunId()))
+  /**
+   * Compares {@code disk} with the newest observation that is not of {@code laterIncarnationIds}.
+   */
+  private Result classifyHeartbeat(NodeId peer, DiskHeartbeat disk, Set<Long> laterIncarnationIds) {
+    return getIncarnations(peer).reversed().stream()
+        .filter(
+            observation -> !laterIncarnationIds.contains(observation.heartbeat.getIncarnationId()))
         .findFirst()
-        .map(observation -> compareMark(disk, observation))
+        .map(observation -> compareHeartbeat(disk, observation))
         .orElse(Result.UNKNOWN);
   }
 
-  private static Result compareMark(DiskHeartbeat disk, Observation observation) {
-    if (observation.mark.getRunId() != disk.getRunId()) {
-      return observation.mark.getRunNumber() < disk.getRunNumber() ? Result.UNKNOWN : Result.OLD;
+  private static Result compareHeartbeat(DiskHeartbeat disk, Observation observation) {
+    if (observation.heartbeat.getIncarnationId() != disk.getIncarnationId()) {
+      return observation.heartbeat.getIncarnationNumber() < disk.getIncarnationNumber()
+          ? Result.UNKNOWN
+          : Result.OLD;
     }
-    long unseenMarks = disk.getSequence() - observation.mark.getSequence();
-    if (unseenMarks < 0) {
+    long unseenHeartbeats = disk.getSequence() - observation.heartbeat.getSequence();
+    if (unseenHeartbeats < 0) {
       return Result.OLD;
     }
     if (!observation.isSettled
         || observation.isLapsed
-        || unseenMarks > MAX_UNSEEN_MARKS_OF_RECENT_DISK) {
+        || unseenHeartbeats > MAX_UNSEEN_HEARTBEATS_OF_RECENT_DISK) {
       return Result.UNKNOWN;
     }
-    return unseenMarks <= MAX_UNSEEN_MARKS ? Result.CURRENT : Result.RECENT;
+    return unseenHeartbeats <= MAX_UNSEEN_HEARTBEATS ? Result.CURRENT : Result.RECENT;
   }
 
-  private List<Observation> getRuns(NodeId peer) {
+  private List<Observation> getIncarnations(NodeId peer) {
     return observations.getOrDefault(peer, List.of());
   }
 
   private @Nullable Observation findLastObservation(NodeId peer) {
-    return Iterables.getLast(getRuns(peer), null);
+    return Iterables.getLast(getIncarnations(peer), null);
   }
 
-  /** Keeps the peer's current run, and the runs that it can ask about. */
-  private void addRun(NodeId peer, Observation observation) {
-    List<Observation> runs = observations.computeIfAbsent(peer, _ -> new ArrayList<>());
-    runs.add(observation);
-    if (runs.size() > RecoveredIncarnations.MAX_RUN_COUNT + 1) {
-      runs.removeFirst();
+  /** Keeps the peer's current incarnation, and the incarnations that it can ask about. */
+  private void addIncarnation(NodeId peer, Observation observation) {
+    List<Observation> incarnations = observations.computeIfAbsent(peer, _ -> new ArrayList<>());
+    incarnations.add(observation);
+    if (incarnations.size() > RecoveredIncarnations.MAX_INCARNATION_COUNT + 1) {
+      incarnations.removeFirst();
     }
   }
 
   private static DiskHeartbeatObservation encodeObservation(NodeId peer, Observation observation) {
     return DiskHeartbeatObservation.newBuilder()
         .setNode(GroupMembers.encodeMember(peer))
-        .setMark(observation.mark)
+        .setHeartbeat(observation.heartbeat)
         .setLapsed(observation.isLapsed)
         .build();
   }
@@ -203,7 +214,7 @@ final class PeerObservations {
   private void settleObservation(NodeId peer, Observation observation) {
     if (!observation.isSettled) {
       observation.isSettled = true;
-      // A disconnect can overtake the last mark, which travels on another connection.
+      // A disconnect can overtake the last heartbeat, which travels on another connection.
       boolean isDisconnected =
           disconnectTicks.getOrDefault(peer, Long.MIN_VALUE) >= observation.tickNumber - 1;
       observation.isLapsed = !isDisconnected;

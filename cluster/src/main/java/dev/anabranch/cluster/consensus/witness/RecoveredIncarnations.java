@@ -13,59 +13,67 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * The last consecutive runs on this node's disk, and the witnesses' classifications of their marks.
+ * The last consecutive incarnations on this node's disk, and the witnesses' classifications of
+ * their heartbeats.
  *
- * <p>A replica that stayed recovering during the last run counted in an earlier one. It has
- * forgotten nothing if the disk was current at the end of that run and of every later run. Runs are
- * therefore attested from the newest to the oldest, and an objection to one run also excludes all
- * earlier runs.
+ * <p>A replica that stayed recovering during the last incarnation counted in an earlier one. It has
+ * forgotten nothing if the disk was current at the end of that incarnation and of every later
+ * incarnation. Incarnations are therefore attested from the newest to the oldest, and an objection
+ * to one incarnation also excludes all earlier incarnations.
  */
 final class RecoveredIncarnations {
-  static final int MAX_RUN_COUNT = 4;
+  static final int MAX_INCARNATION_COUNT = 4;
 
-  private static final class Run {
-    private final DiskHeartbeat lastMark;
+  private static final class Incarnation {
+    private final DiskHeartbeat lastHeartbeat;
     private final SetMultimap<Result, NodeId> witnessesByResult = TreeMultimap.create();
     private boolean isTrusted;
 
-    Run(DiskHeartbeat lastMark) {
-      this.lastMark = lastMark;
+    Incarnation(DiskHeartbeat lastHeartbeat) {
+      this.lastHeartbeat = lastHeartbeat;
     }
   }
 
-  private final List<Run> runs;
+  private final List<Incarnation> incarnations;
 
-  /** The number of runs, from the start of {@code runs}, that can no longer be attested. */
+  /**
+   * The number of incarnations, from the start of {@code incarnations}, that can no longer be
+   * attested.
+   */
   private int excludedCount;
 
-  /** {@code lastMarks} has the last mark of each run, oldest first. */
-  RecoveredIncarnations(List<DiskHeartbeat> lastMarks) {
-    int skippedCount = Math.max(0, lastMarks.size() - MAX_RUN_COUNT);
-    runs = lastMarks.stream().skip(skippedCount).map(Run::new).toList();
+  /** {@code lastHeartbeats} has the last heartbeat of each incarnation, oldest first. */
+  RecoveredIncarnations(List<DiskHeartbeat> lastHeartbeats) {
+    int skippedCount = Math.max(0, lastHeartbeats.size() - MAX_INCARNATION_COUNT);
+    incarnations = lastHeartbeats.stream().skip(skippedCount).map(Incarnation::new).toList();
   }
 
-  boolean hasUndecidedRun() {
-    return getAttestableRuns().stream().anyMatch(run -> !run.isTrusted);
+  boolean hasUndecidedIncarnation() {
+    return getAttestableIncarnations().stream().anyMatch(incarnation -> !incarnation.isTrusted);
   }
 
-  void excludeAllRuns() {
-    excludedCount = runs.size();
+  void excludeAllIncarnations() {
+    excludedCount = incarnations.size();
   }
 
-  /** Returns the marks that a later process can ask about, other than that of {@code runId}. */
-  List<DiskHeartbeat> getMarksBefore(long runId) {
-    return getAttestableRuns().stream()
-        .map(run -> run.lastMark)
-        .takeWhile(mark -> mark.getRunId() != runId)
+  /**
+   * Returns the heartbeats that a later process can ask about, other than that of {@code
+   * incarnationId}.
+   */
+  List<DiskHeartbeat> getHeartbeatsBefore(long incarnationId) {
+    return getAttestableIncarnations().stream()
+        .map(incarnation -> incarnation.lastHeartbeat)
+        .takeWhile(heartbeat -> heartbeat.getIncarnationId() != incarnationId)
         .toList();
   }
 
-  DiskQuery createQuery(long currentRunId) {
-    List<DiskHeartbeat> marks = Lists.transform(runs, run -> run.lastMark);
+  DiskQuery createQuery(long currentIncarnationId) {
+    List<DiskHeartbeat> heartbeats =
+        Lists.transform(incarnations, incarnation -> incarnation.lastHeartbeat);
     return DiskQuery.newBuilder()
-        .addAllEarlierMarks(marks.subList(0, marks.size() - 1))
-        .setRecoveredMark(marks.getLast())
-        .setCurrentRunId(currentRunId)
+        .addAllEarlierHeartbeats(heartbeats.subList(0, heartbeats.size() - 1))
+        .setRecoveredHeartbeat(heartbeats.getLast())
+        .setCurrentIncarnationId(currentIncarnationId)
         .build();
   }
 
@@ -73,36 +81,39 @@ final class RecoveredIncarnations {
   boolean recordClassification(NodeId witness, DiskClassification classification) {
     List<Result> results = new ArrayList<>(classification.getEarlierResultsList());
     results.add(classification.getResult());
-    // A witness of an older release classifies only the newest run.
-    int firstIndex = runs.size() - results.size();
+    // A witness of an older release classifies only the newest incarnation.
+    int firstIndex = incarnations.size() - results.size();
     int previousExcludedCount = excludedCount;
-    for (int index = Math.max(firstIndex, excludedCount); index < runs.size(); index++) {
+    for (int index = Math.max(firstIndex, excludedCount); index < incarnations.size(); index++) {
       Result result = results.get(index - firstIndex);
       if (result == Result.OLD) {
         excludedCount = index + 1;
       } else {
-        runs.get(index).witnessesByResult.put(result, witness);
+        incarnations.get(index).witnessesByResult.put(result, witness);
       }
     }
     return excludedCount > previousExcludedCount;
   }
 
-  /** Returns, once each, the runs whose witnesses and all later runs' pass {@code isSufficient}. */
-  List<Long> pollAttestedRunIds(Predicate<SetMultimap<Result, NodeId>> isSufficient) {
-    List<Long> runIds = new ArrayList<>();
-    for (Run run : getAttestableRuns().reversed()) {
-      if (!isSufficient.test(run.witnessesByResult)) {
+  /**
+   * Returns, once each, the incarnations whose witnesses and all later incarnations' pass {@code
+   * isSufficient}.
+   */
+  List<Long> pollAttestedIncarnationIds(Predicate<SetMultimap<Result, NodeId>> isSufficient) {
+    List<Long> incarnationIds = new ArrayList<>();
+    for (Incarnation incarnation : getAttestableIncarnations().reversed()) {
+      if (!isSufficient.test(incarnation.witnessesByResult)) {
         break;
       }
-      if (!run.isTrusted) {
-        run.isTrusted = true;
-        runIds.add(run.lastMark.getRunId());
+      if (!incarnation.isTrusted) {
+        incarnation.isTrusted = true;
+        incarnationIds.add(incarnation.lastHeartbeat.getIncarnationId());
       }
     }
-    return runIds;
+    return incarnationIds;
   }
 
-  private List<Run> getAttestableRuns() {
-    return runs.subList(excludedCount, runs.size());
+  private List<Incarnation> getAttestableIncarnations() {
+    return incarnations.subList(excludedCount, incarnations.size());
   }
 }

@@ -27,22 +27,22 @@ final class PeerObservationsTest {
       long offsetMillis, Result expectedResult) {
     Duration observationTime = Duration.ofSeconds(10);
     var beforePowerCut = new PeerObservations(List.of());
-    beforePowerCut.recordMark(PEER, createMark(observationTime));
+    beforePowerCut.recordHeartbeat(PEER, createHeartbeat(observationTime));
     var afterPowerCut = new PeerObservations(beforePowerCut.encodeObservations());
     DiskQuery query =
         DiskQuery.newBuilder()
-            .setCurrentRunId(3)
-            .setRecoveredMark(createMark(observationTime.plusMillis(offsetMillis)))
+            .setCurrentIncarnationId(3)
+            .setRecoveredHeartbeat(createHeartbeat(observationTime.plusMillis(offsetMillis)))
             .build();
 
     assertThat(afterPowerCut.classifyDisk(PEER, query).getResult()).isEqualTo(expectedResult);
   }
 
-  private static DiskHeartbeat createMark(Duration uptime) {
+  private static DiskHeartbeat createHeartbeat(Duration uptime) {
     return DiskHeartbeat.newBuilder()
-        .setRunId(1)
-        .setRunNumber(1)
-        .setSequence(uptime.dividedBy(DiskWitness.MARK_INTERVAL))
+        .setIncarnationId(1)
+        .setIncarnationNumber(1)
+        .setSequence(uptime.dividedBy(DiskWitness.HEARTBEAT_INTERVAL))
         .build();
   }
 }

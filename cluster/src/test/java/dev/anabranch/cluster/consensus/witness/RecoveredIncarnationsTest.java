@@ -8,78 +8,88 @@ import dev.anabranch.protocol.consensus.DiskHeartbeat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A disk with runs 1 and 2, and witnesses that have restarted since they observed it. */
+/** A disk with incarnations 1 and 2, and witnesses that have restarted since they observed it. */
 class RecoveredIncarnationsTest {
   private static final NodeId NODE = new NodeId("east", "east-1");
   private static final NodeId FIRST_WITNESS = new NodeId("east", "east-2");
   private static final NodeId SECOND_WITNESS = new NodeId("east", "east-3");
-  private static final long CURRENT_RUN_ID = 9;
-  private static final DiskHeartbeat FIRST_MARK = createMark(1, 10);
-  private static final DiskHeartbeat SECOND_MARK = createMark(2, 5);
+  private static final long CURRENT_INCARNATION_ID = 9;
+  private static final DiskHeartbeat FIRST_HEARTBEAT = createHeartbeat(1, 10);
+  private static final DiskHeartbeat SECOND_HEARTBEAT = createHeartbeat(2, 5);
 
-  private final RecoveredIncarnations runs =
-      new RecoveredIncarnations(List.of(FIRST_MARK, SECOND_MARK));
-
-  @Test
-  void attestsEachCurrentRunOnce() {
-    queryWitness(FIRST_WITNESS, FIRST_MARK, SECOND_MARK, createMark(CURRENT_RUN_ID, 1));
-
-    assertThat(pollAttestedRunIds()).containsExactly(2L, 1L);
-    assertThat(pollAttestedRunIds()).isEmpty();
-  }
+  private final RecoveredIncarnations incarnations =
+      new RecoveredIncarnations(List.of(FIRST_HEARTBEAT, SECOND_HEARTBEAT));
 
   @Test
-  void excludesEarlierRunThatContinuedBeyondItsMark() {
-    queryWitness(FIRST_WITNESS, FIRST_MARK, SECOND_MARK);
-    queryWitness(SECOND_WITNESS, createMark(1, 11), SECOND_MARK);
-
-    assertThat(pollAttestedRunIds()).containsExactly(2L);
-    assertThat(runs.getMarksBefore(CURRENT_RUN_ID)).containsExactly(SECOND_MARK);
-  }
-
-  @Test
-  void excludesEarlierRunThatAnotherCopyOfTheDiskContinued() {
+  void attestsEachCurrentIncarnationOnce() {
     queryWitness(
-        FIRST_WITNESS, FIRST_MARK, SECOND_MARK.toBuilder().setRunId(7).build(), SECOND_MARK);
+        FIRST_WITNESS,
+        FIRST_HEARTBEAT,
+        SECOND_HEARTBEAT,
+        createHeartbeat(CURRENT_INCARNATION_ID, 1));
 
-    assertThat(pollAttestedRunIds()).containsExactly(2L);
+    assertThat(pollAttestedIncarnationIds()).containsExactly(2L, 1L);
+    assertThat(pollAttestedIncarnationIds()).isEmpty();
   }
 
   @Test
-  void attestsNoEarlierRunWhileTheLastRunIsUnknown() {
-    queryWitness(FIRST_WITNESS, FIRST_MARK);
+  void excludesEarlierIncarnationThatContinuedBeyondItsHeartbeat() {
+    queryWitness(FIRST_WITNESS, FIRST_HEARTBEAT, SECOND_HEARTBEAT);
+    queryWitness(SECOND_WITNESS, createHeartbeat(1, 11), SECOND_HEARTBEAT);
 
-    assertThat(pollAttestedRunIds()).isEmpty();
+    assertThat(pollAttestedIncarnationIds()).containsExactly(2L);
+    assertThat(incarnations.getHeartbeatsBefore(CURRENT_INCARNATION_ID))
+        .containsExactly(SECOND_HEARTBEAT);
   }
 
   @Test
-  void excludesAllRunsIfTheLastRunIsOld() {
-    queryWitness(FIRST_WITNESS, FIRST_MARK, SECOND_MARK);
-    queryWitness(SECOND_WITNESS, FIRST_MARK, createMark(2, 6));
+  void excludesEarlierIncarnationThatAnotherCopyOfTheDiskContinued() {
+    queryWitness(
+        FIRST_WITNESS,
+        FIRST_HEARTBEAT,
+        SECOND_HEARTBEAT.toBuilder().setIncarnationId(7).build(),
+        SECOND_HEARTBEAT);
 
-    assertThat(pollAttestedRunIds()).isEmpty();
-    assertThat(runs.getMarksBefore(CURRENT_RUN_ID)).isEmpty();
+    assertThat(pollAttestedIncarnationIds()).containsExactly(2L);
   }
 
-  private void queryWitness(NodeId witness, DiskHeartbeat... observedMarks) {
+  @Test
+  void attestsNoEarlierIncarnationWhileTheLastIncarnationIsUnknown() {
+    queryWitness(FIRST_WITNESS, FIRST_HEARTBEAT);
+
+    assertThat(pollAttestedIncarnationIds()).isEmpty();
+  }
+
+  @Test
+  void excludesAllIncarnationsIfTheLastIncarnationIsOld() {
+    queryWitness(FIRST_WITNESS, FIRST_HEARTBEAT, SECOND_HEARTBEAT);
+    queryWitness(SECOND_WITNESS, FIRST_HEARTBEAT, createHeartbeat(2, 6));
+
+    assertThat(pollAttestedIncarnationIds()).isEmpty();
+    assertThat(incarnations.getHeartbeatsBefore(CURRENT_INCARNATION_ID)).isEmpty();
+  }
+
+  private void queryWitness(NodeId witness, DiskHeartbeat... observedHeartbeats) {
     var observations = new PeerObservations(List.of());
-    for (DiskHeartbeat mark : observedMarks) {
-      observations.recordMark(NODE, mark);
+    for (DiskHeartbeat heartbeat : observedHeartbeats) {
+      observations.recordHeartbeat(NODE, heartbeat);
       observations.recordDisconnect(NODE);
     }
     var recoveredObservations = new PeerObservations(observations.encodeObservations());
-    runs.recordClassification(
-        witness, recoveredObservations.classifyDisk(NODE, runs.createQuery(CURRENT_RUN_ID)));
+    incarnations.recordClassification(
+        witness,
+        recoveredObservations.classifyDisk(NODE, incarnations.createQuery(CURRENT_INCARNATION_ID)));
   }
 
-  private List<Long> pollAttestedRunIds() {
-    return runs.pollAttestedRunIds(witnesses -> witnesses.containsKey(Result.CURRENT));
+  private List<Long> pollAttestedIncarnationIds() {
+    return incarnations.pollAttestedIncarnationIds(
+        witnesses -> witnesses.containsKey(Result.CURRENT));
   }
 
-  private static DiskHeartbeat createMark(long runId, long sequence) {
+  private static DiskHeartbeat createHeartbeat(long incarnationId, long sequence) {
     return DiskHeartbeat.newBuilder()
-        .setRunNumber(runId)
-        .setRunId(runId)
+        .setIncarnationNumber(incarnationId)
+        .setIncarnationId(incarnationId)
         .setSequence(sequence)
         .build();
   }

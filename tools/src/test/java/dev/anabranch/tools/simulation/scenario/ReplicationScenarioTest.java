@@ -161,7 +161,7 @@ class ReplicationScenarioTest {
 
   private static long countSnapshotTransfers(Scenario scenario) {
     return scenario.getSites().stream()
-        .mapToLong(site -> site.getCounterTotal("anabranch.replication.copies"))
+        .mapToLong(site -> site.getCounterTotal("anabranch.replication.snapshot.transfers"))
         .sum();
   }
 

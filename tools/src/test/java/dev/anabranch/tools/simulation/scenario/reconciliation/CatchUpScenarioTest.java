@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CatchUpScenarioTest {
   private static final Duration TWO_TRIM_INTERVALS = Duration.ofSeconds(65);
   private static final String SNAPSHOT_READS = "anabranch.replication.snapshot.reads";
-  private static final String SNAPSHOT_TRANSFERS = "anabranch.replication.copies";
+  private static final String SNAPSHOT_TRANSFERS = "anabranch.replication.snapshot.transfers";
   private static final int WORKFLOW_COUNT = 60;
 
   private final Scenario scenario =

@@ -175,7 +175,7 @@ class RetentionCasesTest extends RetentionFixture {
   }
 
   @Test
-  void siteThatGetsACopyAcceptsTheRestOfALosingTailWhoseStartWasFreed() {
+  void siteThatGetsASnapshotAcceptsTheRestOfALosingTailWhoseStartWasFreed() {
     String runId = startReplicated(AWAIT_RELEASE);
     AtomicBoolean isEastCut = new AtomicBoolean();
     scenario
@@ -193,12 +193,12 @@ class RetentionCasesTest extends RetentionFixture {
     copyToWestAfterAPurge(firstSignalHold);
     finishScenario();
 
-    assertThat(central.getCounterTotal("anabranch.replication.copies")).isPositive();
+    assertThat(central.getCounterTotal("anabranch.replication.snapshot.transfers")).isPositive();
     assertThat(scenario.getLedger().getTree(WORKFLOW_ID).getLosingTransitions()).hasSize(2);
   }
 
   @Test
-  void siteThatGetsACopyNoLongerListsOrCountsARunThatWasFreed() {
+  void siteThatGetsASnapshotNoLongerListsOrCountsARunThatWasFreed() {
     startReplicated(AWAIT_RELEASE);
     NetworkFault hold = east.holdReplication();
     sendSignal(east, "stranded");
