@@ -14,7 +14,7 @@ import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.namespace.Subscription;
 import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.partition.StateListener;
-import dev.anabranch.server.replication.WriteGate;
+import dev.anabranch.server.partition.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;

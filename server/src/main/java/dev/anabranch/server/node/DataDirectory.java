@@ -32,8 +32,8 @@ final class DataDirectory implements Closeable {
   }
 
   /**
-   * Creates the directory if it does not exist, and stamps it with the node's identity and the
-   * current format version before any other write. From then on older releases refuse it.
+   * Creates the directory if it does not exist, and writes the node's identity and the current
+   * format version before any other write. From then on older releases refuse it.
    */
   static DataDirectory openDirectory(NodeConfig config) throws IOException {
     Path path = Files.createDirectories(config.dataDirectory());
@@ -54,8 +54,8 @@ final class DataDirectory implements Closeable {
   }
 
   /**
-   * Returns false if the directory has no stamp, or one with an older format or without the last
-   * configured sites. Changes nothing.
+   * Returns false if the directory has no identity file, or one with an older format or without the
+   * last configured sites. Changes nothing.
    */
   static boolean checkIdentity(NodeConfig config) throws IOException {
     Path file = config.dataDirectory().resolve(IDENTITY_FILE);

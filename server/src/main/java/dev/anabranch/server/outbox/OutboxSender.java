@@ -16,7 +16,7 @@ import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.Partition;
-import dev.anabranch.server.replication.WriteGate;
+import dev.anabranch.server.partition.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;
 import java.util.HashMap;

@@ -2,7 +2,6 @@ package dev.anabranch.server.partition;
 
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
-import dev.anabranch.server.replication.SerializedTransition;
 import java.util.List;
 
 /**

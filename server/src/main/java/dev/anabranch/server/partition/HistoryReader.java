@@ -13,7 +13,6 @@ import dev.anabranch.protocol.partition.RunFate;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Transition;
-import dev.anabranch.server.replication.WriteGate;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;

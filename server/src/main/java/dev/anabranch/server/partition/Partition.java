@@ -3,7 +3,6 @@ package dev.anabranch.server.partition;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.server.replication.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import java.time.Duration;

@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.EncodedTransition.EncodedEvent;
-import dev.anabranch.server.replication.SerializedTransition;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -5,7 +5,6 @@ import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.engine.state.DeadlineHandler;
 import dev.anabranch.engine.state.Deadlines;
 import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.server.replication.WriteGate;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;

@@ -15,8 +15,6 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.attribute.SearchAttributeTypes;
 import dev.anabranch.server.metrics.SlowStepLog.Stage;
-import dev.anabranch.server.replication.SerializedTransition;
-import dev.anabranch.server.replication.WriteGate;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.WorkflowKey;
 import java.util.ArrayList;

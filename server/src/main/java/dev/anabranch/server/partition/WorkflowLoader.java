@@ -8,7 +8,6 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
-import dev.anabranch.server.replication.SerializedTransition;
 import dev.anabranch.server.store.WorkflowRows;
 import java.util.List;
 import org.slf4j.Logger;

@@ -6,7 +6,6 @@ import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.server.replication.WriteGate;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;

@@ -6,7 +6,6 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.server.replication.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

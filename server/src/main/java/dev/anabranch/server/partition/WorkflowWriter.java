@@ -19,7 +19,6 @@ import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.StateChange.Cause;
 import dev.anabranch.server.partition.StateChange.RunChange;
-import dev.anabranch.server.replication.SerializedTransition;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import java.util.ArrayList;

@@ -23,6 +23,7 @@ import dev.anabranch.server.partition.LateSignals;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.replication.PeerBranches;
 import dev.anabranch.server.replication.TransitionSink;
+import dev.anabranch.server.replication.standby.ReplicatedTransitionStore;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +48,9 @@ public final class PartitionReconciliation {
         new StatusCache(store.getContext().getRuntime().getClock(), StatusReport::readStatus);
     this.transitionSink =
         new ReplicatedTransitionStore(
-            store, reconciler, new RollbackLog(store, lastRollbackSequence));
+            store,
+            new BranchConflictHandler(
+                store, reconciler, new RollbackLog(store, lastRollbackSequence)));
     this.stalledSteps = new StalledSteps(store);
     store.addStateListener(stalledSteps);
     store.getWriter().setTransitionListener(new ReportIndexer(store)::indexTransition);

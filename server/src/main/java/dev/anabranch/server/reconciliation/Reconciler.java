@@ -7,6 +7,7 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.InputLookup;
+import dev.anabranch.server.partition.PendingInputs;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.replication.PeerBranches;

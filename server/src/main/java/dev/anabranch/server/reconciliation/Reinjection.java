@@ -10,6 +10,7 @@ import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.partition.PartitionMetrics;
+import dev.anabranch.server.partition.PendingInputs;
 import dev.anabranch.server.partition.RunHistory;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowStore;

@@ -1,6 +1,6 @@
 /**
- * What happens when histories diverge: storing other sites' transitions, branch switches and their
- * rollback records, rebuilds, re-injection of inputs, step salvage, and the reports on them.
+ * What happens when histories diverge: branch switches and their rollback records, rebuilds,
+ * re-injection of inputs, step salvage, and the reports on them.
  */
 @NullMarked
 package dev.anabranch.server.reconciliation;

@@ -8,6 +8,7 @@ import dev.anabranch.protocol.replication.LogEntry;
 import dev.anabranch.protocol.replication.LogSegment;
 import dev.anabranch.protocol.replication.ShipResponse;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.partition.SerializedTransition;
 import dev.anabranch.server.store.Failures;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -16,6 +16,8 @@ import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.SiteWatermarks;
 import dev.anabranch.protocol.replication.VersionFence;
 import dev.anabranch.server.namespace.Subscription;
+import dev.anabranch.server.partition.WriteGate;
+import dev.anabranch.server.retention.AcknowledgementState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -15,6 +15,9 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.LogEntry;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.server.namespace.Authority;
+import dev.anabranch.server.partition.GarbageCollectionWatermarks;
+import dev.anabranch.server.partition.SerializedTransition;
+import dev.anabranch.server.partition.WriteGate;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,7 +63,7 @@ final class PartitionWriteGate implements WriteGate {
     this.fences = fences;
     this.versionFences = versionFences;
     this.confirmations = confirmations;
-    this.gcWatermarks = new GarbageCollectionWatermarks(logs);
+    this.gcWatermarks = new OriginLogGcWatermarks(logs);
     this.activator = activator;
     this.waiters = new ConditionWaiters(session);
   }

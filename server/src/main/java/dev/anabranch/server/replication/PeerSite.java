@@ -9,6 +9,8 @@ import dev.anabranch.protocol.replication.ShipResponse;
 import dev.anabranch.protocol.replication.SiteWatermarks;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.server.namespace.Authority;
+import dev.anabranch.server.partition.WriteGate;
+import dev.anabranch.server.retention.AcknowledgementState;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

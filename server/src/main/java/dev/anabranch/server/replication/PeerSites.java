@@ -5,6 +5,7 @@ import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.server.retention.AcknowledgementState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

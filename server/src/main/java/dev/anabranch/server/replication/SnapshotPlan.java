@@ -69,7 +69,7 @@ record SnapshotPlan(
     return new SnapshotPlan(
         receiver,
         descriptors,
-        new GarbageCollectionWatermarks(logs).getGcWatermarkId(namespaceId),
+        new OriginLogGcWatermarks(logs).getGcWatermarkId(namespaceId),
         new Position(SnapshotCursor.startAfter(workflowId), workflowId, workflowId));
   }
 

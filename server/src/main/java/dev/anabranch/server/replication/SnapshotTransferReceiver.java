@@ -12,6 +12,7 @@ import dev.anabranch.protocol.replication.SnapshotTransferProgress;
 import dev.anabranch.protocol.replication.SnapshotTransferRequest;
 import dev.anabranch.protocol.replication.SnapshotTransferResponse;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.partition.SerializedTransition;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.PartitionTable;
 import java.util.ArrayList;

@@ -4,6 +4,7 @@ import dev.anabranch.protocol.replication.BranchPage;
 import dev.anabranch.protocol.replication.BranchRequest;
 import dev.anabranch.protocol.replication.WorkflowListing;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.partition.SerializedTransition;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -13,7 +13,6 @@ import dev.anabranch.server.partition.BranchFold;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowStore;
-import dev.anabranch.server.replication.AcknowledgementState;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import java.util.Collections;

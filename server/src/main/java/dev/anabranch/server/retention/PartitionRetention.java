@@ -7,7 +7,6 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.WorkflowStore;
-import dev.anabranch.server.replication.AcknowledgementState;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.PartitionTable;
 import java.time.Duration;

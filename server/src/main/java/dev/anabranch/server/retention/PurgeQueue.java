@@ -4,7 +4,6 @@ import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.server.partition.WorkflowStore;
-import dev.anabranch.server.replication.AcknowledgementState;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;

@@ -13,7 +13,7 @@ import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
-import dev.anabranch.server.replication.WriteGate;
+import dev.anabranch.server.partition.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.common.v1.WorkflowExecution;
 import java.util.List;

@@ -19,7 +19,7 @@ import dev.anabranch.protocol.visibility.ScanRequest;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.partition.StateChange.RunChange;
-import dev.anabranch.server.replication.WriteGate;
+import dev.anabranch.server.partition.WriteGate;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.util.ArrayList;
 import java.util.List;

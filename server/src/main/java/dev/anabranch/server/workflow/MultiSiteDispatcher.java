@@ -17,7 +17,7 @@ import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.matching.TaskBacklog;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
-import dev.anabranch.server.replication.WriteGate;
+import dev.anabranch.server.partition.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.enums.v1.TaskQueueType;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;

@@ -24,7 +24,7 @@ import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowTransaction;
-import dev.anabranch.server.replication.WriteGate;
+import dev.anabranch.server.partition.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.enums.v1.QueryResultType;
 import io.temporal.api.errordetails.v1.QueryFailedFailure;

@@ -10,7 +10,7 @@ import dev.anabranch.server.leader.PartitionHost;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.MatchingMethods;
 import dev.anabranch.server.namespace.NamespaceDirectory;
-import dev.anabranch.server.replication.WriteGate;
+import dev.anabranch.server.partition.WriteGate;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;

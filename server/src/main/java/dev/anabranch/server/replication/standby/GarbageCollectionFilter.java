@@ -1,4 +1,4 @@
-package dev.anabranch.server.reconciliation;
+package dev.anabranch.server.replication.standby;
 
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.HistoryTree;
@@ -7,10 +7,10 @@ import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.PurgedHistory;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.partition.GarbageCollectionWatermarks;
+import dev.anabranch.server.partition.SerializedTransition;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowStore;
-import dev.anabranch.server.replication.GarbageCollectionWatermarks;
-import dev.anabranch.server.replication.SerializedTransition;
 import dev.anabranch.server.replication.TransitionSink.StoreResult;
 import dev.anabranch.server.retention.TreeTruncation;
 import java.util.function.BiFunction;

@@ -1,4 +1,4 @@
-package dev.anabranch.server.reconciliation;
+package dev.anabranch.server.replication.standby;
 
 import com.google.common.collect.Lists;
 import dev.anabranch.engine.history.TransitionIds;

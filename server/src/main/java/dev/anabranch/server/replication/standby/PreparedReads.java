@@ -1,4 +1,4 @@
-package dev.anabranch.server.reconciliation;
+package dev.anabranch.server.replication.standby;
 
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -16,7 +16,7 @@ import java.util.function.Function;
  * Reads that must finish before a replicated transition can be stored. A result is valid for one
  * transition and one winning tip; together those determine what is read.
  */
-final class PreparedReads {
+public final class PreparedReads {
   private static final int MAX_READ_COUNT = 1024;
 
   private final WorkflowStore store;
@@ -33,13 +33,13 @@ final class PreparedReads {
 
   private record PreparedRead(TransitionId tipId, CompletableFuture<?> result) {}
 
-  PreparedReads(WorkflowStore store) {
+  public PreparedReads(WorkflowStore store) {
     this.store = store;
   }
 
   /** Returns the read for {@code transition}, and starts it with {@code query} if none is valid. */
   @SuppressWarnings("unchecked") // A transition and a tip always select the same query.
-  <T> CompletableFuture<T> prepareRead(
+  public <T> CompletableFuture<T> prepareRead(
       WorkflowEntry entry, Transition transition, Function<WorkflowRows, T> query) {
     ReadKey key = new ReadKey(entry, transition);
     TransitionId tipId = entry.getTree().getWinningTipId();
@@ -58,7 +58,7 @@ final class PreparedReads {
     return result;
   }
 
-  void removeRead(WorkflowEntry entry, Transition transition) {
+  public void removeRead(WorkflowEntry entry, Transition transition) {
     reads.remove(new ReadKey(entry, transition));
   }
 }

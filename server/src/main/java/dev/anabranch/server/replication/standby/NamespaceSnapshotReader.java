@@ -1,4 +1,4 @@
-package dev.anabranch.server.reconciliation;
+package dev.anabranch.server.replication.standby;
 
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
@@ -10,6 +10,7 @@ import dev.anabranch.protocol.partition.PurgedHistory;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.partition.PendingInputs;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.replication.SnapshotCursor;
 import dev.anabranch.server.replication.TransitionSink.NamespaceSnapshotPage;

@@ -1,4 +1,4 @@
-package dev.anabranch.server.reconciliation;
+package dev.anabranch.server.partition;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyBuilder;
@@ -6,7 +6,6 @@ import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.WorkflowInput;
-import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An instance makes all writes of one session, and caches the rows of recently flagged
  * workflows.
  */
-final class PendingInputs {
+public final class PendingInputs {
   private static final int MAX_PAGE_SIZE = 128;
   private static final int MAX_PAGE_BYTES = 1 << 20;
   private static final int MAX_CACHED_WORKFLOW_COUNT = 1024;
@@ -37,7 +36,7 @@ final class PendingInputs {
   private final SequencedMap<WorkflowKey, CachedRows> cachedRows = new LinkedHashMap<>();
 
   /** Consecutive rows of one workflow. {@code isLast} says that no row follows them. */
-  record Page(List<WorkflowInput> inputs, boolean isLast) {}
+  public record Page(List<WorkflowInput> inputs, boolean isLast) {}
 
   /** All rows of a workflow, staged ones included, unless they have become too large to keep. */
   private static final class CachedRows {
@@ -49,12 +48,12 @@ final class PendingInputs {
     }
   }
 
-  PendingInputs(LeaderSession session) {
+  public PendingInputs(LeaderSession session) {
     this.session = session;
   }
 
   /** The caller sets the workflow's dirty flag in the same loop task. */
-  void writeRow(WorkflowEntry entry, WorkflowInput input) {
+  public void writeRow(WorkflowEntry entry, WorkflowInput input) {
     byte[] rowKey = getRowKey(entry.getKey(), input);
     byte[] value = input.toByteArray();
     session.put(rowKey, value);
@@ -74,7 +73,7 @@ final class PendingInputs {
     }
   }
 
-  void deleteRow(WorkflowKey key, WorkflowInput input) {
+  public void deleteRow(WorkflowKey key, WorkflowInput input) {
     byte[] rowKey = getRowKey(key, input);
     session.delete(rowKey);
     CachedRows rows = cachedRows.get(key);
@@ -84,25 +83,26 @@ final class PendingInputs {
   }
 
   /** Call it when the workflow's dirty flag is deleted. */
-  void evictWorkflow(WorkflowKey key) {
+  public void evictWorkflow(WorkflowKey key) {
     cachedRows.remove(key);
   }
 
   /** Like {@link #readPage}, for the session's committed rows and possibly its staged ones. */
-  CompletableFuture<Page> loadPage(WorkflowKey key, @Nullable WorkflowInput previous) {
+  public CompletableFuture<Page> loadPage(WorkflowKey key, @Nullable WorkflowInput previous) {
     CachedRows rows = cachedRows.get(key);
     return previous == null && rows != null && rows.isComplete()
         ? CompletableFuture.completedFuture(new Page(List.copyOf(rows.inputsByKey.values()), true))
         : session.read(reader -> readPage(reader, key, previous));
   }
 
-  static boolean hasRow(
+  public static boolean hasRow(
       KeyValueReader reader, WorkflowKey key, TransitionId originId, String inputId) {
     return reader.get(getRowKey(key, originId, inputId)) != null;
   }
 
   /** Reads the next rows after {@code previous}, or the first ones. */
-  static Page readPage(KeyValueReader reader, WorkflowKey key, @Nullable WorkflowInput previous) {
+  public static Page readPage(
+      KeyValueReader reader, WorkflowKey key, @Nullable WorkflowInput previous) {
     KeyBuilder prefix = PartitionTable.PENDING_INPUT.startKey(key);
     List<WorkflowInput> inputs = new ArrayList<>();
     int[] byteCount = {0};

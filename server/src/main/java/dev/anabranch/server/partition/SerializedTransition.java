@@ -1,4 +1,4 @@
-package dev.anabranch.server.replication;
+package dev.anabranch.server.partition;
 
 import dev.anabranch.protocol.transition.Transition;
 

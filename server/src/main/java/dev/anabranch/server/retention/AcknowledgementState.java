@@ -1,4 +1,4 @@
-package dev.anabranch.server.replication;
+package dev.anabranch.server.retention;
 
 /**
  * Whether a fork before a transition can still arrive. It cannot from a site that has stored the

@@ -1,4 +1,4 @@
-package dev.anabranch.server.reconciliation;
+package dev.anabranch.server.replication.standby;
 
 import static java.util.Objects.requireNonNull;
 
@@ -19,10 +19,8 @@ import dev.anabranch.server.store.WorkflowRows;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/**
- * Reads one page of a branch, from its root or from a purge boundary, for a {@link BranchRepair}.
- */
-final class BranchPageReader {
+/** Reads one page of a branch, from its root or from a purge boundary, for a site that lacks it. */
+public final class BranchPageReader {
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
   private final WorkflowRows rows;
@@ -37,7 +35,7 @@ final class BranchPageReader {
     this.lastId = request.getAfterId();
   }
 
-  static CompletableFuture<BranchPage> readPage(WorkflowStore store, BranchRequest request) {
+  public static CompletableFuture<BranchPage> readPage(WorkflowStore store, BranchRequest request) {
     WorkflowKey key = new WorkflowKey(request.getNamespaceId(), request.getWorkflowId());
     return store.readRows(key, rows -> new BranchPageReader(rows, request).scanBranch());
   }

@@ -1,4 +1,4 @@
-package dev.anabranch.server.replication;
+package dev.anabranch.server.partition;
 
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;

@@ -2,21 +2,17 @@ package dev.anabranch.server.replication;
 
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.server.partition.GarbageCollectionWatermarks;
 
-/**
- * Per namespace, the highest tip of a tree that this site has reclaimed.
- *
- * <p>That tip had settled, so every transition up to the garbage-collection watermark has been at
- * this site. A tree that lacks one of them has been reclaimed, and does not wait for it.
- */
-public final class GarbageCollectionWatermarks {
+/** Stores the garbage-collection watermarks in the descriptors of the origin logs. */
+final class OriginLogGcWatermarks implements GarbageCollectionWatermarks {
   private final OriginLogs logs;
 
-  GarbageCollectionWatermarks(OriginLogs logs) {
+  OriginLogGcWatermarks(OriginLogs logs) {
     this.logs = logs;
   }
 
-  /** Returns {@link TransitionIds#NONE} if no tree of the namespace has been reclaimed. */
+  @Override
   public TransitionId getGcWatermarkId(String namespaceId) {
     for (OriginLog log : logs.listLogs(namespaceId).reversed()) {
       long sequence = log.getDescriptor().getGcWatermarkSequence();
@@ -27,13 +23,13 @@ public final class GarbageCollectionWatermarks {
     return TransitionIds.NONE;
   }
 
-  /** Stages the garbage-collection watermark. {@code tipId} must have settled at all sites. */
+  @Override
   public void raiseGcWatermark(String namespaceId, TransitionId tipId) {
     logs.getOrCreateLog(namespaceId, tipId.getFailoverVersion())
         .raiseGcWatermark(tipId.getOriginSequence());
   }
 
-  /** Returns whether this site has stored {@code id}, and may have reclaimed it since. */
+  @Override
   public boolean isReclaimable(String namespaceId, TransitionId id) {
     OriginLog log = logs.findLog(namespaceId, id.getFailoverVersion());
     return log != null

@@ -1,0 +1,212 @@
+package dev.anabranch.server.reconciliation;
+
+import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.engine.history.HistoryTree.Placement;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.PurgedHistory;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.partition.PartitionMetrics;
+import dev.anabranch.server.partition.PendingInputs;
+import dev.anabranch.server.partition.SerializedTransition;
+import dev.anabranch.server.partition.WorkflowEntry;
+import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.partition.WorkflowWriter;
+import dev.anabranch.server.replication.TransitionSink.StoreResult;
+import dev.anabranch.server.replication.standby.ConflictHandler;
+import dev.anabranch.server.replication.standby.PreparedReads;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Stores the replicated transitions that do not simply extend the winning branch (R2).
+ *
+ * <p>A transition that replaces the winner commits together with the rollback record (R8), the lost
+ * inputs (R7), the lost steps, and the dirty flag that blocks the workflow until it is rebuilt
+ * (R4). One that arrives as a loser commits with the same rows for itself.
+ */
+final class BranchConflictHandler implements ConflictHandler {
+  private static final StoreResult STORED = new StoreResult.Stored();
+
+  private final WorkflowStore store;
+  private final WorkflowWriter writer;
+  private final PartitionMetrics metrics;
+  private final Reconciler reconciler;
+  private final PendingInputs pendingInputs;
+  private final RollbackLog rollbackLog;
+  private final PreparedReads preparedReads;
+
+  BranchConflictHandler(WorkflowStore store, Reconciler reconciler, RollbackLog rollbackLog) {
+    this.store = store;
+    this.writer = store.getWriter();
+    this.metrics = store.getContext().getMetrics();
+    this.reconciler = reconciler;
+    this.pendingInputs = reconciler.getPendingInputs();
+    this.rollbackLog = rollbackLog;
+    this.preparedReads = new PreparedReads(store);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitShortQueue() {
+    return reconciler.awaitShortQueue();
+  }
+
+  @Override
+  public void requireRebuild(WorkflowEntry entry) {
+    reconciler.requireRebuild(entry);
+  }
+
+  @Override
+  public void trackUnfoldedTransition(WorkflowEntry entry, Transition transition) {
+    reconciler.trackUnfoldedTransition(entry, transition);
+  }
+
+  @Override
+  public void recheckWorkflow(WorkflowEntry entry, Transition transition) {
+    Transitions.getInputs(transition)
+        .forEach(input -> pendingInputs.deleteRow(entry.getKey(), input));
+    reconciler.recheckWorkflow(entry.getKey());
+  }
+
+  @Override
+  public StoreResult replaceWinner(WorkflowEntry entry, SerializedTransition serialized) {
+    Transition transition = serialized.message();
+    CompletableFuture<RolledBackRecords> read =
+        readRolledBackRecords(
+            entry, transition, entry.getTree().getBranch(transition.getParentId()));
+    if (read.state() != CompletableFuture.State.SUCCESS) {
+      return new StoreResult.Deferred(read);
+    }
+    preparedReads.removeRead(entry, transition);
+    TransitionId oldTipId = entry.getTree().getWinningTipId();
+    writer.storeTransition(entry, serialized);
+    switchBranch(entry, oldTipId, read.resultNow());
+    return STORED;
+  }
+
+  @Override
+  public StoreResult extendLoser(WorkflowEntry entry, SerializedTransition serialized) {
+    Transition transition = serialized.message();
+    RolledBackRecords work = new RolledBackRecords();
+    work.addTransition(transition);
+    writer.storeTransition(entry, serialized);
+    storeRolledBackRecords(entry, work);
+    rollbackLog.recordStrandedTransition(entry, transition);
+    if (!work.getInputs().isEmpty() || !work.getSteps().isEmpty()) {
+      reconciler.setDirtyFlag(entry);
+    }
+    if (TransitionIds.ORDER.compare(transition.getId(), entry.getHead().getPurgeBoundaryId()) < 0) {
+      writer.requestPurge(entry.getKey(), entry.getTree().getWinningTipId());
+    }
+    metrics.strandedTransitions().increment();
+    return STORED;
+  }
+
+  @Override
+  public StoreResult storeOutsideTree(WorkflowEntry entry, SerializedTransition serialized) {
+    Transition transition = serialized.message();
+    writer.writeTransitionRows(entry, serialized);
+    if (!entry.getHead().getTreeInvalid()) {
+      store.getHeads().invalidateTree(entry);
+      reconciler.quarantineWorkflow(
+          entry,
+          "transition %s with parent %s does not continue the chain of its failover version"
+              .formatted(
+                  TransitionIds.formatId(transition.getId()),
+                  TransitionIds.formatId(transition.getParentId())));
+    }
+    return STORED;
+  }
+
+  /**
+   * The tree gets their IDs even if it has this one, because the rest of a losing tail can follow.
+   */
+  @Override
+  public StoreResult storePurgeBoundary(WorkflowEntry entry, Transition transition) {
+    TransitionId id = transition.getId();
+    PurgedHistory purged =
+        StoredRows.parseRow(PurgedHistory.parser(), transition.getPurgedHistory().toByteArray());
+    HistoryTree tree = entry.getTree().merge(new HistoryTree(purged.getSegmentsList()));
+    if (tree.getSegments().equals(entry.getTree().getSegments())) {
+      return STORED;
+    }
+
+    if (entry.getTree().contains(id) && !canAdvanceBoundary(entry, id)) {
+      mergeTree(entry, tree, purged);
+      reconciler.setDirtyFlag(entry);
+      return STORED;
+    }
+    CompletableFuture<RolledBackRecords> read =
+        readRolledBackRecords(entry, transition, tree.getWinningBranch());
+    if (read.state() != CompletableFuture.State.SUCCESS) {
+      return new StoreResult.Deferred(read);
+    }
+    preparedReads.removeRead(entry, transition);
+    TransitionId oldTipId = entry.getTree().getWinningTipId();
+    mergeTree(entry, tree, purged);
+    store.getHeads().adoptPurgeBoundary(entry, purged.getState());
+    purged
+        .getInputsList()
+        .forEach(
+            input -> writer.writeInputOccurrence(entry, input.getInputId(), input.getOccurrence()));
+
+    writer.writeTransitionRows(
+        entry,
+        SerializedTransition.serializeMessage(transition.toBuilder().clearPurgedHistory().build()));
+    writer.requestPurge(entry.getKey(), id);
+    switchBranch(entry, oldTipId, read.resultNow());
+    return STORED;
+  }
+
+  @Override
+  public CompletableFuture<RolledBackRecords> prefetchRolledBackRecords(
+      WorkflowEntry entry, Transition transition) {
+    Placement placement =
+        entry.getTree().getPlacement(transition.getId(), transition.getParentId());
+    return placement == Placement.REPLACES_WINNER
+        ? readRolledBackRecords(
+            entry, transition, entry.getTree().getBranch(transition.getParentId()))
+        : CompletableFuture.completedFuture(new RolledBackRecords());
+  }
+
+  private void switchBranch(WorkflowEntry entry, TransitionId oldTipId, RolledBackRecords work) {
+    if (work.getSummary().getTransitionCount() > 0) {
+      storeRolledBackRecords(entry, work);
+      rollbackLog.recordSwitch(entry, oldTipId, work);
+      metrics.branchSwitches().increment();
+    }
+    reconciler.requireRebuild(entry);
+  }
+
+  private void mergeTree(WorkflowEntry entry, HistoryTree tree, PurgedHistory purged) {
+    store.getHeads().extendTree(entry, tree);
+    purged.getPendingInputsList().forEach(input -> pendingInputs.writeRow(entry, input));
+  }
+
+  private static boolean canAdvanceBoundary(WorkflowEntry entry, TransitionId id) {
+    return entry.getTree().getWinningBranch().contains(id)
+        && TransitionIds.ORDER.compare(id, entry.getHead().getPurgeBoundaryId()) > 0;
+  }
+
+  private void storeRolledBackRecords(WorkflowEntry entry, RolledBackRecords work) {
+    writer.writeRunRecords(entry, work.getRuns());
+    work.getSteps().forEach(step -> writer.addSalvageableStep(entry, step));
+    work.getInputs().forEach(input -> pendingInputs.writeRow(entry, input));
+  }
+
+  private CompletableFuture<RolledBackRecords> readRolledBackRecords(
+      WorkflowEntry entry, Transition transition, Branch newBranch) {
+    Branch oldBranch = entry.getTree().getWinningBranch();
+    TransitionId forkId = oldBranch.findForkPoint(newBranch);
+    return preparedReads.prepareRead(
+        entry,
+        transition,
+        rows -> {
+          RolledBackRecords work = new RolledBackRecords();
+          rows.scanTransitions(oldBranch.getRangesAfter(forkId), work::addTransition);
+          return work;
+        });
+  }
+}
