@@ -97,3 +97,8 @@ with the JVM's start, and three empty nodes were ready 8 s after they started fr
 One simulator seed in 100,000 stalled a partition for good. A burst left more uncommitted entries than `retained-log-size`, so every
 checkpoint moved them to the newest segment. That made them unsynced again, and the disk needed longer than the second between two
 checkpoints. Entries now move only while all of them are synced. The seed had a retained log of about 1 MiB at most; the default is 4 GiB.
+
+That ended the stall, but not the I/O: a group without a quorum still rewrote such entries after every sync, because the rewrite itself
+filled enough segments to expire its own start. Measuring from the end of the last rewrite would not stop several groups from expiring
+each other. The node now counts the bytes that all its replicas rewrite, and a replica rewrites again only after the log has grown by
+`retained-log-size` without them.

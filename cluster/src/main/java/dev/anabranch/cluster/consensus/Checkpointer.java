@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.consensus;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.protocol.consensus.EntryId;
 import java.time.Duration;
@@ -29,6 +30,7 @@ final class Checkpointer {
   private final List<ReplicaLoop> replicaLoops;
   private final EventLoop controlLoop;
 
+  private final AtomicLong rewrittenBytes = new AtomicLong();
   private int checkpointSegment;
 
   Checkpointer(HostContext host, List<ReplicaLoop> replicaLoops) {
@@ -63,6 +65,7 @@ final class Checkpointer {
   }
 
   private CompletableFuture<Void> writeCheckpoint(int lastSegment) {
+    var checkpoint = LogTruncator.Checkpoint.create(lastSegment, host.options(), rewrittenBytes);
     List<CompletableFuture<List<Progress>>> progressByLoop = new ArrayList<>();
     for (ReplicaLoop replicaLoop : replicaLoops) {
       progressByLoop.add(
@@ -76,7 +79,7 @@ final class Checkpointer {
       firstSegment =
           firstSegment.thenCombineAsync(
               progressByLoop.get(index),
-              (segment, progress) -> Math.min(segment, truncateLogs(progress, lastSegment)),
+              (segment, progress) -> Math.min(segment, truncateLogs(progress, checkpoint)),
               replicaLoops.get(index).getLoop());
     }
     return firstSegment.thenAccept(
@@ -91,12 +94,10 @@ final class Checkpointer {
   }
 
   /** Returns the oldest segment that one of the replicas still needs. */
-  private int truncateLogs(List<Progress> progressList, int lastSegment) {
-    ConsensusOptions options = host.options();
-    int retainedSegment = lastSegment - (int) (options.retainedLogBytes() / options.segmentBytes());
-    int firstSegment = lastSegment;
+  private int truncateLogs(List<Progress> progressList, LogTruncator.Checkpoint checkpoint) {
+    int firstSegment = checkpoint.lastSegment();
     for (Progress progress : progressList) {
-      int neededSegment = progress.replica().truncateLog(progress.applied(), retainedSegment);
+      int neededSegment = progress.replica().truncateLog(progress.applied(), checkpoint);
       firstSegment = Math.min(firstSegment, neededSegment);
     }
     return firstSegment;

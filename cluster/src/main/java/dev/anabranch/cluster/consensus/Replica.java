@@ -251,11 +251,11 @@ final class Replica {
   }
 
   /** Returns the oldest segment that the replica needs after {@link LogTruncator#truncateLog}. */
-  int truncateLog(EntryId flushed, int retainedSegment) {
+  int truncateLog(EntryId flushed, LogTruncator.Checkpoint checkpoint) {
     requestCycle();
     return isClosed
         ? Integer.MAX_VALUE
-        : truncator.truncateLog(flushed, replicatedLog.getReplicatedIndex(), retainedSegment);
+        : truncator.truncateLog(flushed, replicatedLog.getReplicatedIndex(), checkpoint);
   }
 
   /** Stops this replica. Returns the state of the empty one that takes its place. */

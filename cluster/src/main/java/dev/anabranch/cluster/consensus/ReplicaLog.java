@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.consensus;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static com.google.common.base.Verify.verify;
 
 import dev.anabranch.cluster.consensus.raft.EntryIds;
@@ -210,9 +211,9 @@ final class ReplicaLog implements RaftStorage {
 
   /**
    * Appends all entries to the write-ahead log again, so that their old segments can be deleted.
-   * Returns false, having changed nothing, if they are still being read from the disk.
+   * Adds their size to {@code rewrittenBytes}. Returns false, having changed nothing, if they are still being read from the disk.
    */
-  boolean rewriteEntries() {
+  boolean rewriteEntries(AtomicLong rewrittenBytes) {
     long firstIndex = getBaseIndex() + 1;
     long lastUncachedIndex = Math.max(getBaseIndex(), getLastUncachedIndex());
     List<LogEntry> entries =
@@ -229,6 +230,7 @@ final class ReplicaLog implements RaftStorage {
     for (LogEntry entry : entries) {
       index.setPosition(entry.getIndex(), appendRecord(LogRecord.newBuilder().setEntry(entry)));
       cache.addEntry(entry);
+      rewrittenBytes.addAndGet(entry.getSerializedSize());
     }
     return true;
   }

@@ -1,5 +1,6 @@
 package dev.anabranch.tools.consensus;
 
+import static java.util.Objects.requireNonNull;
 import static dev.anabranch.tools.consensus.ReplicaCluster.SMALL_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -180,6 +181,36 @@ class CatchUpTest {
 
     cluster.waitForWrites(300);
     cluster.startNode(ABSENT);
+    cluster.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void stopsRewritingUncommittedEntriesThatExceedTheRetainedLog(int groupCount) {
+    var cluster = ReplicaCluster.startCluster(1, SMALL_LOG, NODES, groupCount);
+    cluster.waitUntilCaughtUp();
+    for (int index = 0; index < groupCount; index++) {
+      GroupId group = GroupId.forPartition(index);
+      NodeId leader = requireNonNull(cluster.findStatus(LEADER, group).orElseThrow().leader());
+      cluster.getScheduler().awaitResult(cluster.getHost(leader).transferLeadership(group, LEADER));
+    }
+    cluster.waitForWrites(10);
+    for (int index = 0; index < groupCount; index++) {
+      cluster.getLedger(GroupId.forPartition(index)).setLoad(Duration.ofMillis(20), 30_000);
+    }
+    NODES.subList(1, 3).forEach(node -> cluster.getMachine(node).cutPower());
+    cluster.getScheduler().runFor(Duration.ofSeconds(10));
+    List<String> segmentPaths = cluster.getMachine(LEADER).getDisk().getFilePaths();
+
+    cluster.getScheduler().runFor(Duration.ofSeconds(20));
+
+    assertThat(segmentPaths).hasSizeGreaterThan(8);
+    assertThat(cluster.getMachine(LEADER).getDisk().getFilePaths())
+        .contains(segmentPaths.get(segmentPaths.size() - 4));
+    NODES.subList(1, 3).forEach(cluster::startNode);
+    for (int index = 0; index < groupCount; index++) {
+      cluster.getLedger(GroupId.forPartition(index)).setLoad(Duration.ofMillis(40), VALUE_BYTES);
+    }
     cluster.verifyConvergence();
   }
 
