@@ -64,6 +64,35 @@ test("shows each site's role and the lag over time", async () => {
   await saveScreenshot("sites");
 });
 
+test("shows a lag that omits a partition as unknown, with a gap in the chart", async () => {
+  const centralCard = page.locator(".card", { hasText: "central standby" });
+  const lineCount = await page.locator("polyline").count();
+  await page.route(/west\/DescribeNamespace/, async (route) => {
+    const json = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...json, unavailablePartitions: [2] } });
+  });
+
+  await centralCard.getByText("Lag unknown").waitFor();
+  await saveScreenshot("partial-lag");
+  await page.unrouteAll({ behavior: "wait" });
+  await centralCard.getByText(/^Lacks/).waitFor();
+  assert.ok((await page.locator("polyline").count()) >= lineCount + 2);
+  await saveScreenshot("lag-gap");
+});
+
+test("draws no line across a period without samples", async () => {
+  const pointCounts = await page.evaluate(async () => {
+    const chart = await import(new URL("lag-chart.js", document.querySelector("script").src));
+    for (const ageSeconds of [60, 58, 30, 4, 2, 0]) {
+      chart.recordLags("other", Date.now() - 1000 * ageSeconds, [{ site: "west", ageMillis: "7" }]);
+    }
+    const lines = chart.createLagChart("other", ["west"]).querySelectorAll("polyline");
+    return [...lines].map((line) => line.points.length);
+  });
+
+  assert.deepEqual(pointCounts, [2, 1, 3]);
+});
+
 test("lists the nodes and partitions of any site", async () => {
   await openPage("Nodes");
   await page.getByLabel("As seen from").selectOption("central");
@@ -252,13 +281,31 @@ test("shows a site without a quorum as failed, and does not offer it as a target
     .locator(".card", { hasText: "west failed" })
     .getByText("down: west-2, west-3")
     .waitFor();
+  const failedCard = page.locator(".card", { hasText: "west failed" });
+  assert.doesNotMatch(await failedCard.innerText(), /[1-4] of 4 available|Rebuilding/);
+  assert.equal(await failedCard.locator(".good").count(), 0);
   await saveScreenshot("failed-site");
   await openPage("Namespaces");
   await page.getByRole("button", { name: "Fail over…" }).click();
   await page.getByRole("dialog").getByRole("combobox").first().selectOption("west");
   await page.locator(".risk.bad", { hasText: "west has failed." }).waitFor();
   assert.ok(await page.getByRole("button", { name: "Fail over", exact: true }).isDisabled());
+  await saveScreenshot("failed-target");
   await page.getByRole("button", { name: "Close" }).click();
+});
+
+test("says that the namespaces are incomplete if the site cannot confirm them", async () => {
+  await page.route(/DescribeNamespace/, async (route) => {
+    const json = await (await route.fetch()).json();
+    await route.fulfill({
+      json: { ...json, role: "SITE_ROLE_UNCONFIRMED", unavailablePartitions: [2] },
+    });
+  });
+
+  await page.getByText("Incomplete: east cannot confirm that default is still active").waitFor();
+  await page.getByText("Incomplete: 1 of 4 partitions of east are unavailable").waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+  await page.getByText("Incomplete: 1 of 4").waitFor({ state: "detached" });
 });
 
 test("shows the age of the data while its own node is paused", async () => {
@@ -276,5 +323,6 @@ test("shows no site as active while its own node is paused", async () => {
   signalNodes(/east-1/, "SIGSTOP");
 
   await page.getByRole("heading", { name: / active$/ }).waitFor({ state: "detached" });
+  await saveScreenshot("paused-node");
   signalNodes(/east-1/, "SIGCONT");
 });

@@ -105,12 +105,15 @@ final class NamespacePrinter {
     printField(output, "Partitions", describePartitions(response));
     if (response.hasReconciliation()) {
       printReconciliation(response.getReconciliation(), output);
+    } else {
+      printField(output, "Reconciliation", "unknown: a partition did not answer");
     }
     if (response.getLagsCount() > 0) {
+      String prefix = response.getUnavailablePartitionsCount() > 0 ? "at least " : "";
       TextTable table = new TextTable("PEER", "LAG (EVENTS)", "LAG (TIME)", "STATE");
       for (PeerLag lag : response.getLagsList()) {
         table.addRow(
-            lag.getSite(), lag.getEventCount(), formatDuration(lag.getAgeMillis()), getState(lag));
+            lag.getSite(), prefix + lag.getEventCount(), prefix + formatDuration(lag.getAgeMillis()), getState(lag));
       }
       output.println();
       table.print(output);

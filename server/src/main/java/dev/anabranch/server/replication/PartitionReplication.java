@@ -205,7 +205,8 @@ public final class PartitionReplication implements PeerBranches {
 
   private CompletableFuture<PartitionStatus> getStatus(String namespaceId) {
     PartitionStatus status = reporter.describeStatus(namespaceId);
-    return session.leader().awaitCommit().thenApply(committed -> status);
+    // A leader that has lost its quorum must not report its partition as available.
+    return session.leader().confirmLeadership().thenApply(_ -> status);
   }
 
   private record StoredState(

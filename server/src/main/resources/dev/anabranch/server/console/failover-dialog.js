@@ -1,7 +1,7 @@
 import { callSite, captureFailure } from "./api.js";
 import { createElement, createHeading, createSelector } from "./dom.js";
 import { formatCount, formatDuration } from "./format.js";
-import { SiteMonitor } from "./site-status.js";
+import { findNewestRecord, SiteMonitor } from "./site-status.js";
 
 const REFRESH_INTERVAL_MILLIS = 1000;
 
@@ -94,10 +94,9 @@ export async function openFailoverDialog(view, record, notice = "") {
   while (dialog.open) {
     // A site that is cut off does not learn of its successor, so every site is asked.
     reports = await Promise.all(monitors.map((monitor) => monitor.readReport()));
-    const newerRecord = reports
-      .flatMap(({ status }) => (status && !(status instanceof Error) ? [status.namespace] : []))
-      .find((other) => Number(other.failoverVersion) > Number(record.failoverVersion));
-    if (newerRecord && dialog.open && !isSubmitting) {
+    const newerRecord = findNewestRecord(reports) ?? record;
+    const hasFailedOver = Number(newerRecord.failoverVersion) > Number(record.failoverVersion);
+    if (hasFailedOver && dialog.open && !isSubmitting) {
       dialog.close();
       await openFailoverDialog(
         view,

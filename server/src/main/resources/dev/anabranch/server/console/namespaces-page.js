@@ -9,6 +9,7 @@ import {
 } from "./dom.js";
 import { openFailoverDialog } from "./failover-dialog.js";
 import { formatConstant, formatDuration, formatTime } from "./format.js";
+import { createIncompleteNotes } from "./report-gaps.js";
 
 /** @type {Page} */
 export const namespacesPage = {
@@ -23,6 +24,7 @@ export const namespacesPage = {
     const failovers = status.namespace.failovers.toReversed();
     return [
       createElement("h1", {}, "Namespaces"),
+      ...createIncompleteNotes(listIncompleteReasons(view.site, status, list instanceof Error)),
       createTable(
         ["Name", "Active site", "Version", "Sites", "Automatic failover", "Retention", "Action"],
         records.map((record) => listNamespaceCells(view, record)),
@@ -47,6 +49,27 @@ export const namespacesPage = {
 };
 
 /**
+ * @param {string} site
+ * @param {NamespaceStatus} status
+ * @param {boolean} hasListFailed
+ */
+function listIncompleteReasons(site, status, hasListFailed) {
+  const { activeSite, name } = status.namespace;
+  const reasons = hasListFailed ? ["the other namespaces cannot be listed"] : [];
+  if (
+    status.role === "SITE_ROLE_UNCONFIRMED" ||
+    status.lags.some((lag) => lag.site === activeSite && !lag.reachable)
+  ) {
+    reasons.push(`${site} cannot confirm that ${name} is still active at ${activeSite}`);
+  }
+  if (status.unavailablePartitions.length > 0) {
+    const count = `${status.unavailablePartitions.length} of ${status.partitionCount}`;
+    reasons.push(`${count} partitions of ${site} are unavailable`);
+  }
+  return reasons;
+}
+
+/**
  * @param {View} view
  * @param {NamespaceRecord} record
  */
@@ -56,7 +79,7 @@ function listNamespaceCells(view, record) {
     createElement("a", { href: formatUrl(view, "namespaces", { namespace: name }) }, name),
     pendingFailover
       ? createBadge(`moving to ${pendingFailover.targetSite}`, "warning")
-      : createBadge(record.activeSite, "good"),
+      : record.activeSite,
     record.failoverVersion,
     record.sites.join(", "),
     settings.automaticFailover ? "on" : "off",

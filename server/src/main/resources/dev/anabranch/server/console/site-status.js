@@ -22,6 +22,10 @@ class RepeatedCall {
     this.#call = call;
   }
 
+  getResultTime() {
+    return this.#resultTime;
+  }
+
   /** @returns {Promise<T | Error | undefined>} undefined shortly after the first request */
   async readLatest() {
     this.#pendingCall ??= this.#sendRequest();
@@ -62,26 +66,46 @@ export class SiteMonitor {
 
   /** @returns {Promise<SiteReport>} */
   async readReport() {
-    const [status, probes] = await Promise.all([
+    const [latestStatus, probes] = await Promise.all([
       this.#status.readLatest(),
       this.#probes.readLatest(),
     ]);
     const nodes = probes instanceof Error ? undefined : probes;
-    return { site: this.site, status, nodes, defect: findDefect(status, nodes ?? []) };
+    // The latest status can precede the loss of the quorum.
+    const status = findQuorumError(nodes ?? []) ?? latestStatus;
+    const statusTime = this.#status.getResultTime();
+    return { site: this.site, status, statusTime, nodes, defect: findDefect(status) };
   }
+}
+
+/** @param {NodeProbe[]} nodes */
+function findQuorumError(nodes) {
+  const silentCount = nodes.filter((node) => !node.answers).length;
+  return silentCount > 0 && 2 * silentCount >= nodes.length
+    ? new Error(`No quorum: ${silentCount} of its ${nodes.length} nodes do not answer.`)
+    : undefined;
+}
+
+/**
+ * Returns the namespace record with the highest failover version, preferably the active site's.
+ *
+ * @param {SiteReport[]} reports
+ */
+export function findNewestRecord(reports) {
+  /** @param {NamespaceStatus} status */
+  const getRank = ({ namespace, role }) =>
+    2 * Number(namespace.failoverVersion) + Number(role === "SITE_ROLE_ACTIVE");
+  return reports
+    .flatMap(({ status }) => (status && !(status instanceof Error) ? [status] : []))
+    .toSorted((first, second) => getRank(second) - getRank(first))[0]?.namespace;
 }
 
 /**
  * Returns why a site cannot serve the whole namespace, or undefined if it can or is not known yet.
  *
  * @param {SiteReport["status"]} status
- * @param {NodeProbe[]} nodes
  */
-function findDefect(status, nodes) {
-  const silentCount = nodes.filter((node) => !node.answers).length;
-  if (silentCount > 0 && 2 * silentCount >= nodes.length) {
-    return `No quorum: ${silentCount} of its ${nodes.length} nodes do not answer.`;
-  }
+function findDefect(status) {
   if (status instanceof Error) {
     return status.message;
   }

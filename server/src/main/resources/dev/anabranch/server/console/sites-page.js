@@ -2,7 +2,7 @@ import { callSite } from "./api.js";
 import { createBadge, createElement, createFactList, createHeading, createNote } from "./dom.js";
 import { formatConstant, formatCount, formatDuration, formatLag } from "./format.js";
 import { createLagChart, recordLags } from "./lag-chart.js";
-import { SiteMonitor } from "./site-status.js";
+import { findNewestRecord, SiteMonitor } from "./site-status.js";
 
 const HIGH_LAG_MILLIS = 2000;
 /** @type {Record<string, Tone>} */
@@ -18,13 +18,17 @@ export const sitesPage = {
   async render(view) {
     const monitors = monitorsByView.get(view) ?? (await createMonitors(view));
     const reports = await Promise.all(monitors.map((monitor) => monitor.readReport()));
-    const lags = reports.flatMap(({ status }) =>
-      status && !(status instanceof Error) && status.role === "SITE_ROLE_ACTIVE" ? status.lags : [],
-    );
-    recordLags(view.namespace, lags);
+    const record = findNewestRecord(reports);
+    if (record) {
+      updateMonitors(view, record.sites);
+    }
+    const activeReport = reports.find((report) => report.site === record?.activeSite);
+    const lags = activeReport ? listCompleteLags(activeReport) : [];
+    const sampleTime = activeReport && lags.length > 0 ? activeReport.statusTime : Date.now();
+    recordLags(view.namespace, sampleTime, lags);
     const cards = reports.map((report) =>
       createSiteCard(
-        report,
+        isSuperseded(report, record) ? { ...report, status: undefined } : report,
         lags.find((lag) => lag.site === report.site),
       ),
     );
@@ -34,7 +38,7 @@ export const sitesPage = {
       createHeading("Replication lag"),
       createNote(
         "The age of the oldest event that a standby site lacks, since this page was opened. " +
-          "A forced failover can roll back that much.",
+          "A forced failover can roll back that much. A gap in a line means that the lag is unknown.",
       ),
       createLagChart(view.namespace, view.deployment.sites),
     ];
@@ -46,9 +50,44 @@ async function createMonitors(view) {
   const { namespace } = await callSite(view.deployment.site, "DescribeNamespace", {
     namespace: view.namespace,
   });
-  const monitors = namespace.sites.map((site) => new SiteMonitor(site, view.namespace));
+  return updateMonitors(view, namespace.sites);
+}
+
+/**
+ * @param {View} view
+ * @param {string[]} sites
+ */
+function updateMonitors(view, sites) {
+  const monitors = sites.map(
+    (site) =>
+      monitorsByView.get(view)?.find((monitor) => monitor.site === site) ??
+      new SiteMonitor(site, view.namespace),
+  );
   monitorsByView.set(view, monitors);
   return monitors;
+}
+
+/**
+ * Returns whether the latest status of a site says "active" although another site has taken over.
+ *
+ * @param {SiteReport} report
+ * @param {NamespaceRecord | undefined} record
+ */
+function isSuperseded({ site, status }, record) {
+  return (
+    !(status instanceof Error) && status?.role === "SITE_ROLE_ACTIVE" && site !== record?.activeSite
+  );
+}
+
+/**
+ * Returns no lags if a partition is unavailable, because the totals omit it.
+ *
+ * @param {SiteReport} report
+ */
+function listCompleteLags({ status, defect }) {
+  return defect || status instanceof Error || status?.role !== "SITE_ROLE_ACTIVE"
+    ? []
+    : status.lags;
 }
 
 /**
@@ -71,12 +110,12 @@ function createSiteCard({ site, status, nodes, defect }, lag) {
         createBadge(formatConstant(status.role), ROLE_TONES[status.role] ?? "warning"),
       );
     }
-    if (!lag && status.role !== "SITE_ROLE_ACTIVE") {
+    if (!lag && status.role === "SITE_ROLE_STANDBY") {
       card.append(createElement("p", { className: "lag warning" }, "Lag unknown"));
     }
   }
   if (lag) {
-    const isCurrent = lag.reachable && Number(lag.ageMillis) < HIGH_LAG_MILLIS;
+    const isCurrent = !defect && lag.reachable && Number(lag.ageMillis) < HIGH_LAG_MILLIS;
     card.append(
       createElement(
         "p",
@@ -117,10 +156,13 @@ function listFacts(status) {
       ["Dropped", formatCount(reconciliation.droppedInputCount, "input")],
       ["Quarantined", formatCount(reconciliation.quarantinedCount, "workflow")],
     );
+  } else {
+    facts.push(["Reconciliation", "unknown"]);
   }
   for (const lag of status.lags) {
     if (status.role !== "SITE_ROLE_ACTIVE" && Number(lag.eventCount) > 0) {
-      facts.push([`Unacknowledged by ${lag.site}`, formatCount(lag.eventCount, "event")]);
+      const prefix = availableCount < partitionCount ? "at least " : "";
+      facts.push([`Unacknowledged by ${lag.site}`, prefix + formatCount(lag.eventCount, "event")]);
     }
   }
   return facts;

@@ -88,6 +88,8 @@ interface SiteReport {
   site: string;
   /** Undefined until the first answer or timeout. */
   status: NamespaceStatus | Error | undefined;
+  /** When the status arrived, in epoch milliseconds. */
+  statusTime: number;
   nodes: NodeProbe[] | undefined;
   /** Why the site cannot serve the whole namespace. */
   defect: string | undefined;
