@@ -16,9 +16,16 @@ public final class ClientMessages {
 
   private ClientMessages() {}
 
-  /** Fails if {@code bytes} is malformed or nests deeper than {@link #MAX_NESTING_DEPTH}. */
+  /** Fails if {@code bytes} is malformed, has too many {@link MessageElements}, or nests deeper than {@link #MAX_NESTING_DEPTH}. */
   public static <M> M parseMessage(Parser<M> parser, ByteString bytes)
       throws InvalidProtocolBufferException {
+    int elementCount = MessageElements.countRequestElements(parser, bytes);
+    int maxElementCount = MessageElements.getMaxElementCount(bytes.size());
+    if (elementCount > maxElementCount) {
+      throw new InvalidProtocolBufferException(
+          "%d bytes have %d payloads, map entries, list items and unknown fields; the limit is %d."
+              .formatted(bytes.size(), elementCount, maxElementCount));
+    }
     CodedInputStream input = bytes.newCodedInput();
     input.setRecursionLimit(MAX_NESTING_DEPTH);
     M message = parser.parseFrom(input);

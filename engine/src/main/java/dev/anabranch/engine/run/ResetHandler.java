@@ -109,11 +109,11 @@ public final class ResetHandler {
     return decision.getRun().getRunId();
   }
 
-  /** Returns whether a reset can carry {@code event} over to the new run. */
-  public static boolean isReapplicable(HistoryEvent event) {
-    return event.hasWorkflowExecutionSignaledEventAttributes()
-        || OverrideHandler.isOverrideChange(event)
-        || Updates.findRequest(event) != null;
+  /** Returns whether {@code request} carries {@code event} over to the new run. */
+  public static boolean isReapplied(ResetWorkflowExecutionRequest request, HistoryEvent event) {
+    return OverrideHandler.isOverrideChange(event)
+        || (includesSignals(request) && event.hasWorkflowExecutionSignaledEventAttributes())
+        || (includesUpdates(request) && Updates.findRequest(event) != null);
   }
 
   /** Returns whether the history of {@code run} is small enough for a reset to any event. */

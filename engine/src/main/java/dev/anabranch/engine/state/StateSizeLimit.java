@@ -1,5 +1,7 @@
 package dev.anabranch.engine.state;
 
+import dev.anabranch.protocol.MessageElements;
+import java.util.function.LongSupplier;
 import io.temporal.api.enums.v1.ResourceExhaustedCause;
 
 /**
@@ -11,7 +13,8 @@ public final class StateSizeLimit {
   public static final int MAX_STATE_BYTES = 20 << 20;
 
   public static final int MAX_STORED_STATE_BYTES = 48 << 20;
-  private static final int MAX_TRANSITION_BYTES = 64 << 20;
+  public static final int MAX_ELEMENT_COUNT = 200_000;
+  public static final int MAX_TRANSITION_BYTES = 64 << 20;
 
   /** Lets tasks start and end above the limit, since that is how the state shrinks. */
   private static final int EXEMPT_GROWTH_BYTES = 4 << 10;
@@ -27,6 +30,19 @@ public final class StateSizeLimit {
           ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_BUSY_WORKFLOW,
           "The pending inputs, heartbeat details and buffered events of workflow %s have %d bytes; the limit is %d."
               .formatted(decision.getWorkflowId(), parentBytes, MAX_STATE_BYTES));
+    }
+  }
+
+  /** Like {@link #checkGrowth}, for the number of {@link MessageElements} of the parent state. */
+  public static void checkElementCount(Decision decision, LongSupplier elementCounter) {
+    int growthBytes =
+        decision.getState().getSerializedSize() - decision.getParentState().getSerializedSize();
+    long elementCount = growthBytes > EXEMPT_GROWTH_BYTES ? elementCounter.getAsLong() : 0;
+    if (elementCount > MAX_ELEMENT_COUNT) {
+      throw Errors.createResourceExhausted(
+          ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_BUSY_WORKFLOW,
+          "The state of workflow %s has %d payloads and map entries; the limit is %d."
+              .formatted(decision.getWorkflowId(), elementCount, MAX_ELEMENT_COUNT));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.anabranch.server.control;
 
+import dev.anabranch.engine.state.StateSizeLimit;
+import dev.anabranch.engine.state.Errors;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_CONTINUED_AS_NEW;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -30,6 +32,7 @@ final class WorkflowReset {
   private final LeaderCall call;
   private final ResetWorkflowExecutionRequest request;
   private final List<HistoryEvent> laterEvents = new ArrayList<>();
+  private long laterEventBytes;
 
   WorkflowReset(LeaderCall call, ResetWorkflowExecutionRequest request) {
     this.call = call;
@@ -37,7 +40,12 @@ final class WorkflowReset {
   }
 
   CompletableFuture<ResetWorkflowExecutionResponse> resetWorkflow() {
-    return readRun(request.getWorkflowExecution().getRunId())
+    String runId = request.getWorkflowExecution().getRunId();
+    return call.getPartition().getHistoryReader().runReset(call.getKey(), runId, () -> resetRun(runId));
+  }
+
+  private CompletableFuture<ResetWorkflowExecutionResponse> resetRun(String baseRunId) {
+    return readRun(baseRunId)
         .thenCompose(
             base ->
                 readLaterRuns(base)
@@ -59,9 +67,19 @@ final class WorkflowReset {
     return readRun(nextRunId)
         .thenCompose(
             next -> {
-              next.events().stream().filter(ResetHandler::isReapplicable).forEach(laterEvents::add);
+              next.events().stream().filter(event -> ResetHandler.isReapplied(request, event)).forEach(this::addLaterEvent);
               return readLaterRuns(next);
             });
+  }
+
+  private void addLaterEvent(HistoryEvent event) {
+    laterEventBytes += event.getSerializedSize();
+    if (laterEventBytes > StateSizeLimit.MAX_TRANSITION_BYTES) {
+      throw Errors.createInvalidArgument(
+          "The signals and updates of later runs have over %d bytes.",
+          StateSizeLimit.MAX_TRANSITION_BYTES);
+    }
+    laterEvents.add(event);
   }
 
   private String decideReset(WorkflowTransaction update, RunHistory base, RunHistory last) {

@@ -19,11 +19,12 @@ final class ScanLimiter {
   /** Lists of namespaces, nodes and similar metadata read no partition. */
   private static final Pattern SCAN_METHOD_NAME =
       Pattern.compile(
-          "(List|Scan|Count)(?!Namespaces|Nodes|Clusters|SearchAttributes|TaskQueue).*");
+          "(List|Scan|Count)(?!Namespaces|Nodes|Clusters|SearchAttributes|TaskQueue).*"
+              + "|DescribeBranches|ReadBranch|RetrySteps");
 
   private final Map<String, MemoryBudget> budgetsByGroup = new ConcurrentHashMap<>();
 
-  /** Returns {@code handler} itself unless {@code method} is a list or a count. */
+  /** Returns {@code handler} itself unless {@code method} is a list, a count or a report. */
   <Q, R> ApiHandler<Q, R> limitCalls(MethodDescriptor<?, ?> method, ApiHandler<Q, R> handler) {
     String methodName = String.valueOf(method.getBareMethodName());
     if (!SCAN_METHOD_NAME.matcher(methodName).matches()) {

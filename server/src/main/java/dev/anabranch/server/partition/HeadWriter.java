@@ -152,7 +152,9 @@ final class HeadWriter {
     if (entry.getTree().isEmpty() && !entry.getHead().getReconciling()) {
       session.delete(headKey);
     } else {
-      session.put(headKey, entry.buildHeadRow().toByteArray());
+      byte[] row = entry.buildHeadRow().toByteArray();
+      session.put(headKey, row);
+      entry.countHeadElements(row);
     }
     entry.resetBytesSinceHead();
   }

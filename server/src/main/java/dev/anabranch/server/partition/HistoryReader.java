@@ -1,5 +1,8 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.engine.state.StateSizeLimit;
+import java.util.function.Supplier;
+import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -47,17 +50,22 @@ public final class HistoryReader {
 
   // Marks an event that is not stored, and may never be.
   private static final long TRANSIENT_TASK_ID = -1;
+  // The rows, the parsed events, the new transition and its log entry.
+  private static final int HISTORY_COPIES_PER_RESET = 4;
 
   private final WorkflowStore store;
   private final ReadLimiter limiter;
+  private final ReadLimiter resetLimiter;
 
   HistoryReader(WorkflowStore store) {
     this.store = store;
     this.limiter = new ReadLimiter(store.getSession(), store.getContext().getHistoryBudget());
+    this.resetLimiter = new ReadLimiter(store.getSession(), store.getContext().getResetBudget());
   }
 
   void close() {
     limiter.close();
+    resetLimiter.close();
   }
 
   /**
@@ -161,6 +169,22 @@ public final class HistoryReader {
                 store.resolveRun(snapshot, runId).thenCompose(run -> readRunEvents(snapshot, run)));
   }
 
+  /** Starts {@code reset} once memory is reserved for the history of the run {@code runId}. */
+  public <T> CompletableFuture<T> runReset(
+      WorkflowKey key, String runId, Supplier<CompletableFuture<T>> reset) {
+    return store
+        .readRun(key, runId)
+        .thenApply(HistoryReader::estimateResetBytes)
+        .thenCompose(byteCount -> resetLimiter.runRead(byteCount, reset));
+  }
+
+  private static long estimateResetBytes(RunState run) {
+    boolean hasLaterRuns =
+        run.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_CONTINUED_AS_NEW;
+    return HISTORY_COPIES_PER_RESET * run.getHistorySizeBytes()
+        + (hasLaterRuns ? StateSizeLimit.MAX_TRANSITION_BYTES : 0);
+  }
+
   /** Reads a committed transition of any branch. Fails with {@code NOT_FOUND} if it is deleted. */
   public CompletableFuture<Transition> readTransition(WorkflowKey key, TransitionId id) {
     return readRows(
@@ -185,10 +209,12 @@ public final class HistoryReader {
     HistoryScan scan =
         new HistoryScan(
             run, run.getFirstTransitionId(), 1, lastEventId, Integer.MAX_VALUE, Long.MAX_VALUE);
-    return readRows(
-        snapshot.key(),
+    Function<WorkflowRows, RunHistory> query =
         rows ->
-            new RunHistory(run, scan.readEvents(rows, snapshot.getBranch()).parseEvents(), tipId));
+            new RunHistory(run, scan.readEvents(rows, snapshot.getBranch()).parseEvents(), tipId);
+    return limiter.runRead(
+        Math.max(ReadLimiter.ESTIMATED_READ_BYTES, 2 * run.getHistorySizeBytes()),
+        () -> store.readRows(snapshot.key(), query));
   }
 
   private CompletableFuture<RunRecord> resolveRun(

@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.MemoryBudget.Reservation;
@@ -25,12 +26,19 @@ final class LargeWorkflows {
 
   private static final Duration EVICTION_DELAY = Duration.ofMillis(500);
 
+  /**
+   * An eviction follows the commits of the queued operations and of the head row. A rebuild can pin
+   * a workflow for much longer, and must not block the large loads of the node.
+   */
+  private static final int MAX_EVICTION_COMMIT_COUNT = 16;
+
   private final LeaderSession session;
   private final PartitionContext context;
   private final WorkflowCache cache;
   private final MemoryBudget loadBudget;
   private final ReadLimiter limiter;
   private @Nullable Reservation excessReservation;
+  private @Nullable CompletableFuture<Void> forcedEviction;
   private boolean isEvictionScheduled;
 
   LargeWorkflows(LeaderSession session, PartitionContext context, WorkflowCache cache) {
@@ -55,17 +63,38 @@ final class LargeWorkflows {
         loaded -> {
           entryHandler.accept(loaded.entry());
           // It fails only if the session has closed, which drops the cache.
-          limitExcessAfterCommit().whenComplete((_, _) -> loaded.charge().releaseBytes());
+          session.confirmLeadership().whenComplete((_, _) -> loaded.charge().releaseBytes());
         },
         failureHandler);
   }
 
-  /** Returns the cache to its limit even if no further operation reaches the partition. */
-  void scheduleEviction() {
+  /**
+   * Accounts for the cache's size above its limit. If the node's budget has no room for it, further
+   * large loads wait until it has been evicted.
+   */
+  void limitExcess() {
+    if (forcedEviction == null && !reserveExcess()) {
+      Reservation charge = loadBudget.chargeBytes(cache.getExcessBytes());
+      CompletableFuture<Void> eviction = new CompletableFuture<>();
+      forcedEviction = eviction;
+      Futures.forwardResult(
+          evictAfterCommits(MAX_EVICTION_COMMIT_COUNT)
+              .whenComplete(
+                  (_, _) -> {
+                    forcedEviction = null;
+                    charge.releaseBytes();
+                  }),
+          eviction);
+    }
     if (!isEvictionScheduled && cache.getExcessBytes() > 0) {
       isEvictionScheduled = true;
       session.getLoop().schedule(EVICTION_DELAY, this::runScheduledEviction);
     }
+  }
+
+  /** Returns the eviction of an excess that has no reservation, while that is in progress. */
+  @Nullable CompletableFuture<Void> findForcedEviction() {
+    return forcedEviction;
   }
 
   void close() {
@@ -76,29 +105,33 @@ final class LargeWorkflows {
   private void runScheduledEviction() {
     isEvictionScheduled = false;
     cache.evictEntries(/* retainedKey= */ null);
-    releaseExcess();
-    scheduleEviction();
+    limitExcess();
   }
 
-  /** An unsealed workflow can be evicted only after a second commit, of its head row. */
-  private CompletableFuture<Void> limitExcessAfterCommit() {
+  private CompletableFuture<Void> evictAfterCommits(int commitCount) {
     return session
         .confirmLeadership()
-        .thenRun(this::reserveOrEvictExcess)
-        .thenCompose(_ -> session.awaitCommit())
-        .thenRun(this::reserveOrEvictExcess);
+        .thenCompose(
+            _ -> {
+              cache.evictEntries(/* retainedKey= */ null);
+              return reserveExcess() || commitCount == 1
+                  ? CompletableFuture.completedFuture(null)
+                  : evictAfterCommits(commitCount - 1);
+            });
   }
 
-  private void reserveOrEvictExcess() {
+  /** Returns false if the cache has an excess for which the node's budget has no room. */
+  private boolean reserveExcess() {
     releaseExcess();
     long excessBytes = cache.getExcessBytes();
     if (excessBytes > 0 && session.isOpen()) {
-      excessReservation = context.getCacheExcessBudget().reserveBytes(excessBytes);
-      if (!excessReservation.getGrant().isDone()) {
+      excessReservation = context.getCacheExcessBudget().chargeBytes(excessBytes);
+      if (context.getCacheExcessBudget().isExhausted()) {
         releaseExcess();
-        cache.evictEntries(/* retainedKey= */ null);
+        return false;
       }
     }
+    return true;
   }
 
   private void releaseExcess() {

@@ -54,6 +54,14 @@ public final class LoadQueue {
    */
   public <R> CompletableFuture<R> submitCall(
       WorkflowKey key, boolean addsWork, long timeoutMillis, Supplier<CompletableFuture<R>> call) {
+    CompletableFuture<Void> eviction = cache.findForcedEviction(key);
+    return eviction == null
+        ? queueCall(key, addsWork, timeoutMillis, call)
+        : eviction.thenCompose(_ -> queueCall(key, addsWork, timeoutMillis, call));
+  }
+
+  private <R> CompletableFuture<R> queueCall(
+      WorkflowKey key, boolean addsWork, long timeoutMillis, Supplier<CompletableFuture<R>> call) {
     if (cache.isCachedOrLoading(key)) {
       return call.get();
     }

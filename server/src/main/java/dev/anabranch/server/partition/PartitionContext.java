@@ -15,7 +15,9 @@ public final class PartitionContext {
 
   private static final int MAX_HISTORY_READ_COUNT = 48;
   private static final long MAX_LARGE_LOAD_BYTES = 128 << 20;
-  private static final long MAX_CACHE_EXCESS_BYTES = 128 << 20;
+  private static final long MIN_CACHE_EXCESS_BYTES = 2 << 20;
+  private static final int MAX_REPORT_COUNT = 3;
+  private static final long MAX_RESET_BYTES = 128 << 20;
 
   private final NodeRuntime runtime;
   private final NamespaceDirectory directory;
@@ -28,10 +30,13 @@ public final class PartitionContext {
   private final MemoryBudget newWorkBudget =
       new MemoryBudget(MAX_NEW_WORK_LOAD_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
   private final MemoryBudget largeLoadBudget = new MemoryBudget(MAX_LARGE_LOAD_BYTES);
-  private final MemoryBudget cacheExcessBudget = new MemoryBudget(MAX_CACHE_EXCESS_BYTES);
+  private final MemoryBudget cacheExcessBudget;
   private final MemoryBudget queryBudget = new MemoryBudget(MAX_QUERIED_STATE_BYTES);
   private final MemoryBudget historyBudget =
       new MemoryBudget(MAX_HISTORY_READ_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
+  private final MemoryBudget reportBudget =
+      new MemoryBudget(MAX_REPORT_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
+  private final MemoryBudget resetBudget = new MemoryBudget(MAX_RESET_BYTES);
   private final AtomicInteger sessionCount = new AtomicInteger();
 
   public PartitionContext(
@@ -39,6 +44,7 @@ public final class PartitionContext {
     this.runtime = runtime;
     this.directory = directory;
     this.options = options;
+    this.cacheExcessBudget = new MemoryBudget(Math.max(MIN_CACHE_EXCESS_BYTES, options.cacheBytes() / 2));
     this.metrics = new PartitionMetrics(runtime.getMeterRegistry());
     this.stepMetrics = new StepMetrics(runtime.getMeterRegistry(), runtime.getClock(), directory);
     this.pacingBudget = new PacingBudget(runtime.getClock(), runtime.getDataLoops().size());
@@ -91,6 +97,14 @@ public final class PartitionContext {
 
   MemoryBudget getHistoryBudget() {
     return historyBudget;
+  }
+
+  MemoryBudget getReportBudget() {
+    return reportBudget;
+  }
+
+  MemoryBudget getResetBudget() {
+    return resetBudget;
   }
 
   PacingBudget getPacingBudget() {

@@ -133,6 +133,9 @@ public final class TransitionPipeline {
       ConfirmationWait.claimUnconfirmedTip(update.getDecision(), gate);
       if (update.getDecision().hasRecords()) {
         StateSizeLimit.checkStoredSize(update.getDecision());
+        if (entry.getElementCount() > StateSizeLimit.MAX_ELEMENT_COUNT) {
+          StateSizeLimit.checkElementCount(update.getDecision(), entry::countStateElements);
+        }
         // The lease can end while the handler runs. After this check nothing may fail.
         gate.requireLease(entry.getKey().namespaceId(), getFailoverVersion(update));
       }

@@ -163,13 +163,21 @@ public final class WorkflowCache {
     chargedBytes += entry.updateChargedBytes();
     evictEntries(entry.getKey());
     if (entry.isLarge()) {
-      largeWorkflows.scheduleEviction();
+      largeWorkflows.limitExcess();
     }
   }
 
-  /** Returns the size above the session's limit, which is negative while the cache is not full. */
+  /** Returns the eviction that a call must await, because it would keep {@code key} in memory. */
+  @Nullable CompletableFuture<Void> findForcedEviction(WorkflowKey key) {
+    CompletableFuture<Void> eviction = largeWorkflows.findForcedEviction();
+    WorkflowEntry entry = eviction == null ? null : entries.get(key);
+    return entry != null && entry.isLarge() ? eviction : null;
+  }
+
+  /** Returns the size above 125% of the session's limit, which is usually negative. */
   long getExcessBytes() {
-    return chargedBytes - context.getCacheBytesPerSession();
+    long limitBytes = context.getCacheBytesPerSession();
+    return chargedBytes - limitBytes - limitBytes / 4;
   }
 
   /** Evicts entries other than {@code retainedKey} while the cache exceeds its limit. */
@@ -186,7 +194,9 @@ public final class WorkflowCache {
         eldestFirst.remove();
       } else {
         skippedCount++;
-        if (candidate.isUnsealed() && chargedBytes > limitBytes + limitBytes / 4) {
+        // A large workflow that is in use would get a head row in every proposal.
+        boolean isSealUseful = !(candidate.isLarge() && candidate.isInUse());
+        if (candidate.isUnsealed() && isSealUseful && getExcessBytes() > 0) {
           sealRequestHandler.accept(candidate);
         }
       }

@@ -1,5 +1,7 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.protocol.MessageElements;
+import dev.anabranch.protocol.transition.Transition;
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
@@ -45,6 +47,7 @@ public final class WorkflowEntry {
   private boolean isUnsealed;
   private boolean isBusy;
   private long chargedBytes;
+  private long elementCount;
 
   WorkflowEntry(WorkflowKey key, WorkflowHead storedHead) {
     this.key = key;
@@ -184,6 +187,28 @@ public final class WorkflowEntry {
     head.setBytesSinceCheckpoint(head.getBytesSinceCheckpoint() + byteCount);
   }
 
+  /** Returns an upper estimate of the state's {@link MessageElements}. */
+  long getElementCount() {
+    return Math.min(elementCount, MessageElements.getMaxElementCount(state.getSerializedSize()));
+  }
+
+  /** Replaces the estimate with the exact count, which needs a serialization of the state. */
+  long countStateElements() {
+    elementCount =
+        MessageElements.countRowElements(WorkflowState.getDescriptor(), state.toByteArray());
+    return elementCount;
+  }
+
+  void countHeadElements(byte[] row) {
+    elementCount = MessageElements.countRowElements(WorkflowHead.getDescriptor(), row);
+  }
+
+  /** Accounts for the row of a transition that has been applied to the state. */
+  void addFoldedRow(byte[] row) {
+    addFoldedBytes(row.length);
+    elementCount += MessageElements.countRowElements(Transition.getDescriptor(), row);
+  }
+
   /** Completes when all rows of this workflow that are staged now are readable. */
   public CompletableFuture<Void> awaitCommit() {
     return lastCommit == null ? CompletableFuture.completedFuture(null) : lastCommit;
@@ -225,7 +250,12 @@ public final class WorkflowEntry {
   }
 
   boolean isEvictable() {
-    return pinCount == 0 && !isUnsealed && (lastCommit == null || lastCommit.isDone());
+    return !isUnsealed && !isInUse();
+  }
+
+  /** Returns whether the workflow is pinned or has uncommitted rows. */
+  boolean isInUse() {
+    return pinCount > 0 || (lastCommit != null && !lastCommit.isDone());
   }
 
   /** Returns whether thousands of calls must not each hold a state of this size. */
@@ -247,6 +277,7 @@ public final class WorkflowEntry {
   long estimateHeapBytes() {
     long serializedBytes = salvageableBytes + state.getSerializedSize();
     return FIXED_HEAP_BYTES
+        + MessageElements.HEAP_BYTES_PER_ELEMENT * getElementCount()
         + HEAP_BYTES_PER_SERIALIZED_BYTE * serializedBytes
         + (long) HEAP_BYTES_PER_EVENT_BYTE * recentEvents.byteCount();
   }

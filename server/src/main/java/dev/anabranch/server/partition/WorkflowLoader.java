@@ -30,11 +30,13 @@ public final class WorkflowLoader {
   }
 
   static WorkflowEntry loadEntry(WorkflowRows rows, boolean mayBeUnsealed) {
-    WorkflowHead head = rows.findHead();
-    if (head == null) {
+    byte[] headRow = rows.findHeadRow();
+    if (headRow == null) {
       return new WorkflowEntry(rows.getKey(), WorkflowHead.getDefaultInstance());
     }
+    WorkflowHead head = rows.parseHead(headRow);
     WorkflowEntry entry = new WorkflowEntry(rows.getKey(), head);
+    entry.countHeadElements(headRow);
     if (!head.getRebuilding() && (mayBeUnsealed || !head.getSealed())) {
       TransitionId tipId = entry.getTree().getWinningTipId();
       TransitionRange unfolded =
@@ -53,7 +55,7 @@ public final class WorkflowLoader {
     entry.setTree(entry.getTree().addTransition(transition.getId(), transition.getParentId()));
     Transitions.getInputIds(transition)
         .forEach(inputId -> InputFilter.addInput(entry.getHeadBuilder(), inputId));
-    entry.addFoldedBytes(row.length);
+    entry.addFoldedRow(row);
     if (entry.isRebuilding()) {
       return true;
     }

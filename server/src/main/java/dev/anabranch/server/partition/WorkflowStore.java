@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import java.util.function.Supplier;
 import com.google.common.collect.Multimap;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.MemoryBudget;
@@ -35,6 +36,7 @@ public final class WorkflowStore implements Partition {
   private final TimerService timerService;
   private final HistoryReader historyReader;
   private final LoadQueue loadQueue;
+  private final ReadLimiter reportLimiter;
   private final RunDeletions deletions = new RunDeletions(this);
 
   public WorkflowStore(
@@ -60,6 +62,7 @@ public final class WorkflowStore implements Partition {
     timerService = new TimerService(this, timerIndex);
     historyReader = new HistoryReader(this);
     loadQueue = new LoadQueue(session, context, cache);
+    reportLimiter = new ReadLimiter(session, context.getReportBudget());
   }
 
   public void start() {
@@ -76,6 +79,12 @@ public final class WorkflowStore implements Partition {
     loadQueue.close();
     cache.close();
     historyReader.close();
+    reportLimiter.close();
+  }
+
+  /** Runs {@code read}, which can parse rows of any size, as one of a few per node. */
+  public <T> CompletableFuture<T> runReport(Supplier<CompletableFuture<T>> read) {
+    return reportLimiter.runRead(read);
   }
 
   @Override

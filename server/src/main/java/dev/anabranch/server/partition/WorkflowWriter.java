@@ -103,7 +103,7 @@ public final class WorkflowWriter {
         cause == Cause.DECISION
             ? entry.getRecentEvents().addTransition(folded.transition(), after.getRun())
             : RecentEvents.EMPTY);
-    entry.addFoldedBytes(folded.transition().bytes().length);
+    entry.addFoldedRow(folded.transition().bytes());
     writeCheckpointIfDue(entry);
     boolean startsSegment =
         transition.getId().getFailoverVersion() != transition.getParentId().getFailoverVersion();

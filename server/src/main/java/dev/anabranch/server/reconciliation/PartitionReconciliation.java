@@ -106,7 +106,9 @@ public final class PartitionReconciliation {
   }
 
   public CompletableFuture<ReconciliationStatus> getStatus(ReconciliationStatusRequest request) {
-    return readLongReport(reader -> statusCache.readStatus(reader, request.getNamespaceId()));
+    Function<KeyValueReader, ReconciliationStatus> query =
+        reader -> statusCache.readStatus(reader, request.getNamespaceId());
+    return store.getSession().confirmLeadership().thenCompose(_ -> store.getSession().readBulk( query));
   }
 
   public CompletableFuture<ListLateSignalsResponse> listLateSignals(
@@ -127,10 +129,10 @@ public final class PartitionReconciliation {
     return store
         .getSession()
         .confirmLeadership()
-        .thenCompose(_ -> store.getSession().readBulk(query));
+        .thenCompose(_ -> store.runReport(() -> store.getSession().readBulk(query)));
   }
 
   private <T> CompletableFuture<T> readReport(Function<KeyValueReader, T> query) {
-    return store.getSession().confirmLeadership().thenCompose(_ -> store.getSession().read(query));
+    return store.getSession().confirmLeadership().thenCompose(_ -> store.runReport(() -> store.getSession().read(query)));
   }
 }

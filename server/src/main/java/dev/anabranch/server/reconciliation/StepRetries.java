@@ -45,7 +45,7 @@ final class StepRetries {
         .getWriteGate()
         .awaitWritable(request.getNamespaceId())
         .thenCompose(_ -> store.getPacer().acquirePermit(PAGE_COST))
-        .thenCompose(_ -> store.getSession().read(this::findSteps))
+        .thenCompose(_ -> store.runReport(() -> store.getSession().read(this::findSteps)))
         .thenCompose(
             nextPageToken ->
                 retrySteps()

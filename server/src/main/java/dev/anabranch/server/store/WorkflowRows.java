@@ -104,10 +104,15 @@ public final class WorkflowRows {
   }
 
   public @Nullable WorkflowHead findHead() {
-    byte[] value = reader.get(getHeadKey(key));
-    if (value == null) {
-      return null;
-    }
+    byte[] value = findHeadRow();
+    return value == null ? null : parseHead(value);
+  }
+
+  public byte @Nullable [] findHeadRow() {
+    return reader.get(getHeadKey(key));
+  }
+
+  public WorkflowHead parseHead(byte[] value) {
     WorkflowHead head = StoredRows.parseRow(WorkflowHead.parser(), value);
     verify(
         head.getFormatVersion() == FORMAT_VERSION,

@@ -1,5 +1,6 @@
 package dev.anabranch.server.workflow;
 
+import dev.anabranch.protocol.MessageElements;
 import com.google.protobuf.Message;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
@@ -89,7 +90,10 @@ public final class WorkflowEndpoint {
       WorkflowMethod<?, ?> method,
       WorkflowCall envelope,
       Supplier<CompletableFuture<R>> handler) {
-    int requestBytes = envelope.getRequest().size();
+    long elementCount =
+        MessageElements.countRequestElements(method.requestParser(), envelope.getRequest());
+    long requestBytes =
+        envelope.getRequest().size() + elementCount * MessageElements.HEAP_BYTES_PER_ELEMENT;
     boolean isLarge = requestBytes > MAX_SMALL_REQUEST_BYTES;
     AtomicLong totalBytes = method.isLongPoll() ? largeLongPollBytes : largeRequestBytes;
     if (isLarge) {

@@ -1,5 +1,10 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import com.google.protobuf.ByteString;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Collections;
+import io.temporal.api.common.v1.Payload;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.cluster.runtime.Futures;
@@ -73,6 +78,47 @@ final class LargeStateScenarioTest {
 
       assertThat(getLoadCount() - initialLoadCount).isOne();
     }
+  }
+
+  @Test
+  void stateThatGrowsBeyondTheNodesBudgetIsEvictedAtOnce() {
+    Payload padding = TextPayloads.encodeText("x".repeat(1_000_000)).getPayloads(0);
+    Memo memo = Memo.newBuilder().putFields("padding", padding).build();
+    startWorkflow("large", memo);
+    scenario.runFor(Duration.ofMillis(100));
+    long initialLoadCount = getLoadCount();
+
+    assertThat(scenario.getScheduler().awaitResult(readMemo("large"))).isEqualTo(memo);
+    assertThat(getLoadCount() - initialLoadCount).isPositive();
+  }
+
+  @Test
+  void stateWithTooManyPayloadsAcceptsOnlySmallCalls() {
+    Payload payload = TextPayloads.encodeText("x").getPayloads(0).toBuilder().putMetadata("encoding", ByteString.copyFromUtf8("json/plain")).build();
+    var start = scenario.getRequests().createStart("dense", Payloads.getDefaultInstance()).toBuilder();
+    IntStream.range(0, 35_000).forEach(index -> start.getMemoBuilder().putFields("k" + index, payload));
+    client.call(
+        WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
+        start.setRequestEagerExecution(true).build());
+    signalWorkflow("dense", Collections.nCopies(50_000, payload));
+
+    assertThatThrownBy(() -> signalWorkflow("dense", Collections.nCopies(500, payload)))
+        .hasStackTraceContaining("payloads and map entries; the limit is 200000");
+    signalWorkflow("dense", List.of(payload));
+  }
+
+  private void signalWorkflow(String workflowId, List<Payload> input) {
+    String signalId = "request-" + input.size();
+    var request =
+        SignalWorkflowExecutionRequest.newBuilder()
+            .setNamespace(scenario.getRequests().createList().getNamespace())
+            .setWorkflowExecution(RequestFactory.createExecution(workflowId, ""))
+            .setSignalName("data")
+            .setRequestId(signalId)
+            .setInput(TextPayloads.encodeText(signalId).toBuilder().addAllPayloads(input))
+            .build();
+    var method = WorkflowServiceGrpc.getSignalWorkflowExecutionMethod();
+    scenario.getScheduler().awaitResult(client.getChannel().call(method, request, ApiChannel.CALL_TIMEOUT));
   }
 
   private long getLoadCount() {
