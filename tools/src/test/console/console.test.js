@@ -113,6 +113,7 @@ test("searches by ID and by query", async () => {
   assert.equal((await searchWorkflows({ query: "ExecutionStatus NOT IN ('Running')" })).length, 9);
   assert.equal((await searchWorkflows({ type: "Idle", status: "Terminated" })).length, 9);
   assert.equal((await searchWorkflows({ query: "ExecutionStatus = 'Running'" })).length, 3);
+  await page.getByText("Incomplete: this site cannot confirm that it has").waitFor();
   await saveScreenshot("workflows");
 });
 
@@ -147,6 +148,7 @@ test("shows the run that was clicked, with indented JSON and a jump to the end",
   await page.getByText(`Run ${runId}, oldest event first`).waitFor();
   await page.locator("summary").first().click();
   assert.match(await page.locator("pre").first().innerText(), /\n +"cents": 9223372036854775807\n/);
+  await page.getByText("Incomplete: this site cannot confirm that it has").waitFor();
   await saveScreenshot("run");
   await openPage("Jump to the end");
   await page.getByText(`Run ${runId}, newest event first`).waitFor();
@@ -323,6 +325,8 @@ test("shows no site as active while its own node is paused", async () => {
   signalNodes(/east-1/, "SIGSTOP");
 
   await page.getByRole("heading", { name: / active$/ }).waitFor({ state: "detached" });
+  await page.getByRole("heading", { name: "central unknown" }).waitFor();
+  assert.equal(await page.getByRole("heading", { name: / failed$/ }).count(), 0);
   await saveScreenshot("paused-node");
   signalNodes(/east-1/, "SIGCONT");
 });

@@ -16,7 +16,10 @@ public final class ClientMessages {
 
   private ClientMessages() {}
 
-  /** Fails if {@code bytes} is malformed, has too many {@link MessageElements}, or nests deeper than {@link #MAX_NESTING_DEPTH}. */
+  /**
+   * Fails if {@code bytes} is malformed, has too many {@link MessageElements}, or nests deeper than
+   * {@link #MAX_NESTING_DEPTH}.
+   */
   public static <M> M parseMessage(Parser<M> parser, ByteString bytes)
       throws InvalidProtocolBufferException {
     int elementCount = MessageElements.countRequestElements(parser, bytes);

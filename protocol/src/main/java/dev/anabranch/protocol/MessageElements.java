@@ -13,9 +13,10 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the elements of a serialized message: its payloads, map entries, unknown fields, and the strings and empty messages of its lists. An
- * element can have two bytes, and take a hundred times that once parsed. The count allocates no
- * message, and skips the data of payloads. See journal/call-memory.md.
+ * Counts the elements of a serialized message: its payloads, map entries, unknown fields, and the
+ * strings and empty messages of its lists. An element can have two bytes, and take a hundred times
+ * that once parsed. The count allocates no message, and skips the data of payloads. See
+ * journal/call-memory.md.
  */
 public final class MessageElements {
   public static final int HEAP_BYTES_PER_ELEMENT = 160;

@@ -53,6 +53,9 @@ final class ClientMessagesTest {
   }
 
   private static ByteString repeatPayload(Payload payload) {
-    return Payloads.newBuilder().addAllPayloads(Collections.nCopies(10_000, payload)).build().toByteString();
+    return Payloads.newBuilder()
+        .addAllPayloads(Collections.nCopies(10_000, payload))
+        .build()
+        .toByteString();
   }
 }

@@ -113,7 +113,10 @@ final class NamespacePrinter {
       TextTable table = new TextTable("PEER", "LAG (EVENTS)", "LAG (TIME)", "STATE");
       for (PeerLag lag : response.getLagsList()) {
         table.addRow(
-            lag.getSite(), prefix + lag.getEventCount(), prefix + formatDuration(lag.getAgeMillis()), getState(lag));
+            lag.getSite(),
+            prefix + lag.getEventCount(),
+            prefix + formatDuration(lag.getAgeMillis()),
+            getState(lag));
       }
       output.println();
       table.print(output);

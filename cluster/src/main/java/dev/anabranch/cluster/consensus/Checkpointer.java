@@ -1,12 +1,12 @@
 package dev.anabranch.cluster.consensus;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.protocol.consensus.EntryId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Truncates the write-ahead log each time it starts a new segment. The steps run in this order:

@@ -1,8 +1,8 @@
 package dev.anabranch.cluster.consensus;
 
+import dev.anabranch.protocol.consensus.EntryId;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import dev.anabranch.protocol.consensus.EntryId;
 
 /** One replica's part in a checkpoint; see {@link Checkpointer}. */
 final class LogTruncator {
@@ -17,7 +17,8 @@ final class LogTruncator {
    *     growth makes a rewrite due again, so no rewrite causes another.
    * @param rewrittenBytes the total size of the entries that the node's replicas have rewritten
    */
-  record Checkpoint(int lastSegment, long netSegment, ConsensusOptions options, AtomicLong rewrittenBytes) {
+  record Checkpoint(
+      int lastSegment, long netSegment, ConsensusOptions options, AtomicLong rewrittenBytes) {
     int getRetainedSegmentCount() {
       return (int) (options.retainedLogBytes() / options.segmentBytes());
     }
@@ -44,7 +45,10 @@ final class LogTruncator {
     log.advanceBase(Math.min(flushed.getIndex(), Math.max(replicatedIndex, expiredIndex)));
     // A rewrite makes the entries unsynced again, so on a slow disk they could never commit.
     boolean isSynced = log.getDurableIndex() == log.getLastIndex();
-    boolean isRewriteDue = isSynced && expiredIndex > log.getBaseIndex() && checkpoint.netSegment() >= nextRewriteNetSegment;
+    boolean isRewriteDue =
+        isSynced
+            && expiredIndex > log.getBaseIndex()
+            && checkpoint.netSegment() >= nextRewriteNetSegment;
     rewriteCheckpoint = isRewriteDue ? checkpoint : null;
     return log.getFirstSegment();
   }

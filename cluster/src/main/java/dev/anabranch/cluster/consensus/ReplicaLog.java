@@ -1,6 +1,5 @@
 package dev.anabranch.cluster.consensus;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static com.google.common.base.Verify.verify;
 
 import dev.anabranch.cluster.consensus.raft.EntryIds;
@@ -16,6 +15,7 @@ import dev.anabranch.protocol.consensus.LogEntry;
 import dev.anabranch.protocol.consensus.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -211,7 +211,8 @@ final class ReplicaLog implements RaftStorage {
 
   /**
    * Appends all entries to the write-ahead log again, so that their old segments can be deleted.
-   * Adds their size to {@code rewrittenBytes}. Returns false, having changed nothing, if they are still being read from the disk.
+   * Adds their size to {@code rewrittenBytes}. Returns false, having changed nothing, if they are
+   * still being read from the disk.
    */
   boolean rewriteEntries(AtomicLong rewrittenBytes) {
     long firstIndex = getBaseIndex() + 1;

@@ -1,8 +1,8 @@
 package dev.anabranch.engine.state;
 
 import dev.anabranch.protocol.MessageElements;
-import java.util.function.LongSupplier;
 import io.temporal.api.enums.v1.ResourceExhaustedCause;
+import java.util.function.LongSupplier;
 
 /**
  * Bounds the state of a workflow, which holds heartbeat details, buffered events and the inputs of

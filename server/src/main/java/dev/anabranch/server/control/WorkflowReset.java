@@ -1,7 +1,5 @@
 package dev.anabranch.server.control;
 
-import dev.anabranch.engine.state.StateSizeLimit;
-import dev.anabranch.engine.state.Errors;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_CONTINUED_AS_NEW;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -11,7 +9,9 @@ import dev.anabranch.engine.run.ResetBase;
 import dev.anabranch.engine.run.ResetHandler;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.RunHistory;
@@ -41,7 +41,9 @@ final class WorkflowReset {
 
   CompletableFuture<ResetWorkflowExecutionResponse> resetWorkflow() {
     String runId = request.getWorkflowExecution().getRunId();
-    return call.getPartition().getHistoryReader().runReset(call.getKey(), runId, () -> resetRun(runId));
+    return call.getPartition()
+        .getHistoryReader()
+        .runReset(call.getKey(), runId, () -> resetRun(runId));
   }
 
   private CompletableFuture<ResetWorkflowExecutionResponse> resetRun(String baseRunId) {
@@ -67,7 +69,9 @@ final class WorkflowReset {
     return readRun(nextRunId)
         .thenCompose(
             next -> {
-              next.events().stream().filter(event -> ResetHandler.isReapplied(request, event)).forEach(this::addLaterEvent);
+              next.events().stream()
+                  .filter(event -> ResetHandler.isReapplied(request, event))
+                  .forEach(this::addLaterEvent);
               return readLaterRuns(next);
             });
   }

@@ -1,14 +1,12 @@
 package dev.anabranch.server.partition;
 
-import dev.anabranch.engine.state.StateSizeLimit;
-import java.util.function.Supplier;
-import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.HistoryPageToken;
@@ -20,6 +18,7 @@ import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.enums.v1.HistoryEventFilterType;
+import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.history.v1.History;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Reads the events of runs.

@@ -1,7 +1,7 @@
 package dev.anabranch.server.partition;
 
-import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.MemoryBudget.Reservation;
 import dev.anabranch.cluster.storage.KeyValueReader;

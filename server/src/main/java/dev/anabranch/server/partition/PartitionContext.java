@@ -44,7 +44,8 @@ public final class PartitionContext {
     this.runtime = runtime;
     this.directory = directory;
     this.options = options;
-    this.cacheExcessBudget = new MemoryBudget(Math.max(MIN_CACHE_EXCESS_BYTES, options.cacheBytes() / 2));
+    this.cacheExcessBudget =
+        new MemoryBudget(Math.max(MIN_CACHE_EXCESS_BYTES, options.cacheBytes() / 2));
     this.metrics = new PartitionMetrics(runtime.getMeterRegistry());
     this.stepMetrics = new StepMetrics(runtime.getMeterRegistry(), runtime.getClock(), directory);
     this.pacingBudget = new PacingBudget(runtime.getClock(), runtime.getDataLoops().size());

@@ -1,14 +1,14 @@
 package dev.anabranch.server.partition;
 
-import dev.anabranch.protocol.MessageElements;
-import dev.anabranch.protocol.transition.Transition;
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
+import dev.anabranch.protocol.MessageElements;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.partition.WorkflowHeadOrBuilder;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.CompletedStep;
+import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import java.util.Collection;

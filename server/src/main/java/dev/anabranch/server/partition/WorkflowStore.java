@@ -1,6 +1,5 @@
 package dev.anabranch.server.partition;
 
-import java.util.function.Supplier;
 import com.google.common.collect.Multimap;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.MemoryBudget;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Implements {@link Partition} for one session. Reconciliation also uses its parts, which can store

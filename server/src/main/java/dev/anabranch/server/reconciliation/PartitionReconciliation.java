@@ -108,7 +108,10 @@ public final class PartitionReconciliation {
   public CompletableFuture<ReconciliationStatus> getStatus(ReconciliationStatusRequest request) {
     Function<KeyValueReader, ReconciliationStatus> query =
         reader -> statusCache.readStatus(reader, request.getNamespaceId());
-    return store.getSession().confirmLeadership().thenCompose(_ -> store.getSession().readBulk( query));
+    return store
+        .getSession()
+        .confirmLeadership()
+        .thenCompose(_ -> store.getSession().readBulk(query));
   }
 
   public CompletableFuture<ListLateSignalsResponse> listLateSignals(
@@ -133,6 +136,9 @@ public final class PartitionReconciliation {
   }
 
   private <T> CompletableFuture<T> readReport(Function<KeyValueReader, T> query) {
-    return store.getSession().confirmLeadership().thenCompose(_ -> store.runReport(() -> store.getSession().read(query)));
+    return store
+        .getSession()
+        .confirmLeadership()
+        .thenCompose(_ -> store.runReport(() -> store.getSession().read(query)));
   }
 }

@@ -1,11 +1,11 @@
 package dev.anabranch.server.workflow;
 
-import dev.anabranch.protocol.MessageElements;
 import com.google.protobuf.Message;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.engine.state.Errors;
+import dev.anabranch.protocol.MessageElements;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.server.leader.PartitionHost;
 import dev.anabranch.server.matching.Matcher;

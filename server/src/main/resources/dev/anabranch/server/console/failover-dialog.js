@@ -35,7 +35,9 @@ export async function openFailoverDialog(view, record, notice = "") {
     const target = reports.find((report) => report.site === request.targetSite);
     /** @type {[Tone, string]} */
     let assessment = ["muted", "Asking the sites…"];
-    if (target?.defect) {
+    if (target?.unknownReason) {
+      assessment = ["muted", target.unknownReason];
+    } else if (target?.defect) {
       assessment = ["bad", `${target.site} has failed. ${target.defect}`];
     } else if (activeStatus && target?.status) {
       assessment = describeRisk(record, activeStatus, request);

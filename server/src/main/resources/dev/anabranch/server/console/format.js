@@ -42,7 +42,7 @@ export function formatConstant(constant) {
 /** @param {PeerLag} lag */
 export function formatLag(lag) {
   const amount = `${formatCount(lag.eventCount, "event")}, ${formatDuration(lag.ageMillis)}`;
-  return lag.reachable ? amount : `${amount}, not answering`;
+  return lag.reachable ? amount : `${amount}; link down`;
 }
 
 /**

@@ -6,6 +6,7 @@ import { nodesPage } from "./nodes-page.js";
 import { repeatedStepsPage } from "./repeated-steps-page.js";
 import { rollbacksPage } from "./rollbacks-page.js";
 import { leavePage, showDataAge, showFailure, showPage } from "./refresh.js";
+import { addGapNotes } from "./report-gaps.js";
 import { runPage } from "./run-page.js";
 import { sitesPage } from "./sites-page.js";
 import { workflowsPage } from "./workflows-page.js";
@@ -14,11 +15,15 @@ const MENU = new Map([
   ["sites", sitesPage],
   ["namespaces", namespacesPage],
   ["nodes", nodesPage],
-  ["workflows", workflowsPage],
+  ["workflows", addGapNotes(workflowsPage)],
   ["rollbacks", rollbacksPage],
   ["steps", repeatedStepsPage],
 ]);
-const PAGES = new Map([...MENU, ["history", historyPage], ["run", runPage]]);
+const PAGES = new Map([
+  ...MENU,
+  ["history", addGapNotes(historyPage)],
+  ["run", addGapNotes(runPage)],
+]);
 
 /** Counts navigations, so that the late response of a page that was left is discarded. */
 let navigationCount = 0;

@@ -39,7 +39,7 @@ export const namespacesPage = {
               "Kind",
               "Result",
               "Can roll back",
-              "Stranded events recovered",
+              "Stranded events recovered so far",
               "Reason",
             ],
             failovers.map((failover) => listFailoverCells(failover, status)),

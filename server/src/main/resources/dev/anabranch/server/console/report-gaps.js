@@ -1,3 +1,4 @@
+import { callSite, captureFailure } from "./api.js";
 import { createElement } from "./dom.js";
 import { formatTime } from "./format.js";
 
@@ -6,6 +7,30 @@ export function createIncompleteNotes(reasons) {
   return reasons.map((reason) =>
     createElement("p", { className: "warning" }, `Incomplete: ${reason}.`),
   );
+}
+
+/**
+ * Adds to `page` why the site's copy of the workflows can be incomplete, without delaying it.
+ *
+ * @param {Page} page
+ * @returns {Page}
+ */
+export function addGapNotes(page) {
+  return {
+    ...page,
+    async render(view) {
+      const notes = createElement("div", {});
+      const request = { namespace: view.namespace, pageSize: 1 };
+      captureFailure(callSite(view.site, "ListRollbacks", request)).then((report) => {
+        const reasons =
+          report instanceof Error
+            ? ["this site cannot confirm that its data is current"]
+            : report.gaps.map(describeGap);
+        notes.append(...createIncompleteNotes(reasons));
+      });
+      return (await page.render(view)).toSpliced(1, 0, notes);
+    },
+  };
 }
 
 /** @param {ReportGap} gap */

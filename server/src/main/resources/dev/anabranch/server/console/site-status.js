@@ -1,7 +1,9 @@
-import { callSite, captureFailure, fetchNodeProbes } from "./api.js";
+import { callSite, captureFailure, fetchDeployment, fetchNodeProbes } from "./api.js";
 import { MAX_DATA_AGE_MILLIS } from "./refresh.js";
 
 const MAX_WAIT_MILLIS = 500;
+// Below MAX_DATA_AGE_MILLIS, so that a silent serving node is noticed before any site seems silent.
+const MAX_SERVING_NODE_SILENCE_MILLIS = 3000;
 
 /**
  * Repeats one call, so that a slow answer delays no other data and an old one is not shown.
@@ -16,9 +18,11 @@ class RepeatedCall {
   /** @type {Promise<void> | undefined} */
   #pendingCall;
   #call;
+  #maxAgeMillis;
 
   /** @param {() => Promise<T>} call */
-  constructor(call) {
+  constructor(call, maxAgeMillis = MAX_DATA_AGE_MILLIS) {
+    this.#maxAgeMillis = maxAgeMillis;
     this.#call = call;
   }
 
@@ -33,11 +37,11 @@ class RepeatedCall {
       this.#pendingCall,
       new Promise((resolve) => setTimeout(resolve, MAX_WAIT_MILLIS)),
     ]);
-    if (Date.now() - this.#resultTime <= MAX_DATA_AGE_MILLIS) {
+    if (Date.now() - this.#resultTime <= this.#maxAgeMillis) {
       return this.#result;
     }
     const isFirstRequest =
-      this.#resultTime === 0 && Date.now() - this.#requestTime <= MAX_DATA_AGE_MILLIS;
+      this.#resultTime === 0 && Date.now() - this.#requestTime <= this.#maxAgeMillis;
     return isFirstRequest ? undefined : new Error("The site does not answer.");
   }
 
@@ -53,6 +57,7 @@ class RepeatedCall {
 export class SiteMonitor {
   #status;
   #probes;
+  #servingNodeProbe = new RepeatedCall(fetchDeployment, MAX_SERVING_NODE_SILENCE_MILLIS);
 
   /**
    * @param {string} site
@@ -66,10 +71,21 @@ export class SiteMonitor {
 
   /** @returns {Promise<SiteReport>} */
   async readReport() {
-    const [latestStatus, probes] = await Promise.all([
+    const [latestStatus, probes, servingNodeProbe] = await Promise.all([
       this.#status.readLatest(),
       this.#probes.readLatest(),
+      this.#servingNodeProbe.readLatest(),
     ]);
+    if (servingNodeProbe instanceof Error) {
+      return {
+        site: this.site,
+        status: undefined,
+        statusTime: Date.now(),
+        nodes: undefined,
+        defect: undefined,
+        unknownReason: `The console's node ${location.host} does not answer. Use another node.`,
+      };
+    }
     const nodes = probes instanceof Error ? undefined : probes;
     // The latest status can precede the loss of the quorum.
     const status = findQuorumError(nodes ?? []) ?? latestStatus;

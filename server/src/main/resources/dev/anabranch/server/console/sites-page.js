@@ -94,9 +94,14 @@ function listCompleteLags({ status, defect }) {
  * @param {SiteReport} report
  * @param {PeerLag | undefined} lag what the site lacks, according to the active site
  */
-function createSiteCard({ site, status, nodes, defect }, lag) {
+function createSiteCard({ site, status, nodes, defect, unknownReason }, lag) {
   const heading = createElement("h2", {}, `${site} `);
   const card = createElement("section", { className: "card" }, heading);
+  if (unknownReason) {
+    heading.append(createBadge("unknown", "warning"));
+    card.append(createElement("p", { className: "warning" }, unknownReason));
+    return card;
+  }
   /** @type {[string, Content][]} */
   const facts = nodes ? [["Nodes", describeNodes(nodes)]] : [];
   if (defect) {

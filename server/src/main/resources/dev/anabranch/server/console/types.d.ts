@@ -93,6 +93,8 @@ interface SiteReport {
   nodes: NodeProbe[] | undefined;
   /** Why the site cannot serve the whole namespace. */
   defect: string | undefined;
+  /** Why nothing is known about the site, which may be healthy. */
+  unknownReason?: string;
 }
 
 interface MemberStatus {

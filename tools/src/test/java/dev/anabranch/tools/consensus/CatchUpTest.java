@@ -1,7 +1,7 @@
 package dev.anabranch.tools.consensus;
 
-import static java.util.Objects.requireNonNull;
 import static dev.anabranch.tools.consensus.ReplicaCluster.SMALL_LOG;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.cluster.consensus.ConsensusOptions;

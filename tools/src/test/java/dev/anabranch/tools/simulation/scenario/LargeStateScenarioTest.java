@@ -1,12 +1,9 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import com.google.protobuf.ByteString;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.Collections;
-import io.temporal.api.common.v1.Payload;
-import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.server.partition.PartitionOptions;
 import dev.anabranch.tools.simulation.client.ApiChannel;
@@ -14,9 +11,12 @@ import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.environment.BackgroundTaskHold;
 import io.temporal.api.common.v1.Memo;
+import io.temporal.api.common.v1.Payload;
 import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -94,9 +94,14 @@ final class LargeStateScenarioTest {
 
   @Test
   void stateWithTooManyPayloadsAcceptsOnlySmallCalls() {
-    Payload payload = TextPayloads.encodeText("x").getPayloads(0).toBuilder().putMetadata("encoding", ByteString.copyFromUtf8("json/plain")).build();
-    var start = scenario.getRequests().createStart("dense", Payloads.getDefaultInstance()).toBuilder();
-    IntStream.range(0, 35_000).forEach(index -> start.getMemoBuilder().putFields("k" + index, payload));
+    Payload payload =
+        TextPayloads.encodeText("x").getPayloads(0).toBuilder()
+            .putMetadata("encoding", ByteString.copyFromUtf8("json/plain"))
+            .build();
+    var start =
+        scenario.getRequests().createStart("dense", Payloads.getDefaultInstance()).toBuilder();
+    IntStream.range(0, 35_000)
+        .forEach(index -> start.getMemoBuilder().putFields("k" + index, payload));
     client.call(
         WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
         start.setRequestEagerExecution(true).build());
@@ -118,7 +123,9 @@ final class LargeStateScenarioTest {
             .setInput(TextPayloads.encodeText(signalId).toBuilder().addAllPayloads(input))
             .build();
     var method = WorkflowServiceGrpc.getSignalWorkflowExecutionMethod();
-    scenario.getScheduler().awaitResult(client.getChannel().call(method, request, ApiChannel.CALL_TIMEOUT));
+    scenario
+        .getScheduler()
+        .awaitResult(client.getChannel().call(method, request, ApiChannel.CALL_TIMEOUT));
   }
 
   private long getLoadCount() {

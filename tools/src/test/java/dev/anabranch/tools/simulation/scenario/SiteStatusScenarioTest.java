@@ -13,13 +13,18 @@ final class SiteStatusScenarioTest {
   void partitionIsUnavailableBeforeItsLeaderNoticesTheLossOfItsQuorum() {
     Scenario scenario =
         Scenario.start(
-            ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(3).withPartitionCount(4));
+            ScenarioOptions.DEFAULT
+                .withSites(List.of("east"))
+                .withNodesPerSite(3)
+                .withPartitionCount(4));
     SimulatedSite site = scenario.getSite("east");
     scenario.runFor(Duration.ofMinutes(1));
     for (SimulatedNode source : site.getNodes()) {
       for (SimulatedNode target : site.getNodes()) {
         if (!source.equals(target)) {
-          scenario.getNetwork().holdFrames(Route.matchOneWay(source.getNodeId(), target.getNodeId()));
+          scenario
+              .getNetwork()
+              .holdFrames(Route.matchOneWay(source.getNodeId(), target.getNodeId()));
         }
       }
     }
