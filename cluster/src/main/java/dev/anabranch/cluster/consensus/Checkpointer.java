@@ -1,6 +1,7 @@
 package dev.anabranch.cluster.consensus;
 
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.consensus.EntryId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,15 +54,15 @@ final class Checkpointer {
     }
     checkpointSegment = lastSegment;
     host.witness().appendState();
-    writeCheckpoint(lastSegment)
-        .whenComplete(
-            (_, failure) -> {
-              if (failure == null) {
-                start();
-              } else {
-                host.runtime().halt("cannot write a checkpoint", failure);
-              }
-            });
+    Futures.handleOutcome(
+        writeCheckpoint(lastSegment),
+        (_, failure) -> {
+          if (failure == null) {
+            start();
+          } else {
+            host.runtime().halt("cannot write a checkpoint", failure);
+          }
+        });
   }
 
   private CompletableFuture<Void> writeCheckpoint(int lastSegment) {

@@ -2,6 +2,7 @@ package dev.anabranch.cluster.consensus;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.wal.WriteAheadLog;
 import dev.anabranch.protocol.consensus.LogEntry;
 import dev.anabranch.protocol.consensus.LogRecord;
@@ -64,21 +65,18 @@ final class EntryLoader {
   private void startRead(long firstIndex, long[] positions, long maxBytes) {
     Map<Long, List<LogEntry>> currentReads = reads;
     currentReads.put(firstIndex, List.of());
-    writeAheadLog
-        .readPayloads(positions, maxBytes)
-        .thenApply(EntryLoader::parseEntries)
-        .whenComplete(
-            (entries, failure) ->
-                loop.execute(
-                    () -> {
-                      currentReads.remove(firstIndex);
-                      if (failure != null) {
-                        failureListener.accept(firstIndex + positions.length - 1, failure);
-                      } else if (!entries.isEmpty()) {
-                        currentReads.put(firstIndex, entries);
-                      }
-                      completionListener.run();
-                    }));
+    Futures.handleOutcome(
+        writeAheadLog.readPayloads(positions, maxBytes).thenApply(EntryLoader::parseEntries),
+        loop,
+        (entries, failure) -> {
+          currentReads.remove(firstIndex);
+          if (failure != null) {
+            failureListener.accept(firstIndex + positions.length - 1, failure);
+          } else if (!entries.isEmpty()) {
+            currentReads.put(firstIndex, entries);
+          }
+          completionListener.run();
+        });
   }
 
   private static List<LogEntry> parseEntries(List<byte[]> payloads) {

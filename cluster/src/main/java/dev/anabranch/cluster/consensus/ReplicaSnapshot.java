@@ -2,12 +2,12 @@ package dev.anabranch.cluster.consensus;
 
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.consensus.StateChunk;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** The {@link GroupSnapshot} of a leading replica. */
 final class ReplicaSnapshot implements GroupSnapshot {
@@ -36,8 +36,7 @@ final class ReplicaSnapshot implements GroupSnapshot {
 
   @Override
   public CompletableFuture<Void> resumeGroup() {
-    return CompletableFuture.supplyAsync(this::confirmPause, replica.getLoop())
-        .thenCompose(Function.identity());
+    return Futures.callOnLoop(replica.getLoop(), this::confirmPause);
   }
 
   @Override

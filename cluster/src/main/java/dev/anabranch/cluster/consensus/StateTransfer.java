@@ -4,6 +4,7 @@ import dev.anabranch.cluster.consensus.raft.EntryIds;
 import dev.anabranch.cluster.consensus.raft.GroupMembers;
 import dev.anabranch.cluster.consensus.raft.ReplicatedLog;
 import dev.anabranch.cluster.consensus.raft.ReplicatedState;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
@@ -94,7 +95,7 @@ final class StateTransfer implements ReplicatedState {
     log.discardEntries(base);
     rows.resetRows(base.toBuilder().setTransfer(TransferProgress.getDefaultInstance()).build());
     // Until the new base is durable, a restart takes the rows for damaged and no witness attests.
-    host.storeFlusher().flushStore();
+    Futures.logUnexpectedFailure(host.storeFlusher().flushStore());
     attempt++;
     importSource = null;
     waitForNextChunk(Duration.ZERO);
@@ -139,11 +140,10 @@ final class StateTransfer implements ReplicatedState {
             .setMaxBytes(host.transferPacer().getChunkBytes())
             .build();
     long fetchAttempt = attempt;
-    host.transport()
-        .call(leader, FETCH_CHUNK, request, FETCH_TIMEOUT)
-        .whenComplete(
-            (chunk, failure) ->
-                runOnLoop(fetchAttempt, () -> handleChunk(failure == null ? chunk : null)));
+    Futures.handleOutcome(
+        host.transport().call(leader, FETCH_CHUNK, request, FETCH_TIMEOUT),
+        (chunk, failure) ->
+            runOnLoop(fetchAttempt, () -> handleChunk(failure == null ? chunk : null)));
   }
 
   private void importChunk(InitialState source, AppliedState applied) {
@@ -197,7 +197,7 @@ final class StateTransfer implements ReplicatedState {
     rows.finishTransfer();
     long flushAttempt = attempt;
     CompletableFuture<Void> flush = host.storeFlusher().flushStore();
-    flush.thenRun(() -> runOnLoop(flushAttempt, () -> step = Step.COMPLETE));
+    Futures.runOnSuccess(flush, () -> runOnLoop(flushAttempt, () -> step = Step.COMPLETE));
   }
 
   private void runOnLoop(long taskAttempt, Runnable task) {

@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerTransport;
@@ -77,16 +78,16 @@ final class GroupRoute {
     if (target == null) {
       return;
     }
-    call.sendAttempt(transport, target, group, runtime.getClock())
-        .whenComplete(
-            (response, failure) -> {
-              removeSentCall(call);
-              if (failure == null) {
-                call.getResult().complete(response);
-              } else {
-                handleFailedAttempt(call, target, ApiException.fromFailure(failure));
-              }
-            });
+    Futures.handleOutcome(
+        call.sendAttempt(transport, target, group, runtime.getClock()),
+        (response, failure) -> {
+          removeSentCall(call);
+          if (failure == null) {
+            call.getResult().complete(response);
+          } else {
+            handleFailedAttempt(call, target, ApiException.fromFailure(failure));
+          }
+        });
   }
 
   /**
@@ -208,17 +209,18 @@ final class GroupRoute {
   private void probeNode(NodeId node, boolean followHint) {
     FindLeaderRequest request =
         FindLeaderRequest.newBuilder().setGroup(WireNames.encodeGroup(group)).build();
-    transport
-        .call(node, MembershipMethods.FIND_LEADER, request, PROBE_TIMEOUT)
-        .thenAcceptAsync(
-            response -> {
-              NodeId hint = WireNames.decodeNode(response.getLeader());
-              if (hint.equals(node)) {
-                confirmLeader(node, response.getEpoch());
-              } else if (response.hasLeader() && followHint) {
-                probeNode(hint, false);
-              }
-            },
-            runtime.getControlLoop());
+    Futures.logUnexpectedFailure(
+        transport
+            .call(node, MembershipMethods.FIND_LEADER, request, PROBE_TIMEOUT)
+            .thenAcceptAsync(
+                response -> {
+                  NodeId hint = WireNames.decodeNode(response.getLeader());
+                  if (hint.equals(node)) {
+                    confirmLeader(node, response.getEpoch());
+                  } else if (response.hasLeader() && followHint) {
+                    probeNode(hint, false);
+                  }
+                },
+                runtime.getControlLoop()));
   }
 }

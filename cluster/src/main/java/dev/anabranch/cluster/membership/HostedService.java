@@ -82,9 +82,10 @@ final class HostedService<L extends GroupLeader> implements LeaderEndpoint<L> {
     }
     HostedLeader hosted = new HostedLeader(session);
     leadersByGroup.put(session.getGroupId(), hosted);
-    factory
-        .apply(session)
-        .whenCompleteAsync(hosted::finishLoading, replicaHost.getLoop(session.getGroupId()));
+    Futures.logUnexpectedFailure(
+        factory
+            .apply(session)
+            .whenCompleteAsync(hosted::finishLoading, replicaHost.getLoop(session.getGroupId())));
   }
 
   void handleSessionClosed(LeaderSession session) {

@@ -6,6 +6,7 @@ import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.ReplicaHost;
 import dev.anabranch.cluster.consensus.ReplicaStatus;
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import java.time.Duration;
 import java.util.HashSet;
@@ -61,9 +62,11 @@ final class LeadershipHandover {
       return;
     }
     attemptCounts.add(group);
-    replicaHost
-        .transferLeadership(group, successors.get(attemptCounts.size() % successors.size()))
-        .whenComplete((_, _) -> loop.execute(() -> transferringGroups.remove(group)));
+    Futures.handleOutcome(
+        replicaHost.transferLeadership(
+            group, successors.get(attemptCounts.size() % successors.size())),
+        loop,
+        (_, _) -> transferringGroups.remove(group));
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.consensus.ReplicaHost;
 import dev.anabranch.cluster.consensus.ReplicaStatus;
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.NodeId;
@@ -165,32 +166,30 @@ final class MemberAgent {
 
   private void runHeartbeats() {
     view.refreshLiveNodes();
-    sendHeartbeat()
-        .thenRun(
-            () ->
-                loop.scheduleTick(
-                    ready ? HEARTBEAT_INTERVAL : STARTUP_HEARTBEAT_INTERVAL, this::runHeartbeats));
+    Futures.runOnSuccess(
+        sendHeartbeat(),
+        () ->
+            loop.scheduleTick(
+                ready ? HEARTBEAT_INTERVAL : STARTUP_HEARTBEAT_INTERVAL, this::runHeartbeats));
   }
 
   /** The future also completes normally if the heartbeat fails. */
   private CompletableFuture<Void> sendHeartbeat() {
     CompletableFuture<Void> finished = new CompletableFuture<>();
-    router
-        .callLeader(
+    Futures.handleOutcome(
+        router.callLeader(
             localNode.site(),
             GroupId.SITE_METADATA,
             MembershipMethods.HEARTBEAT,
             createHeartbeat(),
-            HEARTBEAT_TIMEOUT)
-        .whenComplete(
-            (response, failure) ->
-                loop.execute(
-                    () -> {
-                      if (failure == null) {
-                        applyResponse(response);
-                      }
-                      finished.complete(null);
-                    }));
+            HEARTBEAT_TIMEOUT),
+        loop,
+        (response, failure) -> {
+          if (failure == null) {
+            applyResponse(response);
+          }
+          finished.complete(null);
+        });
     return finished;
   }
 
@@ -263,7 +262,8 @@ final class MemberAgent {
   }
 
   private static void logFailure(String operation, GroupId group, CompletableFuture<Void> result) {
-    result.whenComplete(
+    Futures.handleOutcome(
+        result,
         (_, failure) -> {
           if (failure != null) {
             LOG.warn(

@@ -4,6 +4,7 @@ import com.google.common.collect.EvictingQueue;
 import com.google.protobuf.Empty;
 import dev.anabranch.cluster.consensus.ReplicaHost;
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.NodeId;
@@ -132,10 +133,11 @@ final class PerformanceProbe {
     unansweredRoundCount.incrementAndGet();
     for (int index = 0; index < PINGED_PEER_COUNT; index++) {
       NodeId peer = peers.remove(runtime.getRandom().nextInt(peers.size()));
-      transport
-          .call(peer, MembershipMethods.PING, Empty.getDefaultInstance(), PING_TIMEOUT)
-          .thenRun(endSample)
-          .thenRun(() -> unansweredRoundCount.set(0));
+      Futures.runOnSuccess(
+          transport
+              .call(peer, MembershipMethods.PING, Empty.getDefaultInstance(), PING_TIMEOUT)
+              .thenRun(endSample),
+          () -> unansweredRoundCount.set(0));
     }
   }
 }

@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.membership.ReconcileGroupRequest;
 import dev.anabranch.protocol.membership.SiteState;
@@ -143,13 +144,14 @@ final class Rebalancer {
     if (leader != null) {
       request.setLeader(WireNames.encodeNode(leader));
     }
-    router
-        .callLeader(
+    Futures.handleOutcome(
+        router.callLeader(
             site,
             group,
             MembershipMethods.getReconcileMethod(group.kind()),
             request.build(),
-            STEP_TIMEOUT)
-        .whenComplete((_, _) -> loop.execute(() -> calledGroups.remove(group)));
+            STEP_TIMEOUT),
+        loop,
+        (_, _) -> calledGroups.remove(group));
   }
 }

@@ -1,6 +1,7 @@
 package dev.anabranch.cluster.membership;
 
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.protocol.membership.DescribeSiteRequest;
@@ -43,22 +44,21 @@ final class RemoteSitePoller {
   }
 
   private void pollNode(NodeId node) {
-    transport
-        .call(
+    Futures.handleSuccess(
+        transport.call(
             node,
             MembershipMethods.DESCRIBE_SITE,
             DescribeSiteRequest.getDefaultInstance(),
-            POLL_INTERVAL)
-        .thenAccept(
-            response -> {
-              if (response.getFormed()) {
-                SiteMembers members =
-                    SiteMembers.newBuilder()
-                        .setSite(node.site())
-                        .addAllMembers(response.getState().getMembersList())
-                        .build();
-                loop.execute(() -> membersConsumer.accept(members));
-              }
-            });
+            POLL_INTERVAL),
+        response -> {
+          if (response.getFormed()) {
+            SiteMembers members =
+                SiteMembers.newBuilder()
+                    .setSite(node.site())
+                    .addAllMembers(response.getState().getMembersList())
+                    .build();
+            loop.execute(() -> membersConsumer.accept(members));
+          }
+        });
   }
 }

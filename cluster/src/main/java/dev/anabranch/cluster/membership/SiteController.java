@@ -3,6 +3,7 @@ package dev.anabranch.cluster.membership;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.cluster.transport.NodeId;
@@ -269,6 +270,6 @@ final class SiteController implements GroupLeader {
     SiteState state = plannedState.toBuilder().setVersion(stagedState.getVersion() + 1).build();
     stagedState = state;
     session.put(STATE_KEY, state.toByteArray());
-    session.awaitCommit().thenRun(() -> committedState = state);
+    Futures.runOnSuccess(session.awaitCommit(), () -> committedState = state);
   }
 }

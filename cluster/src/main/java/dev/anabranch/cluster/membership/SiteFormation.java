@@ -1,6 +1,7 @@
 package dev.anabranch.cluster.membership;
 
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.protocol.membership.DescribeSiteRequest;
@@ -73,9 +74,10 @@ final class SiteFormation {
 
   private void pollNode(NodeId node) {
     DescribeSiteRequest request = DescribeSiteRequest.newBuilder().setIncludeState(true).build();
-    transport
-        .call(node, MembershipMethods.DESCRIBE_SITE, request, CALL_TIMEOUT)
-        .whenComplete((response, _) -> loop.execute(() -> handleAnswer(node, response)));
+    Futures.handleOutcome(
+        transport.call(node, MembershipMethods.DESCRIBE_SITE, request, CALL_TIMEOUT),
+        loop,
+        (response, _) -> handleAnswer(node, response));
   }
 
   private void handleAnswer(NodeId node, @Nullable DescribeSiteResponse response) {

@@ -203,7 +203,7 @@ final class ThreadedEventLoop implements EventLoop {
   }
 
   private void closeSockets() {
-    socketLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    NettyFutures.logFailure(socketLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS));
     while (!socketLoop.isTerminated()) {
       socketLoop.runNow();
     }

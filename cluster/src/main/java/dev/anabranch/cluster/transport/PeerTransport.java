@@ -152,17 +152,16 @@ public final class PeerTransport implements Transport {
       return CompletableFuture.failedFuture(createUnknownMethodFailure(method.name()));
     }
     PendingCall<R> call = pendingCalls.addCall(localNode, method, timeout);
-    ((RequestHandler<Q>) handler)
-        .handleRequest(localNode, routingKey, request)
-        .whenComplete(
-            (response, failure) -> {
-              pendingCalls.removeCall(call.id(), localNode);
-              if (failure == null) {
-                call.response().complete((R) response);
-              } else {
-                call.response().completeExceptionally(convertHandlerFailure(failure));
-              }
-            });
+    Futures.handleOutcome(
+        ((RequestHandler<Q>) handler).handleRequest(localNode, routingKey, request),
+        (response, failure) -> {
+          pendingCalls.removeCall(call.id(), localNode);
+          if (failure == null) {
+            call.response().complete((R) response);
+          } else {
+            call.response().completeExceptionally(convertHandlerFailure(failure));
+          }
+        });
     return call.response();
   }
 
@@ -303,7 +302,8 @@ public final class PeerTransport implements Transport {
               ? CompletableFuture.failedFuture(
                   createUnknownMethodFailure("with ID " + envelope.handlerId()))
               : handler.handleEnvelope(source, envelope);
-      result.whenComplete(
+      Futures.handleOutcome(
+          result,
           (response, failure) -> {
             ByteString frame =
                 failure == null

@@ -38,7 +38,7 @@ class MemoryBudgetTest {
     var first = budget.reserveBytes(10);
     for (int index = 0; index < 100_000; index++) {
       var reservation = budget.reserveBytes(10);
-      reservation.getGrant().thenRun(reservation::releaseBytes);
+      Futures.runOnSuccess(reservation.getGrant(), reservation::releaseBytes);
     }
 
     first.releaseBytes();

@@ -117,8 +117,8 @@ final class GlobalMetadataLeader implements GroupLeader {
     CompletableFuture<Boolean> staging =
         Futures.callOnLoop(controlLoop, () -> stageCommand(command).thenApply(_ -> true));
     return staging
-        .handleAsync((_, _) -> writer.readLinearizably(), controlLoop)
-        .thenCompose(read -> read)
+        .handle((_, _) -> true)
+        .thenComposeAsync(_ -> writer.readLinearizably(), controlLoop)
         .thenCompose(
             directory -> staging.thenApply(_ -> directory.createDelta(command.getKnownRevision())));
   }

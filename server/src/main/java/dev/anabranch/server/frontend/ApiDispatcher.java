@@ -122,7 +122,8 @@ public final class ApiDispatcher {
       return CompletableFuture.failedFuture(error);
     }
     CompletableFuture<T> result = new CompletableFuture<>();
-    outcome.whenComplete(
+    Futures.handleOutcome(
+        outcome,
         (response, failure) -> {
           sample.stop(getTimer(method));
           if (failure == null) {

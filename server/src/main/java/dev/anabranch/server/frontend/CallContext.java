@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.protocol.ApiException;
@@ -116,7 +117,7 @@ public final class CallContext {
 
   /** Runs {@code listener} on the cancelling thread, or at once if the call is cancelled. */
   public void addCancellationListener(Runnable listener) {
-    cancellation.thenRun(listener);
+    Futures.runOnSuccess(cancellation, listener);
   }
 
   /** Records that the call waits for other calls, such as a worker's result. */
@@ -165,7 +166,7 @@ public final class CallContext {
               }
               return operation.get();
             });
-    outcome.whenComplete((_, _) -> reservation.releaseBytes());
+    Futures.handleOutcome(outcome, (_, _) -> reservation.releaseBytes());
     return outcome;
   }
 

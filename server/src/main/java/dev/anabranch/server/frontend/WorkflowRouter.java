@@ -9,6 +9,7 @@ import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.ClockReading;
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.engine.state.Errors;
@@ -164,8 +165,8 @@ public final class WorkflowRouter {
       context.markLongPoll();
     }
     RoutedCall call = new RoutedCall(method, key, requestBytes, context);
-    call.result.whenComplete((reply, failure) -> endCall.run());
-    call.sendAttempt(expectedQueues);
+    Futures.handleOutcome(call.result, (reply, failure) -> endCall.run());
+    Futures.logUnexpectedFailure(call.sendAttempt(expectedQueues));
     return call.result.thenApply(WorkflowReply::getResponse);
   }
 
@@ -350,7 +351,7 @@ public final class WorkflowRouter {
         result.completeExceptionally(
             isRefusal && envelope.getIsRetry() ? createUnavailableError(error) : error);
       } else if (hasTimeForRetry()) {
-        getLoop().schedule(retryDelay, () -> sendAttempt(List.of()));
+        getLoop().schedule(retryDelay, () -> Futures.logUnexpectedFailure(sendAttempt(List.of())));
         retryDelay = Comparators.min(retryDelay.multipliedBy(2), MAX_RETRY_DELAY);
       } else {
         result.completeExceptionally(createUnavailableError(error));

@@ -173,8 +173,10 @@ public final class JobRunner implements GroupLeader {
     runningJobs.add(key);
     Long wakeTimeMillis = wakeTimesByJob.get(key);
     JobStep step = steps.apply(Objects.requireNonNull(JobType.findByWorkflowId(key.workflowId())));
-    Futures.callOnLoop(loop, () -> step.runStep(partition, key).thenApply(_ -> true))
-        .whenComplete((_, failure) -> loop.execute(() -> finishStep(key, wakeTimeMillis, failure)));
+    Futures.handleOutcome(
+        Futures.callOnLoop(loop, () -> step.runStep(partition, key).thenApply(_ -> true)),
+        loop,
+        (_, failure) -> finishStep(key, wakeTimeMillis, failure));
   }
 
   private void finishStep(

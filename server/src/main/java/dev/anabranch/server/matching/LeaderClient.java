@@ -6,6 +6,7 @@ import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.protocol.ApiException;
@@ -70,17 +71,17 @@ final class LeaderClient {
             .build();
     WorkflowKey workflow =
         new WorkflowKey(poller.getQueue().getNamespaceId(), hint.getWorkflowId());
-    callLeader(workflow, MatchingMethods.START_TASK, request)
-        .whenComplete(
-            (task, failure) -> {
-              if (failure != null) {
-                claim.recoverTask(hint.getWorkflowId());
-              } else if (task.getKind() == TaskKind.TASK_KIND_EVICTION) {
-                evictions.beginEviction(claim, hint, task);
-              } else {
-                claim.deliverTask(task);
-              }
-            });
+    Futures.handleOutcome(
+        callLeader(workflow, MatchingMethods.START_TASK, request),
+        (task, failure) -> {
+          if (failure != null) {
+            claim.recoverTask(hint.getWorkflowId());
+          } else if (task.getKind() == TaskKind.TASK_KIND_EVICTION) {
+            evictions.beginEviction(claim, hint, task);
+          } else {
+            claim.deliverTask(task);
+          }
+        });
   }
 
   void findTask(PollClaim claim, String workflowId) {
@@ -141,18 +142,18 @@ final class LeaderClient {
 
     void sendRequest() {
       attemptCount++;
-      callLeader(workflow, method, request)
-          .whenComplete(
-              (response, failure) -> {
-                if (failure == null) {
-                  responseHandler.accept(response);
-                } else if (isRetryable(failure) && attemptCount < MAX_ATTEMPT_COUNT) {
-                  EventLoop loop = context.runtime().getDataLoops().getFirst();
-                  loop.schedule(RETRY_DELAY, this::sendRequest);
-                } else {
-                  LOGGER.debug("{} failed for workflow {}", method.name(), workflow, failure);
-                }
-              });
+      Futures.handleOutcome(
+          callLeader(workflow, method, request),
+          (response, failure) -> {
+            if (failure == null) {
+              responseHandler.accept(response);
+            } else if (isRetryable(failure) && attemptCount < MAX_ATTEMPT_COUNT) {
+              EventLoop loop = context.runtime().getDataLoops().getFirst();
+              loop.schedule(RETRY_DELAY, this::sendRequest);
+            } else {
+              LOGGER.debug("{} failed for workflow {}", method.name(), workflow, failure);
+            }
+          });
     }
   }
 }

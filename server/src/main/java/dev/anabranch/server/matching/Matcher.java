@@ -2,6 +2,7 @@ package dev.anabranch.server.matching;
 
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.Transport;
@@ -70,7 +71,7 @@ public final class Matcher {
       poll = queues.computeIfAbsent(request.queue(), this::createQueue).addPoll(request);
     }
     pollCount.incrementAndGet();
-    poll.getResult().thenRun(pollCount::decrementAndGet);
+    Futures.runOnSuccess(poll.getResult(), pollCount::decrementAndGet);
     return poll;
   }
 

@@ -1,6 +1,8 @@
 package dev.anabranch.server.matching;
 
+import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.DoubleValue;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.protocol.matching.AssignTasksResponse;
@@ -362,15 +364,17 @@ final class PollQueue {
       maxTasksPerSecond.ifPresent(rate -> request.setMaxTasksPerSecond(DoubleValue.of(rate)));
     }
     FetchTasksRequest sentRequest = request.setQueue(queueId).build();
-    context
-        .transport()
-        .call(source, MatchingMethods.FETCH_TASKS, sentRequest, MatchingMethods.CALL_TIMEOUT)
-        .exceptionally(
-            failure -> {
-              context.getLoop(key).schedule(FETCH_RETRY_DELAY, this::fetchFromPrimaryNode);
-              return TaskBatch.getDefaultInstance();
-            })
-        .thenAccept(batch -> finishFetch(source, sentRequest.getIdlePollCount(), batch));
+    CompletableFuture<TaskBatch> fetch =
+        context
+            .transport()
+            .call(source, MatchingMethods.FETCH_TASKS, sentRequest, MatchingMethods.CALL_TIMEOUT)
+            .exceptionally(
+                failure -> {
+                  context.getLoop(key).schedule(FETCH_RETRY_DELAY, this::fetchFromPrimaryNode);
+                  return TaskBatch.getDefaultInstance();
+                });
+    Futures.handleSuccess(
+        fetch, batch -> finishFetch(source, sentRequest.getIdlePollCount(), batch));
   }
 
   private void fetchFromPrimaryNode() {

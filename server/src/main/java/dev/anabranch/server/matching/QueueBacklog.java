@@ -1,6 +1,7 @@
 package dev.anabranch.server.matching;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.transport.NodeId;
@@ -126,17 +127,17 @@ final class QueueBacklog {
     PageLoad load = new PageLoad();
     pageLoad = load;
     byte[] endKey = BacklogRow.startQueueKey(route.source()).buildPrefixEnd();
-    session
-        .awaitCommit()
-        .thenCompose(committed -> session.read(reader -> readPage(reader, startKey, endKey)))
-        .whenComplete(
-            (page, failure) -> {
-              // After a failure the rows are still marked as unloaded, so the next sweep retries.
-              pageLoad = null;
-              if (failure == null) {
-                addPage(load, page);
-              }
-            });
+    Futures.handleOutcome(
+        session
+            .awaitCommit()
+            .thenCompose(committed -> session.read(reader -> readPage(reader, startKey, endKey))),
+        (page, failure) -> {
+          // After a failure the rows are still marked as unloaded, so the next sweep retries.
+          pageLoad = null;
+          if (failure == null) {
+            addPage(load, page);
+          }
+        });
   }
 
   private Page readPage(KeyValueReader reader, byte[] startKey, byte[] endKey) {

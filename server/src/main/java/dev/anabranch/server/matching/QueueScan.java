@@ -1,6 +1,7 @@
 package dev.anabranch.server.matching;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import java.util.ArrayList;
@@ -49,18 +50,18 @@ final class QueueScan {
     }
     byte[] startKey = nextKey;
     isReading = true;
-    session
-        .awaitCommit()
-        .thenCompose(committed -> session.read(reader -> readFirstRows(reader, startKey)))
-        .whenComplete(
-            (rows, failure) -> {
-              // After a failure the next call reads the same page.
-              isReading = false;
-              if (failure == null) {
-                nextKey = rows.size() == PAGE_SIZE ? getQueueEnd(rows.getLast()) : null;
-                consumer.accept(rows);
-              }
-            });
+    Futures.handleOutcome(
+        session
+            .awaitCommit()
+            .thenCompose(committed -> session.read(reader -> readFirstRows(reader, startKey))),
+        (rows, failure) -> {
+          // After a failure the next call reads the same page.
+          isReading = false;
+          if (failure == null) {
+            nextKey = rows.size() == PAGE_SIZE ? getQueueEnd(rows.getLast()) : null;
+            consumer.accept(rows);
+          }
+        });
   }
 
   /** Seeks once per queue. */

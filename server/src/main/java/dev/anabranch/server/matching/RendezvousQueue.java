@@ -3,6 +3,7 @@ package dev.anabranch.server.matching;
 import com.google.common.collect.Comparators;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.matching.AssignTasksResponse;
 import dev.anabranch.protocol.matching.FetchTasksRequest;
@@ -142,12 +143,12 @@ final class RendezvousQueue {
       if (idleNode.pollCount > 0) {
         idleNodes.put(node, idleNode);
       }
-      context
-          .transport()
-          .call(node, MatchingMethods.ASSIGN_TASKS, batch, MatchingMethods.CALL_TIMEOUT)
-          .exceptionally(failure -> AssignTasksResponse.getDefaultInstance())
-          .thenAccept(
-              response -> loop.execute(() -> finishAssignment(node, idleNode, batch, response)));
+      Futures.handleSuccess(
+          context
+              .transport()
+              .call(node, MatchingMethods.ASSIGN_TASKS, batch, MatchingMethods.CALL_TIMEOUT)
+              .exceptionally(failure -> AssignTasksResponse.getDefaultInstance()),
+          response -> loop.execute(() -> finishAssignment(node, idleNode, batch, response)));
     }
     if (!offerNanosByHint.isEmpty() && !isAnnouncing) {
       announceTasks(MIN_ANNOUNCE_INTERVAL);
@@ -219,7 +220,8 @@ final class RendezvousQueue {
         hasPollers = hasPollers.thenCombine(nodeHasPollers, Boolean::logicalOr);
       }
     }
-    hasPollers.thenAccept(result -> loop.execute(() -> finishAnnouncement(result, interval)));
+    Futures.handleSuccess(
+        hasPollers, result -> loop.execute(() -> finishAnnouncement(result, interval)));
   }
 
   private static Duration doubleInterval(Duration interval) {

@@ -2,12 +2,12 @@ package dev.anabranch.server.outbox;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.protocol.transition.WorkflowMessage;
-import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.store.PartitionTable;
@@ -129,7 +129,7 @@ final class OutboxDispatcher implements GroupLeader {
       return;
     }
     LeaderSession session = partition.getSession();
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         runtime,
         session
             .awaitCommit()

@@ -14,7 +14,6 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.outbox.DeliverMessageResponse;
 import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.WorkflowMessage;
-import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
@@ -292,7 +291,7 @@ final class OutboxSender {
   /** Stops the sender when its last operation has ended, or when any has failed. */
   private void trackOperation(CompletableFuture<Void> operation) {
     operationCount++;
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         runtime,
         operation.whenCompleteAsync((_, _) -> {}, partition.getSession().getLoop()),
         _ -> {

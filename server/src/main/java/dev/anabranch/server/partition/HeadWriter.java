@@ -218,7 +218,7 @@ final class HeadWriter {
     scheduleSweep();
     List<WorkflowKey> batch = keys.subList(0, Math.min(keys.size(), WorkflowCache.LOAD_BATCH_SIZE));
 
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         context.getRuntime(),
         Futures.collectAll(batch.stream().map(this::loadAndSeal).toList()),
         _ -> sealInheritedWorkflows(keys.subList(batch.size(), keys.size())),

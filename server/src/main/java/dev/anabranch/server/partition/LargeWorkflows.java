@@ -57,13 +57,14 @@ final class LargeWorkflows {
     record ChargedEntry(WorkflowEntry entry, Reservation charge) {}
     Function<WorkflowEntry, ChargedEntry> chargeEntry =
         entry -> new ChargedEntry(entry, loadBudget.chargeBytes(entry.estimateHeapBytes()));
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         context.getRuntime(),
         limiter.runRead(RESERVED_LOAD_BYTES, () -> session.read(query).thenApply(chargeEntry)),
         loaded -> {
           entryHandler.accept(loaded.entry());
           // It fails only if the session has closed, which drops the cache.
-          session.confirmLeadership().whenComplete((_, _) -> loaded.charge().releaseBytes());
+          Futures.handleOutcome(
+              session.confirmLeadership(), (_, _) -> loaded.charge().releaseBytes());
         },
         failureHandler);
   }

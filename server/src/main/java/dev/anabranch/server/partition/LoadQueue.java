@@ -118,7 +118,7 @@ public final class LoadQueue {
   private CompletableFuture<Boolean> chargeEntry(WorkflowEntry entry) {
     if (entry.isLarge()) {
       MemoryBudget.Reservation charge = nodeBudget.chargeBytes(entry.getChargedBytes());
-      session.confirmLeadership().whenComplete((_, _) -> charge.releaseBytes());
+      Futures.handleOutcome(session.confirmLeadership(), (_, _) -> charge.releaseBytes());
     }
     return CompletableFuture.completedFuture(true);
   }

@@ -252,7 +252,7 @@ public final class OperationQueues {
               occurrences.replaceAll((inputId, _) -> query.apply(rows, inputId));
               return true;
             });
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         context.getRuntime(),
         read,
         _ -> drainQueue(queue),

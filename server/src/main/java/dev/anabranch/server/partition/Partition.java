@@ -50,6 +50,13 @@ public interface Partition {
     return updateWorkflow(key, List.of(), handler);
   }
 
+  /** Like {@link #updateWorkflow}, and then waits for the future that {@code handler} returns. */
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.
+  default <R> CompletableFuture<R> updateWorkflowAndAwait(
+      WorkflowKey key, Function<WorkflowTransaction, CompletableFuture<R>> handler) {
+    return updateWorkflow(key, handler).thenCompose(Function.identity());
+  }
+
   /** Reads the winning branch, at any site. An unknown workflow ID has the default state. */
   CompletableFuture<WorkflowSnapshot> readWorkflow(WorkflowKey key);
 

@@ -1,6 +1,7 @@
 package dev.anabranch.server.partition;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.server.store.Failures;
 import java.util.LinkedHashMap;
@@ -53,14 +54,15 @@ final class ReadLimiter {
     }
     CompletableFuture<Boolean> grant = new CompletableFuture<>();
     waitingReads.put(reservation, grant);
-    reservation
-        .getGrant()
-        .thenRunAsync(
-            () -> {
-              waitingReads.remove(reservation);
-              grant.complete(true);
-            },
-            session.getLoop());
+    Futures.logUnexpectedFailure(
+        reservation
+            .getGrant()
+            .thenRunAsync(
+                () -> {
+                  waitingReads.remove(reservation);
+                  grant.complete(true);
+                },
+                session.getLoop()));
     return grant;
   }
 }

@@ -1,6 +1,7 @@
 package dev.anabranch.server.partition;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.engine.state.DeadlineHandler;
 import dev.anabranch.engine.state.Deadlines;
@@ -96,7 +97,7 @@ final class TimerService {
   }
 
   private void scanRows(TimerQueue queue) {
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         context.getRuntime(),
         queue.startScan(),
         rows -> {
@@ -112,7 +113,7 @@ final class TimerService {
         isBacklog(queue, row, nowMillis)
             ? store.getPacer().acquirePermit(VISIT_COST, MAX_PACING_DELAY)
             : CompletableFuture.completedFuture(null);
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         context.getRuntime(),
         permit.thenCompose(
             _ -> store.getCache().useEntry(key, entry -> visitEntry(queue, row, entry))),
@@ -176,15 +177,16 @@ final class TimerService {
 
   private void fireDeadlines(TimerRow row, WorkflowEntry entry, InputLookup inputs) {
     TransitionId previousTipId = entry.getState().getTipId();
-    store
-        .getPipeline()
-        .decide(
-            entry,
-            inputs,
-            update -> {
-              DeadlineHandler.fireDueDeadlines(update.getDecision());
-              return true;
-            });
+    Futures.logUnexpectedFailure(
+        store
+            .getPipeline()
+            .decide(
+                entry,
+                inputs,
+                update -> {
+                  DeadlineHandler.fireDueDeadlines(update.getDecision());
+                  return true;
+                }));
     // The pipeline has logged any failure. The row stays, so the next visit repeats the attempt.
     boolean hasFired = !previousTipId.equals(entry.getState().getTipId());
 

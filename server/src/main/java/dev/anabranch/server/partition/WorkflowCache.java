@@ -98,7 +98,7 @@ public final class WorkflowCache {
 
   void evictAfterCommitUnlessBusy(WorkflowEntry entry) {
     if (!entry.isBusy()) {
-      Continuations.handleOrHalt(
+      Futures.handleOrHalt(
           context.getRuntime(), session.awaitCommit(), _ -> evictIdleEntry(entry), _ -> {});
     }
   }
@@ -228,7 +228,7 @@ public final class WorkflowCache {
         keys.stream()
             .map(key -> new Load(key, slots.getInheritedKeys().contains(key), extraRead))
             .toList();
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         context.getRuntime(),
         session.read(reader -> batch.stream().map(load -> load.readIfSmall(reader)).toList()),
         loaded -> {

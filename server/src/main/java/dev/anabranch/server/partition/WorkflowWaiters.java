@@ -68,7 +68,8 @@ final class WorkflowWaiters {
     CompletableFuture<Void> confirmation = session.confirmLeadership();
     waiters.put(key, waiter);
     ScheduledTask expiry = session.getLoop().schedule(timeout, () -> expireWaiter(key, waiter));
-    waiter.result.whenComplete(
+    Futures.handleOutcome(
+        waiter.result,
         (_, _) -> {
           waiters.remove(key, waiter);
           expiry.cancel();
@@ -86,9 +87,9 @@ final class WorkflowWaiters {
     List<Waiter> present = List.copyOf(waiters.get(entry.getKey()));
     WorkflowSnapshot snapshot = entry.createSnapshot();
     boolean isLarge = entry.isLarge();
-    session
-        .awaitCommit()
-        .thenRun(() -> present.forEach(waiter -> waiter.offerSnapshot(snapshot, isLarge)));
+    Futures.runOnSuccess(
+        session.awaitCommit(),
+        () -> present.forEach(waiter -> waiter.offerSnapshot(snapshot, isLarge)));
   }
 
   private void expireWaiter(WorkflowKey key, Waiter waiter) {

@@ -1,6 +1,7 @@
 package dev.anabranch.server.reconciliation;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.reconciliation.DirtyFlag;
@@ -40,17 +41,15 @@ final class BacklogGauges {
 
   private void recountBacklog() {
     isRecountScheduled = false;
-    session
-        .awaitCommit()
-        .thenCompose(_ -> session.readBulk(BacklogGauges::readBacklog))
-        .whenComplete(
-            (backlog, failure) -> {
-              if (failure != null) {
-                Failures.reportFailure("the reconciliation backlog", failure);
-              } else if (session.isOpen()) {
-                publishBacklog(backlog);
-              }
-            });
+    Futures.handleOutcome(
+        session.awaitCommit().thenCompose(_ -> session.readBulk(BacklogGauges::readBacklog)),
+        (backlog, failure) -> {
+          if (failure != null) {
+            Failures.reportFailure("the reconciliation backlog", failure);
+          } else if (session.isOpen()) {
+            publishBacklog(backlog);
+          }
+        });
   }
 
   private void publishBacklog(Backlog backlog) {

@@ -1,9 +1,9 @@
 package dev.anabranch.server.reconciliation;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
-import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.PartitionTable;
@@ -108,7 +108,7 @@ final class DirtyWorkflows {
 
   private void runJob(WorkflowKey key) {
     runningKeys.put(key, false);
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         store.getContext().getRuntime(),
         job.apply(key),
         _ -> {
@@ -132,7 +132,7 @@ final class DirtyWorkflows {
     }
     isReading = true;
     byte[] startKey = scanCursor;
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         store.getContext().getRuntime(),
         session.awaitCommit().thenCompose(_ -> session.read(reader -> readKeys(reader, startKey))),
         keys -> {

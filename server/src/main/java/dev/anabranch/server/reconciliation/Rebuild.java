@@ -1,5 +1,6 @@
 package dev.anabranch.server.reconciliation;
 
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -10,7 +11,6 @@ import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.BackgroundPacer;
 import dev.anabranch.server.partition.BranchFold;
-import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.RunRecords;
 import dev.anabranch.server.partition.StateChange.RunChange;
 import dev.anabranch.server.partition.WorkflowEntry;
@@ -89,7 +89,7 @@ final class Rebuild {
   }
 
   private void repairBranch() {
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         store.getContext().getRuntime(),
         repairFactory.get().repairBranch(),
         isRepaired -> {
@@ -122,7 +122,7 @@ final class Rebuild {
                     store.readRows(
                         entry.getKey(),
                         rows -> readSlice(rows, winner, oldState, partialState, boundaryId)));
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         store.getContext().getRuntime(),
         slice,
         sliceResult -> finishSlice(sliceResult, winner),
@@ -227,7 +227,7 @@ final class Rebuild {
       return;
     }
     pause = store.getPacer().acquirePermit(cost);
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         store.getContext().getRuntime(), pause, _ -> runSlice(), result::completeExceptionally);
   }
 

@@ -3,9 +3,9 @@ package dev.anabranch.server.reconciliation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.Transition;
-import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.partition.PendingInputs;
 import dev.anabranch.server.partition.WorkflowEntry;
@@ -155,7 +155,7 @@ final class Reconciler {
             new CompletableFuture<>());
     rebuilds.put(key, started);
     entry.pin();
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         store.getContext().getRuntime(),
         started.rebuild().start(),
         failure -> finishRebuild(entry, started, failure),

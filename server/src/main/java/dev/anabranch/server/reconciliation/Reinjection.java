@@ -2,6 +2,7 @@ package dev.anabranch.server.reconciliation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.state.Decision;
@@ -77,19 +78,19 @@ final class Reinjection {
 
   private void processNextPage(CompletableFuture<Void> permit) {
     WorkflowInput previous = cursor;
-    permit
-        .thenCompose(_ -> pendingInputs.loadPage(key, previous))
-        .thenCompose(this::submitPage)
-        .whenComplete(
-            (continues, failure) -> {
-              if (failure != null) {
-                result.completeExceptionally(failure);
-              } else if (continues) {
-                processNextPage(store.getPacer().acquirePermit(Reconciler.PASS_COST));
-              } else {
-                result.complete(null);
-              }
-            });
+    Futures.handleOutcome(
+        permit
+            .thenCompose(_ -> pendingInputs.loadPage(key, previous))
+            .thenCompose(this::submitPage),
+        (continues, failure) -> {
+          if (failure != null) {
+            result.completeExceptionally(failure);
+          } else if (continues) {
+            processNextPage(store.getPacer().acquirePermit(Reconciler.PASS_COST));
+          } else {
+            result.complete(null);
+          }
+        });
   }
 
   private CompletableFuture<Boolean> submitPage(PendingInputs.Page page) {
@@ -175,7 +176,7 @@ final class Reinjection {
         events = history.events();
       }
       InputDisposition disposition = ReinjectionHandler.reinjectInput(decision, input, events);
-      update.getCommit().thenRun(() -> countDisposition(disposition));
+      Futures.runOnSuccess(update.getCommit(), () -> countDisposition(disposition));
     }
     return false;
   }

@@ -2,12 +2,12 @@ package dev.anabranch.server.reconciliation;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Timestamps;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
-import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.PartitionTable;
@@ -82,7 +82,7 @@ final class RiskBackfill {
   }
 
   private <T> void continueAfterRead(Function<KeyValueReader, T> query, Consumer<T> action) {
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         store.getContext().getRuntime(),
         store.getSession().awaitCommit().thenCompose(_ -> store.getSession().readBulk(query)),
         action,

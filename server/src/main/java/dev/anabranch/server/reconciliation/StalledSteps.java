@@ -4,6 +4,7 @@ import static com.google.common.collect.ImmutableMultiset.toImmutableMultiset;
 
 import com.google.common.primitives.Ints;
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.cluster.storage.StoredRows;
@@ -17,7 +18,6 @@ import dev.anabranch.protocol.reconciliation.LongAttempt;
 import dev.anabranch.protocol.reconciliation.LongAttempts;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.WorkflowState;
-import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.NamespaceScan;
 import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.partition.StateListener;
@@ -146,7 +146,7 @@ final class StalledSteps implements StateListener {
             .toList();
     candidateNamespaceIds.clear();
     long minDeadlineMillis = store.getContext().getWallClockMillis() + LONG_TIMEOUT_MILLIS;
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         store.getContext().getRuntime(),
         session.readBulk(
             reader ->

@@ -1,6 +1,7 @@
 package dev.anabranch.server.replication;
 
 import com.google.common.collect.Lists;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -106,7 +107,7 @@ final class LogReceiver {
 
   private void scheduleResponse(ReceivedSegment received) {
     ScheduledTask timeout = session.schedule(RESPONSE_INTERVAL, () -> respondOrDrop(received));
-    received.outcome.thenRun(timeout::cancel);
+    Futures.runOnSuccess(received.outcome, timeout::cancel);
   }
 
   private void respondOrDrop(ReceivedSegment received) {

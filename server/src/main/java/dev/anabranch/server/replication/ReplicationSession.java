@@ -2,6 +2,7 @@ package dev.anabranch.server.replication;
 
 import com.google.protobuf.MessageLite;
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.protocol.ApiException;
@@ -83,18 +84,20 @@ record ReplicationSession(LeaderSession leader, ReplicationContext context) {
    */
   <T> void continueWith(
       CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<ApiException> onFailure) {
-    future.whenComplete(
-        (value, failure) ->
-            leader
-                .getLoop()
-                .execute(
-                    failure == null
-                        ? () -> onSuccess.accept(value)
-                        : () -> onFailure.accept(ApiException.fromFailure(failure))));
+    Futures.handleOutcome(
+        future,
+        leader.getLoop(),
+        (value, failure) -> {
+          if (failure == null) {
+            onSuccess.accept(value);
+          } else {
+            onFailure.accept(ApiException.fromFailure(failure));
+          }
+        });
   }
 
   /** Runs {@code task} when the staged writes have committed, unless the session closes first. */
   void runAfterCommit(Runnable task) {
-    leader.awaitCommit().thenRun(() -> leader.getLoop().execute(task));
+    Futures.runOnSuccess(leader.awaitCommit(), () -> leader.getLoop().execute(task));
   }
 }

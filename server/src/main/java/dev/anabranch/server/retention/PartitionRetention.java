@@ -1,11 +1,11 @@
 package dev.anabranch.server.retention;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.NamespaceDirectory;
-import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.PartitionTable;
@@ -92,7 +92,7 @@ public final class PartitionRetention {
 
   private void dropNamespace(String namespaceId) {
     KeyBuilder heads = PartitionTable.WORKFLOW_HEAD.startKey().addString(namespaceId);
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         store.getContext().getRuntime(),
         session.read(reader -> RowSweep.readKeys(reader, heads.build(), heads.buildPrefixEnd(), 1)),
         firstKeys -> {

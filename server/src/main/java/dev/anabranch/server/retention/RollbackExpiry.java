@@ -3,12 +3,12 @@ package dev.anabranch.server.retention;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
-import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.NamespaceScan;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.store.Failures;
@@ -46,7 +46,7 @@ final class RollbackExpiry {
     long retentionMillis = Durations.toMillis(namespace.getSettings().getRetention());
     long limitMillis = nowMillis - Math.max(MIN_AGE_MILLIS, retentionMillis);
     KeyBuilder prefix = PartitionTable.ROLLBACK.startKey().addString(namespace.getId());
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         store.getContext().getRuntime(),
         store.getSession().read(reader -> findLastExpiredKey(reader, prefix, limitMillis)),
         lastKey -> {
@@ -67,7 +67,7 @@ final class RollbackExpiry {
                     pageToken,
                     PAGE_SIZE,
                     (key, value) -> risks.add(RepetitionRisk.parseRow(key, value)));
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         store.getContext().getRuntime(),
         store.getSession().readBulk(pageReader),
         nextPageToken -> {

@@ -3,9 +3,9 @@ package dev.anabranch.server.retention;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueReader;
-import dev.anabranch.server.partition.Continuations;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.PartitionTable;
@@ -104,7 +104,7 @@ final class RowSweep {
     cursor.isSweeping = true;
     pendingNamespaceIds.add(namespaceId);
     byte[] endKey = table.startKey().addString(namespaceId).buildPrefixEnd();
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         store.getContext().getRuntime(),
         session
             .awaitCommit()
@@ -137,7 +137,7 @@ final class RowSweep {
         handler.isDue(namespaceId, parseFields(key))
             ? handler.processRow(namespaceId, parseFields(key))
             : completedFuture(false);
-    Continuations.handleOrHalt(
+    Futures.handleOrHalt(
         store.getContext().getRuntime(),
         processed,
         continues -> {

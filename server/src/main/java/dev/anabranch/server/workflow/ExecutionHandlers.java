@@ -40,7 +40,6 @@ import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** Serves the client calls that start, change and read one workflow. */
 final class ExecutionHandlers {
@@ -60,8 +59,7 @@ final class ExecutionHandlers {
 
   private static CompletableFuture<StartWorkflowExecutionResponse> startWorkflow(
       LeaderCall call, StartWorkflowExecutionRequest request) {
-    return call.updateWorkflow(List.of(), update -> decideStart(call, update, request))
-        .thenCompose(Function.identity());
+    return call.updateWorkflowAndAwait(update -> decideStart(call, update, request));
   }
 
   private static CompletableFuture<StartWorkflowExecutionResponse> decideStart(

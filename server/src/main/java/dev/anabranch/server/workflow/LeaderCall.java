@@ -58,6 +58,13 @@ public final class LeaderCall {
     return call.getIsRetry();
   }
 
+  /** Like {@link #updateWorkflow}, and then waits for the future that {@code handler} returns. */
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.
+  public <R> CompletableFuture<R> updateWorkflowAndAwait(
+      Function<WorkflowTransaction, CompletableFuture<R>> handler) {
+    return updateWorkflow(List.of(), handler).thenCompose(Function.identity());
+  }
+
   /**
    * Like {@link Partition#updateWorkflow}, and in the same transition starts new tasks for the
    * polls that came with the call.

@@ -36,6 +36,7 @@ final class MatchingHandlers {
 
   private MatchingHandlers() {}
 
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose flattens the nested future.
   static CompletableFuture<StartedTask> startTask(WorkflowLeader leader, StartTaskRequest request) {
     Poller poller = request.getPoller();
     TaskHint hint = request.getHint();
@@ -75,9 +76,11 @@ final class MatchingHandlers {
     if (queue.isActivityQueue()) {
       return findActivity(leader, key, claimId);
     }
-    return partition
-        .updateWorkflow(key, update -> leader.taskStarter().findWorkflowTask(update, claimId))
-        .thenCompose(task -> TaskStarter.wrapWorkflowTask(claimId, task));
+    return partition.updateWorkflowAndAwait(
+        key,
+        update ->
+            TaskStarter.wrapWorkflowTask(
+                claimId, leader.taskStarter().findWorkflowTask(update, claimId)));
   }
 
   static CompletableFuture<Empty> releaseTask(WorkflowLeader leader, ReleaseTaskRequest request) {
@@ -109,8 +112,7 @@ final class MatchingHandlers {
       WorkflowLeader leader, WorkflowKey key, String claimId) {
     return leader
         .partition()
-        .updateWorkflow(key, update -> leader.taskStarter().findActivity(update, claimId))
-        .thenCompose(Function.identity());
+        .updateWorkflowAndAwait(key, update -> leader.taskStarter().findActivity(update, claimId));
   }
 
   private static RespondWorkflowTaskFailedRequest createUndeliveredFailure() {

@@ -26,7 +26,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -96,8 +95,8 @@ final class MultiSiteDispatcher {
     TaskToken token = TaskTokens.parseToken(task.getTaskToken());
     return gate.awaitConfirmed(
             token.getNamespaceId(), token.getStartTransitionId(), getTimeout(task))
-        .handle((_, _) -> dispatchOrRelease(claimId, task, token))
-        .thenCompose(Function.identity());
+        .exceptionally(_ -> null)
+        .thenCompose(_ -> dispatchOrRelease(claimId, task, token));
   }
 
   void close() {

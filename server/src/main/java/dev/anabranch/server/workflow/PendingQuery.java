@@ -3,6 +3,7 @@ package dev.anabranch.server.workflow;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.ScheduledTask;
@@ -37,7 +38,6 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,7 +100,8 @@ final class PendingQuery {
 
   CompletableFuture<QueryWorkflowResponse> startQuery() {
     ScheduledTask expiry = partition.getSession().getLoop().schedule(timeout, this::expireQuery);
-    result.whenComplete(
+    Futures.handleOutcome(
+        result,
         (response, failure) -> {
           expiry.cancel();
           releaseRun();
@@ -167,9 +168,7 @@ final class PendingQuery {
 
   /** Builds the query's own task for {@code poller}, unless another worker has it. */
   CompletableFuture<StartedTask> startTask(Poller poller, WorkerCachePolicy cachePolicy) {
-    return partition
-        .updateWorkflow(key, update -> decideTask(update, poller, cachePolicy))
-        .thenCompose(Function.identity());
+    return partition.updateWorkflowAndAwait(key, update -> decideTask(update, poller, cachePolicy));
   }
 
   /**

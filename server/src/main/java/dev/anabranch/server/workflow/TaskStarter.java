@@ -2,6 +2,7 @@ package dev.anabranch.server.workflow;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.activity.ActivityPollResponses;
 import dev.anabranch.engine.activity.ActivityTaskHandler;
 import dev.anabranch.engine.activity.MultiSiteSteps;
@@ -90,15 +91,15 @@ final class TaskStarter {
         continue;
       }
       matcher.getBacklogWaits().recordImmediateStart(key.namespaceId());
-      startTask(update, task, claim.getPoller())
-          .whenComplete(
-              (startedTask, failure) -> {
-                if (failure == null) {
-                  claim.deliverTask(startedTask);
-                } else {
-                  claim.recoverTask(key.workflowId());
-                }
-              });
+      Futures.handleOutcome(
+          startTask(update, task, claim.getPoller()),
+          (startedTask, failure) -> {
+            if (failure == null) {
+              claim.deliverTask(startedTask);
+            } else {
+              claim.recoverTask(key.workflowId());
+            }
+          });
     }
   }
 

@@ -3,6 +3,7 @@ package dev.anabranch.server.workflow;
 import com.google.protobuf.Message;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.MessageElements;
@@ -110,7 +111,7 @@ public final class WorkflowEndpoint {
                 handler);
     if (isLarge) {
       totalBytes.addAndGet(requestBytes);
-      response.whenComplete((_, _) -> totalBytes.addAndGet(-requestBytes));
+      Futures.handleOutcome(response, (_, _) -> totalBytes.addAndGet(-requestBytes));
     }
     return response;
   }

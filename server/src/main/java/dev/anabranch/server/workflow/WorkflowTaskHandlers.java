@@ -27,10 +27,8 @@ import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedResponse;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedResponse;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** Serves workers' reports on workflow tasks. */
 final class WorkflowTaskHandlers {
@@ -48,13 +46,11 @@ final class WorkflowTaskHandlers {
   private static CompletableFuture<RespondWorkflowTaskCompletedResponse> completeTask(
       LeaderCall call, RespondWorkflowTaskCompletedRequest request) {
     TaskToken token = TaskTokens.parseToken(request.getTaskToken());
-    return call.updateWorkflow(
-            List.of(),
-            update ->
-                call.isRetry() && hasTasksOfCall(call, update.getDecision())
-                    ? repeatResponse(call, update)
-                    : decideCompletion(call, update, token, request))
-        .thenCompose(Function.identity());
+    return call.updateWorkflowAndAwait(
+        update ->
+            call.isRetry() && hasTasksOfCall(call, update.getDecision())
+                ? repeatResponse(call, update)
+                : decideCompletion(call, update, token, request));
   }
 
   private static CompletableFuture<RespondWorkflowTaskCompletedResponse> decideCompletion(

@@ -1,6 +1,7 @@
 package dev.anabranch.tools.cluster;
 
 import com.google.common.collect.Maps;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.tools.link.LinkEmulator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -142,9 +143,10 @@ public final class NetworkProcess {
 
   /** Covers the case that no shutdown hook can: SIGKILL of the owner. */
   private static void stopClusterOnExit(long ownerPid, LocalCluster cluster) {
-    ProcessHandle.of(ownerPid)
-        .map(ProcessHandle::onExit)
-        .orElse(CompletableFuture.completedFuture(ProcessHandle.current()))
-        .thenRun(cluster::close);
+    Futures.runOnSuccess(
+        ProcessHandle.of(ownerPid)
+            .map(ProcessHandle::onExit)
+            .orElse(CompletableFuture.completedFuture(ProcessHandle.current())),
+        cluster::close);
   }
 }

@@ -1,5 +1,6 @@
 package dev.anabranch.tools.link;
 
+import dev.anabranch.cluster.runtime.NettyFutures;
 import dev.anabranch.tools.link.NetworkConfig.Balancer;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ final class ClientRelay extends Relay {
       candidates.addAll(ports);
       connectTarget(candidates);
     } else if (!ports.contains(targetPort)) {
-      client.close();
+      NettyFutures.logFailure(client.close());
     }
     responsePipe.setConditions(config.getResponseProfile(targetPort), false);
   }

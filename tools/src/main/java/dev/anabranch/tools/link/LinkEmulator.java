@@ -1,5 +1,6 @@
 package dev.anabranch.tools.link;
 
+import dev.anabranch.cluster.runtime.NettyFutures;
 import dev.anabranch.tools.link.NetworkConfig.Balancer;
 import dev.anabranch.tools.link.NetworkConfig.Route;
 import io.netty.bootstrap.ServerBootstrap;
@@ -45,8 +46,12 @@ public final class LinkEmulator implements AutoCloseable {
     for (EventExecutor loop : loops) {
       List<Relay> relays = new ArrayList<>();
       relaysByLoop.put(loop, relays);
-      loop.scheduleAtFixedRate(
-          () -> relays.removeIf(Relay::isFinished), 0, CLEANUP_INTERVAL_SECONDS, TimeUnit.SECONDS);
+      NettyFutures.logFailure(
+          loop.scheduleAtFixedRate(
+              () -> relays.removeIf(Relay::isFinished),
+              0,
+              CLEANUP_INTERVAL_SECONDS,
+              TimeUnit.SECONDS));
     }
   }
 

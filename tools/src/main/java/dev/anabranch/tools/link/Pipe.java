@@ -1,5 +1,6 @@
 package dev.anabranch.tools.link;
 
+import dev.anabranch.cluster.runtime.NettyFutures;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -96,6 +97,7 @@ final class Pipe {
     ended = true;
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // A void promise fails through exceptionCaught.
   private void writeArrivedChunks(Channel channel) {
     long nowNanos = System.nanoTime();
     while (!chunks.isEmpty() && channel.isWritable()) {
@@ -118,13 +120,14 @@ final class Pipe {
   private void scheduleDelivery(long delayNanos) {
     if (!deliveryScheduled) {
       deliveryScheduled = true;
-      loop.schedule(
-          () -> {
-            deliveryScheduled = false;
-            deliverArrivedChunks();
-          },
-          delayNanos,
-          TimeUnit.NANOSECONDS);
+      NettyFutures.logFailure(
+          loop.schedule(
+              () -> {
+                deliveryScheduled = false;
+                deliverArrivedChunks();
+              },
+              delayNanos,
+              TimeUnit.NANOSECONDS));
     }
   }
 }

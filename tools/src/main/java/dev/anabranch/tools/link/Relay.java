@@ -1,5 +1,6 @@
 package dev.anabranch.tools.link;
 
+import dev.anabranch.cluster.runtime.NettyFutures;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -113,7 +114,7 @@ abstract class Relay {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      context.close();
+      NettyFutures.logFailure(context.close());
     }
   }
 }

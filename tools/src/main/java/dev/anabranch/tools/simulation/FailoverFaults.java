@@ -83,7 +83,7 @@ final class FailoverFaults {
     WeightedChoice.drawUniformly(random, scenario.getSites())
         .getClient()
         .getChannel()
-        .call(
+        .sendCall(
             AdminServiceGrpc.getFailoverNamespaceMethod(),
             scenario.getContext(namespace).requests().createFailover(target, isForced),
             FAILOVER_TIMEOUT);

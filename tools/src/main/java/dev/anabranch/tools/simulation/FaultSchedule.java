@@ -1,6 +1,7 @@
 package dev.anabranch.tools.simulation;
 
 import com.google.common.collect.Comparators;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
@@ -126,7 +127,7 @@ final class FaultSchedule {
     Duration delay =
         Duration.ofNanos(random.nextBoolean() ? 0 : random.nextLong(MAX_TRIGGER_DELAY.toNanos()));
     CompletableFuture<Boolean> trigger = new CompletableFuture<>();
-    trigger.thenRun(() -> scheduleAction(delay, injection));
+    Futures.runOnSuccess(trigger, () -> scheduleAction(delay, injection));
     scenario.runAfterNextCommit(() -> trigger.complete(true));
     scheduleAction(TRIGGER_TIMEOUT, () -> trigger.complete(true));
   }

@@ -44,7 +44,7 @@ final class MemberChanges {
       scheduler.getLog().logAction(node.getNodeId() + (isRemoval ? " is removed" : " is drained"));
       site.getClient()
           .getChannel()
-          .callWithRetries(
+          .sendCallWithRetries(
               isRemoval
                   ? NodeServiceGrpc.getRemoveNodeMethod()
                   : NodeServiceGrpc.getDrainNodeMethod(),

@@ -125,9 +125,10 @@ final class PartialOutage {
       }
       for (SimulatedSite site : survivors) {
         ApiChannel channel = site.getClient().getChannel();
-        channel.call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start, RETRY_INTERVAL);
+        channel.sendCall(
+            WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start, RETRY_INTERVAL);
         if (needsOperator) {
-          channel.call(
+          channel.sendCall(
               AdminServiceGrpc.getFailoverNamespaceMethod(), failover, ApiChannel.CALL_TIMEOUT);
         }
       }

@@ -184,7 +184,7 @@ public final class RandomSimulation {
       for (SimulatedSite site : scenario.getSites()) {
         site.getClient()
             .getChannel()
-            .call(
+            .sendCall(
                 WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(),
                 request,
                 ApiChannel.CALL_TIMEOUT);

@@ -90,7 +90,7 @@ final class VersionChanges {
   private <Q extends Message, R extends Message> void callEverySite(
       MethodDescriptor<Q, R> method, Q request) {
     for (SimulatedSite site : scenario.getSites()) {
-      site.getClient().getChannel().call(method, request, ApiChannel.CALL_TIMEOUT);
+      site.getClient().getChannel().sendCall(method, request, ApiChannel.CALL_TIMEOUT);
     }
   }
 }

@@ -14,6 +14,7 @@ import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getUpdateWo
 
 import com.google.protobuf.Message;
 import com.google.protobuf.util.Durations;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.tools.simulation.client.ApiChannel;
@@ -165,11 +166,11 @@ final class Workload {
       case AWAIT_RESULT -> awaitResult(workflowId);
       case DESCRIBE ->
           describeRun(WeightedChoice.drawUniformly(random, channels), drawExecution(workflowId));
-      case QUERY -> sendQuery(workflowId);
+      case QUERY -> Futures.logUnexpectedFailure(sendQuery(workflowId));
       case QUERY_AROUND_SIGNAL -> queryAroundSignal(workflowId);
       case LIST ->
           drawChannel()
-              .call(getListWorkflowExecutionsMethod(), requests.createList(), ATTEMPT_TIMEOUT);
+              .sendCall(getListWorkflowExecutionsMethod(), requests.createList(), ATTEMPT_TIMEOUT);
       case UPDATE -> {
         String name = random.nextInt(4) == 0 ? Commands.REJECTED_UPDATE_NAME : "amend";
         sendWrite(getUpdateWorkflowExecutionMethod(), requests.createUpdate(workflowId, name));
@@ -187,7 +188,7 @@ final class Workload {
   }
 
   private void describeRun(ApiChannel channel, WorkflowExecution execution) {
-    channel.call(
+    channel.sendCall(
         WorkflowServiceGrpc.getDescribeWorkflowExecutionMethod(),
         requests.createDescribe(execution),
         ATTEMPT_TIMEOUT);
@@ -208,7 +209,10 @@ final class Workload {
         activeChannel.call(
             WorkflowServiceGrpc.getResetStickyTaskQueueMethod(), reset.build(), ATTEMPT_TIMEOUT),
         _ -> {
-          scheduler.handleOutcome(sendQuery(workflowId), _ -> sendQuery(workflowId), _ -> {});
+          scheduler.handleOutcome(
+              sendQuery(workflowId),
+              _ -> Futures.logUnexpectedFailure(sendQuery(workflowId)),
+              _ -> {});
           runOperation(Operation.SIGNAL, workflowId);
         },
         _ -> {});
@@ -221,7 +225,8 @@ final class Workload {
         requests.createHistoryRequest(drawExecution(workflowId)).toBuilder()
             .setMaximumPageSize(random.nextBoolean() ? 0 : random.nextInt(3, 20))
             .setWaitNewEvent(waitsForClose);
-    HistoryPages.readEvents(channels.get(random.nextInt(channels.size())), request.build());
+    Futures.logUnexpectedFailure(
+        HistoryPages.readEvents(channels.get(random.nextInt(channels.size())), request.build()));
   }
 
   private void awaitResult(String workflowId) {
@@ -229,7 +234,8 @@ final class Workload {
         requests.createHistoryRequest(drawExecution(workflowId)).toBuilder()
             .setHistoryEventFilterType(HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT)
             .setWaitNewEvent(true);
-    HistoryPages.readEvents(WeightedChoice.drawUniformly(random, channels), request.build());
+    Futures.logUnexpectedFailure(
+        HistoryPages.readEvents(WeightedChoice.drawUniformly(random, channels), request.build()));
   }
 
   private void resetWorkflow(String workflowId) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.anabranch.cluster.consensus.ConsensusOptions;
 import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.StorageCorruptionException;
 import dev.anabranch.cluster.transport.NodeId;
@@ -83,7 +84,7 @@ class DiskFaultTest {
     cluster.waitForWrites(500);
     corruptStore(cluster);
     cluster.startNode(LEADER);
-    cluster.getHost(LEADER).createGroup(GROUP, List.of(LEADER));
+    Futures.logUnexpectedFailure(cluster.getHost(LEADER).createGroup(GROUP, List.of(LEADER)));
     VirtualMachine machine = cluster.getMachine(LEADER);
     cluster.getScheduler().runUntil("halt", () -> !machine.isRunning());
     assertThat(machine.getHaltCauses().getLast()).hasMessageContaining("has lost data");

@@ -2,6 +2,7 @@ package dev.anabranch.tools.consensus;
 
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.ApiException;
 import java.util.concurrent.CompletableFuture;
@@ -70,7 +71,8 @@ final class LedgerWriter {
   }
 
   private <T> void handleResult(CompletableFuture<T> future, Consumer<T> handler) {
-    future.whenComplete(
+    Futures.handleOutcome(
+        future,
         (result, failure) -> {
           ledger.verifyProperty(session.getLoop().isCurrent(), "a future completed off the loop");
           if (failure == null) {

@@ -3,6 +3,7 @@ package dev.anabranch.tools.consensus;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.ReplicaHost;
 import dev.anabranch.cluster.consensus.ReplicaStatus;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
@@ -163,13 +164,14 @@ final class RandomFaults {
         continue;
       }
       if (fault == Fault.LEADERSHIP_TRANSFER) {
-        host.transferLeadership(group, node);
+        Futures.logUnexpectedFailure(host.transferLeadership(group, node));
       } else if (!status.learners().isEmpty()) {
-        host.promoteLearner(group, status.learners().getFirst());
+        Futures.logUnexpectedFailure(host.promoteLearner(group, status.learners().getFirst()));
       } else if (!status.voters().contains(node)) {
-        host.addLearner(group, node);
+        Futures.logUnexpectedFailure(host.addLearner(group, node));
       } else if (status.voters().size() > 3) {
-        host.removeMember(group, node).thenRun(() -> dropIfRemoved(leader, group, node));
+        Futures.runOnSuccess(
+            host.removeMember(group, node), () -> dropIfRemoved(leader, group, node));
       }
     }
   }
@@ -178,7 +180,7 @@ final class RandomFaults {
     boolean isRemoved =
         cluster.findStatus(leader, group).filter(each -> !each.voters().contains(node)).isPresent();
     if (isRemoved && cluster.getMachine(node).isRunning() && random.nextBoolean()) {
-      cluster.getHost(node).dropReplica(group);
+      Futures.logUnexpectedFailure(cluster.getHost(node).dropReplica(group));
     }
   }
 

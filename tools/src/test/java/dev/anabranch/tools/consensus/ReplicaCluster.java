@@ -9,6 +9,7 @@ import dev.anabranch.cluster.consensus.LocalReplicaHost;
 import dev.anabranch.cluster.consensus.ReplicaHost;
 import dev.anabranch.cluster.consensus.ReplicaListener;
 import dev.anabranch.cluster.consensus.ReplicaStatus;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerTransport;
 import dev.anabranch.tools.simulation.environment.Scheduler;
@@ -128,7 +129,7 @@ final class ReplicaCluster {
     founders.forEach(
         (group, voters) -> {
           if (voters.contains(node) && ledgers.get(group).getCommittedSequence() == 0) {
-            host.createGroup(group, voters);
+            Futures.logUnexpectedFailure(host.createGroup(group, voters));
           }
         });
     transport.start();

@@ -9,6 +9,7 @@ import dev.anabranch.cluster.consensus.ConsensusOptions;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.GroupSnapshot;
 import dev.anabranch.cluster.consensus.InitialState;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.consensus.StateChunk;
 import dev.anabranch.tools.simulation.environment.Route;
@@ -114,7 +115,7 @@ class SnapshotTest {
 
   private void startFounder(NodeId node, ConsensusOptions options) {
     cluster.startNode(node, options);
-    cluster.getHost(node).createGroup(GROUP, NODES);
+    Futures.logUnexpectedFailure(cluster.getHost(node).createGroup(GROUP, NODES));
   }
 
   private StoredChunks copySnapshot() {

@@ -3,6 +3,7 @@ package dev.anabranch.tools.frontend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.CallHeaders;
@@ -69,8 +70,7 @@ class DroppedWorkTest {
   private <Q extends Message, R extends Message> CompletableFuture<R> sendCall(
       MethodDescriptor<Q, R> method, Q request, CallContext context) {
     ApiDispatcher api = Objects.requireNonNull(node.findNode()).getApi();
-    return CompletableFuture.supplyAsync(
-            () -> api.call(method, request, context), node.getProcess().getNetworkExecutor())
-        .thenCompose(call -> call);
+    return Futures.callOnLoop(
+        node.getProcess().getNetworkExecutor(), () -> api.call(method, request, context));
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.DoubleValue;
 import com.google.protobuf.util.Durations;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
@@ -169,7 +170,7 @@ class MatchingTest {
   @Test
   void cancelledPollTakesNoTask() {
     ManualWorker deadWorker = new ManualWorker(scenario, "east", "dead");
-    deadWorker.startActivityPoll();
+    Futures.logUnexpectedFailure(deadWorker.startActivityPoll());
     scenario.runFor(Duration.ofSeconds(1));
     deadWorker.getClient().getChannel().close();
     scenario.runFor(Duration.ofSeconds(1));
@@ -218,7 +219,7 @@ class MatchingTest {
 
     var firstPoll = worker.startActivityPoll();
     scenario.runFor(Duration.ofSeconds(1));
-    worker.startActivityPoll();
+    Futures.logUnexpectedFailure(worker.startActivityPoll());
     scenario.runFor(Duration.ofSeconds(1));
     worker.scheduleActivities("second", List.of(ManualWorker.createActivity("step", 0)));
 
@@ -310,7 +311,7 @@ class MatchingTest {
     worker.scheduleActivities("shipment", List.of(ManualWorker.createActivity("customs", 0)));
 
     long commitCount = east.getCounterTotal(DECISION_COUNTER);
-    worker.startActivityPoll();
+    Futures.logUnexpectedFailure(worker.startActivityPoll());
     while (east.getCounterTotal(DECISION_COUNTER) == commitCount) {
       scenario.runFor(Duration.ofNanos(10_000));
     }

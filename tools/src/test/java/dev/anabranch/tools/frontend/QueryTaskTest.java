@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.tools.simulation.client.ApiChannel;
@@ -65,7 +66,7 @@ class QueryTaskTest {
   @Test
   void replyIsRefusedWhileALaterWorkflowTaskRuns() {
     worker.scheduleActivities(WORKFLOW_ID, List.of());
-    startQuery(client);
+    Futures.logUnexpectedFailure(startQuery(client));
     PollWorkflowTaskQueueResponse queryTask = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
     client.signalWorkflow(WORKFLOW_ID, "tracking");
     worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
@@ -76,7 +77,7 @@ class QueryTaskTest {
   @Test
   void replyIsRefusedAfterTheRunHasBeenSuperseded() {
     worker.scheduleActivities(WORKFLOW_ID, List.of());
-    startQuery(client);
+    Futures.logUnexpectedFailure(startQuery(client));
     PollWorkflowTaskQueueResponse queryTask = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
     client.terminateWorkflow(WORKFLOW_ID);
     client.startWorkflow(WORKFLOW_ID);
@@ -87,7 +88,7 @@ class QueryTaskTest {
   @Test
   void queryTaskNeverHasTheEventsOfAPendingWorkflowTask() {
     worker.scheduleActivities(WORKFLOW_ID, List.of());
-    startQuery(client);
+    Futures.logUnexpectedFailure(startQuery(client));
     scenario.runFor(Duration.ofMillis(100));
     client.signalWorkflow(WORKFLOW_ID, "tracking");
 
@@ -114,7 +115,7 @@ class QueryTaskTest {
     westWorker
         .getClient()
         .awaitEvents(WORKFLOW_ID, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED, 2);
-    startQuery(westWorker.getClient());
+    Futures.logUnexpectedFailure(startQuery(westWorker.getClient()));
     scenario.runFor(Duration.ofMillis(100));
     hold.heal();
     scenario.awaitReplication();
@@ -139,7 +140,7 @@ class QueryTaskTest {
         .hasMessageContaining("response lost");
     balancer.setResponseLossProbability(0);
     client.signalWorkflow(WORKFLOW_ID, "tracking");
-    startQuery(client);
+    Futures.logUnexpectedFailure(startQuery(client));
     scenario.runFor(Duration.ofMillis(100));
 
     var response = client.call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
@@ -164,7 +165,7 @@ class QueryTaskTest {
     var task =
         channel.call(WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(), poll, QUERY_TIMEOUT);
 
-    startQuery(client);
+    Futures.logUnexpectedFailure(startQuery(client));
 
     assertThat(scenario.getScheduler().awaitResult(task).getHistory().getEventsCount())
         .isEqualTo(eventCount);
@@ -177,7 +178,7 @@ class QueryTaskTest {
     scenario.runFor(Duration.ofSeconds(1));
     var task = worker.startWorkflowPoll(STICKY_QUEUE);
 
-    startQuery(client);
+    Futures.logUnexpectedFailure(startQuery(client));
 
     assertThat(scenario.getScheduler().awaitResult(task).getHistory().getEventsCount())
         .isEqualTo(4);

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
@@ -53,13 +54,15 @@ class LinkEmulatorTest {
     new SplittableRandom(1).nextBytes(content);
     try (Connection connection = connectPeer(CONTROL_PREAMBLE);
         var writer = Executors.newSingleThreadExecutor()) {
-      writer.submit(
-          () -> {
-            connection.client.getOutputStream().write(content);
-            connection.client.close();
-            return null;
-          });
+      var write =
+          writer.submit(
+              () -> {
+                connection.client.getOutputStream().write(content);
+                connection.client.close();
+                return null;
+              });
       assertThat(connection.server.getInputStream().readAllBytes()).isEqualTo(content);
+      assertThat(write).succeedsWithin(Duration.ofSeconds(30));
     }
   }
 

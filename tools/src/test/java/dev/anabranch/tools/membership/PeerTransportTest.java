@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.PeerNetwork;
@@ -129,7 +130,7 @@ final class PeerTransportTest {
               @Override
               public void handleDisconnect(NodeId peer, TrafficClass trafficClass) {}
             });
-    caller.call(recorder, METHOD, REQUEST, TIMEOUT);
+    Futures.logUnexpectedFailure(caller.call(recorder, METHOD, REQUEST, TIMEOUT));
     return scheduler.awaitResult(frame).toByteArray();
   }
 

@@ -163,20 +163,18 @@ final class LargeCallsIT {
   }
 
   private void pollUntilDelivered(CountDownLatch undelivered) {
-    client
-        .pollActivity("queued")
-        .whenComplete(
-            (token, failure) -> {
-              if (failure == null && !token.isEmpty()) {
-                undelivered.countDown();
-              }
-              boolean canPoll =
-                  failure == null
-                      || Status.fromThrowable(failure).getCode() == Code.RESOURCE_EXHAUSTED;
-              if (canPoll && undelivered.getCount() > 0) {
-                pollUntilDelivered(undelivered);
-              }
-            });
+    Futures.handleOutcome(
+        client.pollActivity("queued"),
+        (token, failure) -> {
+          if (failure == null && !token.isEmpty()) {
+            undelivered.countDown();
+          }
+          boolean canPoll =
+              failure == null || Status.fromThrowable(failure).getCode() == Code.RESOURCE_EXHAUSTED;
+          if (canPoll && undelivered.getCount() > 0) {
+            pollUntilDelivered(undelivered);
+          }
+        });
   }
 
   private static List<ClusterStatus.Node> listRunningNodes() throws IOException {

@@ -3,6 +3,7 @@ package dev.anabranch.tools.sdk;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.server.matching.CacheEvictions;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -174,7 +175,7 @@ final class WorkerProxy implements AutoCloseable {
         && (task.hasQuery() || task.getQueriesCount() > 0)
         && delaysNextQuery.getAndSet(false)) {
       delayedTaskToken.complete(task.getTaskToken());
-      delayEnd.thenRun(delivery);
+      Futures.runOnSuccess(delayEnd, delivery);
     } else if (response instanceof RespondWorkflowTaskCompletedResponse
         && failsNextCompletion.getAndSet(false)) {
       call.close(Status.NOT_FOUND, new Metadata());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.anabranch.cluster.runtime.NettyFutures;
 import dev.anabranch.cluster.transport.PeerNetwork;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.transport.PeerHello;
@@ -126,7 +127,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     closed = true;
     if (channel != null) {
       network.logFailure(link != null ? link.getPeer() : channel.remoteAddress(), cause);
-      channel.close();
+      NettyFutures.logFailure(channel.close());
     }
     if (link != null) {
       boolean wasCurrent = link.removeConnection(this, established);
@@ -177,12 +178,14 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     writeFrame(hello.toByteString());
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // A void promise fails through exceptionCaught.
   private void writeFrame(ByteString frame) {
     Channel target = requireNonNull(channel);
     target.writeAndFlush(
         SendQueue.encodeFrame(frame, target.alloc().ioBuffer()), target.voidPromise());
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // A void promise fails through exceptionCaught.
   private void flushFrames() {
     flushScheduled.set(false);
     if (closed && link != null) {
@@ -225,10 +228,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       tickScheduled = true;
       // All connections tick at the same instants, so that they share one wake-up.
       long tickNanos = TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS);
-      loop.schedule(
-          this::runTick,
-          tickNanos - Math.floorMod(System.nanoTime(), tickNanos),
-          TimeUnit.NANOSECONDS);
+      NettyFutures.logFailure(
+          loop.schedule(
+              this::runTick,
+              tickNanos - Math.floorMod(System.nanoTime(), tickNanos),
+              TimeUnit.NANOSECONDS));
     }
   }
 

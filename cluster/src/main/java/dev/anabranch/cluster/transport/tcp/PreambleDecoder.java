@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.transport.tcp;
 
+import dev.anabranch.cluster.runtime.NettyFutures;
 import dev.anabranch.cluster.transport.tcp.Handshake.Preamble;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -60,7 +61,7 @@ final class PreambleDecoder extends ByteToMessageDecoder {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     network.logFailure(context.channel().remoteAddress(), cause);
     internalBuffer().skipBytes(actualReadableBytes());
-    context.close();
+    NettyFutures.logFailure(context.close());
   }
 
   private void resumeReading(Channel channel, Preamble preamble, byte[] followingBytes) {

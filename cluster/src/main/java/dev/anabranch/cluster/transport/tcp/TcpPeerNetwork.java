@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.runtime.NettyFutures;
 import dev.anabranch.cluster.runtime.SystemSockets;
 import dev.anabranch.cluster.runtime.ThreadedRuntime;
 import dev.anabranch.cluster.transport.NodeId;
@@ -247,7 +248,8 @@ public final class TcpPeerNetwork implements PeerNetwork {
       return;
     }
     Channel channel = attempt.channel();
-    channel.write(Handshake.encodePreamble(link.getTrafficClass(), link.getStripeIndex()));
+    NettyFutures.logFailure(
+        channel.write(Handshake.encodePreamble(link.getTrafficClass(), link.getStripeIndex())));
     if (options.tls() != null) {
       channel.pipeline().addLast(createTlsHandler(options.tls().clientContext(), channel));
     }

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.anabranch.cluster.runtime.MemoryBudget;
+import dev.anabranch.cluster.runtime.NettyFutures;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.SystemSockets;
 import dev.anabranch.server.frontend.ApiDispatcher;
@@ -131,7 +132,7 @@ public final class GrpcListener implements ClientListener, AutoCloseable {
   /** The HTTP/2 handler turns a close into a GOAWAY frame, and waits for the open calls. */
   @Override
   public void closeConnections() {
-    connections.close();
+    NettyFutures.logFailure(connections.close());
   }
 
   /** Tells clients to use another connection for new calls. Calls in progress continue. */

@@ -1,6 +1,7 @@
 package dev.anabranch.server.frontend.grpc;
 
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +23,7 @@ final class OpenCalls {
     if (!result.isDone()) {
       Long id = callCount.incrementAndGet();
       resultsById.put(id, result);
-      result.whenComplete((_, _) -> resultsById.remove(id));
+      Futures.handleOutcome(result, (_, _) -> resultsById.remove(id));
     }
     return result;
   }

@@ -1,5 +1,6 @@
 package dev.anabranch.server.frontend.grpc;
 
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -154,15 +155,16 @@ final class RequestFlowController extends DefaultHttp2LocalFlowController {
     private void awaitBudget(MemoryBudget budget, Runnable nextStep) {
       MemoryBudget.Reservation reservation = budget.reserveBytes(messageBytes);
       reservations.add(reservation);
-      reservation
-          .getGrant()
-          .thenRunAsync(
-              () -> {
-                if (isWaiting) {
-                  nextStep.run();
-                }
-              },
-              Objects.requireNonNull(context).executor());
+      Futures.logUnexpectedFailure(
+          reservation
+              .getGrant()
+              .thenRunAsync(
+                  () -> {
+                    if (isWaiting) {
+                      nextStep.run();
+                    }
+                  },
+                  Objects.requireNonNull(context).executor()));
     }
 
     private void openWindow() {

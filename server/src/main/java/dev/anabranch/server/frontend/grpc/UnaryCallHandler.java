@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Errors;
@@ -142,7 +143,7 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
           // A dependent stage would record a stack trace for each refusal.
           sendError(ApiException.fromFailure(response.exceptionNow()));
         } else {
-          openCalls.trackCall(response).whenComplete(this::endCall);
+          Futures.handleOutcome(openCalls.trackCall(response), this::endCall);
         }
       } catch (ApiException error) {
         sendError(error);
@@ -165,7 +166,7 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
       MemoryBudget.Reservation received = memory.nodeReceiving().chargeBytes(wireBytes);
       MemoryBudget.Reservation processing =
           memory.nodeProcessing().reserveBytes(frame.getInflatedSize());
-      processing.getGrant().thenRun(received::releaseBytes);
+      Futures.runOnSuccess(processing.getGrant(), received::releaseBytes);
       return context.runWithReservation(
           processing,
           () -> {

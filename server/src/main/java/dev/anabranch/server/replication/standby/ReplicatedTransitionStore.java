@@ -1,5 +1,6 @@
 package dev.anabranch.server.replication.standby;
 
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.state.TransitionApplier;
 import dev.anabranch.engine.state.Transitions;
@@ -198,11 +199,12 @@ public final class ReplicatedTransitionStore implements TransitionSink {
           && transition.getId().getFailoverVersion()
               != transition.getParentId().getFailoverVersion()) {
         // A failure repeats when the transition is stored, and is reported then.
-        store
-            .getCache()
-            .useEntry(
-                keys.get(index),
-                entry -> conflictHandler.prefetchRolledBackRecords(entry, transition));
+        Futures.logUnexpectedFailure(
+            store
+                .getCache()
+                .useEntry(
+                    keys.get(index),
+                    entry -> conflictHandler.prefetchRolledBackRecords(entry, transition)));
       }
     }
   }

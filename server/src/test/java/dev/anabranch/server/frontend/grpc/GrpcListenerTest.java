@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.ThreadedRuntime;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.ClientMessages;
@@ -327,9 +328,10 @@ class GrpcListenerTest {
     for (long bytes = 0;
         bytes <= minBytes + 2 * INCOMPLETE_REQUEST_BYTES;
         bytes += INCOMPLETE_REQUEST_BYTES) {
-      connection
-          .sendBody(methodName, RawConnection.createIncompleteMessage(INCOMPLETE_REQUEST_BYTES))
-          .thenAccept(firstTrailers::complete);
+      Futures.handleSuccess(
+          connection.sendBody(
+              methodName, RawConnection.createIncompleteMessage(INCOMPLETE_REQUEST_BYTES)),
+          firstTrailers::complete);
     }
     return firstTrailers;
   }

@@ -1,5 +1,6 @@
 package dev.anabranch.server.frontend.grpc;
 
+import dev.anabranch.cluster.runtime.NettyFutures;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -80,7 +81,7 @@ final class RawConnection implements AutoCloseable {
             .path("/" + methodName)
             .add("content-type", "application/grpc")
             .add("te", "trailers");
-    stream.write(new DefaultHttp2HeadersFrame(headers));
+    NettyFutures.logFailure(stream.write(new DefaultHttp2HeadersFrame(headers)));
     CompletableFuture<Void> written = new CompletableFuture<>();
     stream.writeAndFlush(new DefaultHttp2DataFrame(body)).addListener(_ -> written.complete(null));
     CompletableFuture.anyOf(written, trailers).join();
@@ -95,6 +96,6 @@ final class RawConnection implements AutoCloseable {
   @Override
   public void close() {
     connection.close().syncUninterruptibly();
-    eventLoop.shutdownGracefully();
+    NettyFutures.logFailure(eventLoop.shutdownGracefully());
   }
 }

@@ -1,5 +1,6 @@
 package dev.anabranch.tools.check.scenario;
 
+import dev.anabranch.cluster.runtime.PeriodicTasks;
 import dev.anabranch.examples.shipment.ShipmentMain;
 import dev.anabranch.tools.bench.AdjustableLoad;
 import dev.anabranch.tools.check.CheckRun;
@@ -14,11 +15,11 @@ import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import io.temporal.serviceclient.WorkflowServiceStubs;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A client whose load should not slow the other clients of its site. */
@@ -104,11 +105,10 @@ enum Interference {
                         ((NettyChannelBuilder) channel).flowControlWindow(STALLED_WINDOW_BYTES))
                 .build());
     try (ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor()) {
-      scheduler.scheduleAtFixedRate(
-          () -> sendWithoutReading(service, request),
-          0,
-          READ_INTERVAL_MILLIS,
-          TimeUnit.MILLISECONDS);
+      PeriodicTasks.scheduleTask(
+          scheduler,
+          Duration.ofMillis(READ_INTERVAL_MILLIS),
+          () -> sendWithoutReading(service, request));
       measurement.run();
     } finally {
       service.shutdownNow();

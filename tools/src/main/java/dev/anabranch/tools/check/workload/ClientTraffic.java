@@ -2,6 +2,7 @@ package dev.anabranch.tools.check.workload;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import dev.anabranch.cluster.runtime.PeriodicTasks;
 import dev.anabranch.protocol.admin.DescribeNamespaceRequest;
 import dev.anabranch.tools.check.record.SdkPayloads;
 import dev.anabranch.tools.check.workload.CheckedWorkflow.Parameters;
@@ -22,7 +23,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -72,19 +72,17 @@ final class ClientTraffic implements AutoCloseable {
   }
 
   void start(double operationsPerSecondPerSite) {
-    scheduler.scheduleAtFixedRate(
-        () -> connections.getSites().forEach(site -> calls.execute(createOperation(site))),
-        0,
-        (long) (1e9 / operationsPerSecondPerSite),
-        TimeUnit.NANOSECONDS);
-    scheduler.scheduleAtFixedRate(
+    PeriodicTasks.scheduleTask(
+        scheduler,
+        Duration.ofNanos((long) (1e9 / operationsPerSecondPerSite)),
+        () -> connections.getSites().forEach(site -> calls.execute(createOperation(site))));
+    PeriodicTasks.scheduleTask(
+        scheduler,
+        Duration.ofMillis(CONFIRMATION_SAMPLE_MILLIS),
         () ->
             connections
                 .getSites()
-                .forEach(site -> calls.execute(() -> runCalls(site, this::describePartitions))),
-        0,
-        CONFIRMATION_SAMPLE_MILLIS,
-        TimeUnit.MILLISECONDS);
+                .forEach(site -> calls.execute(() -> runCalls(site, this::describePartitions))));
   }
 
   /** Returns the responses that no fault explains, such as INTERNAL. */

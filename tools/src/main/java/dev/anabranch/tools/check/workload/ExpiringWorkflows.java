@@ -2,6 +2,7 @@ package dev.anabranch.tools.check.workload;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.util.Durations;
+import dev.anabranch.cluster.runtime.PeriodicTasks;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.admin.DescribeNamespaceRequest;
 import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
@@ -37,7 +38,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -157,7 +157,9 @@ final class ExpiringWorkflows implements AutoCloseable {
   }
 
   private void scheduleCalls(int intervalMillis, Supplier<Runnable> operationFactory) {
-    scheduler.scheduleAtFixedRate(
+    PeriodicTasks.scheduleTask(
+        scheduler,
+        Duration.ofMillis(intervalMillis),
         () -> {
           Runnable operation = operationFactory.get();
           calls.execute(
@@ -168,10 +170,7 @@ final class ExpiringWorkflows implements AutoCloseable {
                   // The site is on standby or has a fault. The rule judges the calls that succeed.
                 }
               });
-        },
-        0,
-        intervalMillis,
-        TimeUnit.MILLISECONDS);
+        });
   }
 
   private void followCheckedNamespace(String site) {

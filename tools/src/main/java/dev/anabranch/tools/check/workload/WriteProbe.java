@@ -1,6 +1,7 @@
 package dev.anabranch.tools.check.workload;
 
 import com.google.protobuf.util.Durations;
+import dev.anabranch.cluster.runtime.PeriodicTasks;
 import dev.anabranch.tools.check.workload.CheckedWorkflow.Parameters;
 import dev.anabranch.tools.client.LatencySummary;
 import io.grpc.StatusRuntimeException;
@@ -9,7 +10,6 @@ import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SynchronizedHistogram;
@@ -34,8 +34,8 @@ public final class WriteProbe implements AutoCloseable {
   WriteProbe(SiteConnections connections, String namespace) {
     this.connections = connections;
     requests = new WriteRequests(namespace, "probe-" + UUID.randomUUID());
-    scheduler.scheduleAtFixedRate(
-        () -> calls.execute(this::sendWrite), 0, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    PeriodicTasks.scheduleTask(
+        scheduler, Duration.ofMillis(INTERVAL_MILLIS), () -> calls.execute(this::sendWrite));
   }
 
   /** Stops the probe and waits for the writes in progress. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.Message;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.frontend.CallContext;
@@ -59,6 +60,18 @@ public final class ApiChannel {
 
   public String getSite() {
     return balancer.getSite();
+  }
+
+  /** Like {@link #call}, for a client that needs neither the response nor an error status. */
+  public <Q extends Message, R extends Message> void sendCall(
+      MethodDescriptor<Q, R> method, Q request, Duration timeout) {
+    Futures.logUnexpectedFailure(call(method, request, timeout));
+  }
+
+  /** Like {@link #sendCall}, with the retries of {@link #callWithRetries}. */
+  public <Q extends Message, R extends Message> void sendCallWithRetries(
+      MethodDescriptor<Q, R> method, Q request) {
+    Futures.logUnexpectedFailure(callWithRetries(method, request));
   }
 
   /** Makes one attempt. */
@@ -184,15 +197,13 @@ public final class ApiChannel {
 
     private void serveCall(ApiEndpoint target) {
       context = new CallContext(target.getProcess().getClock(), timeout, headers);
-      target
-          .getApi()
-          .call(method, request, context)
-          .whenComplete(
-              (response, failure) -> {
-                if (target.getProcess().isAlive()) {
-                  runAfterLatency(() -> receiveResponse(response, failure));
-                }
-              });
+      Futures.handleOutcome(
+          target.getApi().call(method, request, context),
+          (response, failure) -> {
+            if (target.getProcess().isAlive()) {
+              runAfterLatency(() -> receiveResponse(response, failure));
+            }
+          });
     }
 
     private void receiveResponse(@Nullable R response, @Nullable Throwable failure) {

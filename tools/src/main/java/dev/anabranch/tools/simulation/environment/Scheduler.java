@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.environment;
 
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.ScheduledTask;
 import java.time.Duration;
 import java.util.Locale;
@@ -115,7 +116,8 @@ public final class Scheduler {
   /** Passes the outcome of {@code future} on. An exception in a handler fails the simulation. */
   public <T> void handleOutcome(
       CompletableFuture<T> future, Consumer<T> resultHandler, Consumer<Throwable> failureHandler) {
-    future.whenComplete(
+    Futures.handleOutcome(
+        future,
         (result, failure) ->
             runGuarded(
                 () -> {

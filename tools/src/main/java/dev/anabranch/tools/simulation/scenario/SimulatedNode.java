@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.anabranch.cluster.consensus.ConsensusOptions;
 import dev.anabranch.cluster.consensus.InitialState;
 import dev.anabranch.cluster.consensus.ReplicaStatus;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.node.Node;
@@ -135,9 +136,9 @@ public final class SimulatedNode {
           .getBackgroundExecutor()
           .execute(
               () ->
-                  runningNode
-                      .drainNode()
-                      .whenComplete((_, _) -> stoppingProcess.getControlLoop().execute(exit)));
+                  Futures.handleOutcome(
+                      runningNode.drainNode(),
+                      (_, _) -> stoppingProcess.getControlLoop().execute(exit)));
     }
   }
 

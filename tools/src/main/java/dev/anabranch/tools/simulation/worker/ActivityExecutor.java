@@ -58,7 +58,7 @@ final class ActivityExecutor {
             .setDetails(TextPayloads.encodeText(Long.toString(context.scheduler().getNowNanos())))
             .build();
     var method = WorkflowServiceGrpc.getRecordActivityTaskHeartbeatMethod();
-    channel.call(method, request, ApiChannel.CALL_TIMEOUT);
+    channel.sendCall(method, request, ApiChannel.CALL_TIMEOUT);
   }
 
   private void reportOutcome(PollActivityTaskQueueResponse task, Step.RunActivities step) {
@@ -70,7 +70,8 @@ final class ActivityExecutor {
               .setIdentity(identity)
               .setFailure(Commands.SCRIPTED_FAILURE)
               .build();
-      channel.callWithRetries(WorkflowServiceGrpc.getRespondActivityTaskFailedMethod(), request);
+      channel.sendCallWithRetries(
+          WorkflowServiceGrpc.getRespondActivityTaskFailedMethod(), request);
       return;
     }
     String result =
@@ -82,6 +83,7 @@ final class ActivityExecutor {
             .setIdentity(identity)
             .setResult(TextPayloads.encodeText(result))
             .build();
-    channel.callWithRetries(WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(), request);
+    channel.sendCallWithRetries(
+        WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(), request);
   }
 }

@@ -1,6 +1,7 @@
 package dev.anabranch.tools.simulation.worker;
 
 import com.google.protobuf.util.Durations;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.HistoryPages;
 import dev.anabranch.tools.simulation.client.RequestFactory;
@@ -109,8 +110,9 @@ final class WorkflowExecutor {
     CompletableFuture<Boolean> previous = runLocks.put(getRunId(task), completion);
     Runnable start = () -> loadRun(task, () -> completion.complete(true));
     long durationNanos = random.nextLong(MAX_TASK_NANOS);
-    (previous == null ? CompletableFuture.completedFuture(true) : previous)
-        .thenRun(() -> context.scheduler().scheduleNanos(durationNanos, start));
+    Futures.runOnSuccess(
+        previous == null ? CompletableFuture.completedFuture(true) : previous,
+        () -> context.scheduler().scheduleNanos(durationNanos, start));
   }
 
   private void loadRun(PollWorkflowTaskQueueResponse task, Runnable releaseRun) {
@@ -301,7 +303,8 @@ final class WorkflowExecutor {
               .setCompletedType(QueryResultType.QUERY_RESULT_TYPE_FAILED)
               .setErrorMessage(message)
               .build();
-      channel.callWithRetries(WorkflowServiceGrpc.getRespondQueryTaskCompletedMethod(), request);
+      channel.sendCallWithRetries(
+          WorkflowServiceGrpc.getRespondQueryTaskCompletedMethod(), request);
     } else if (task.getAttempt() <= 1 || options.sdk() != WorkerOptions.Sdk.JAVA) {
       var request =
           RespondWorkflowTaskFailedRequest.newBuilder()
@@ -313,7 +316,8 @@ final class WorkflowExecutor {
                       .WORKFLOW_TASK_FAILED_CAUSE_WORKFLOW_WORKER_UNHANDLED_FAILURE)
               .setFailure(Failure.newBuilder().setMessage(message))
               .build();
-      channel.callWithRetries(WorkflowServiceGrpc.getRespondWorkflowTaskFailedMethod(), request);
+      channel.sendCallWithRetries(
+          WorkflowServiceGrpc.getRespondWorkflowTaskFailedMethod(), request);
     }
     releaseRun.run();
   }

@@ -7,6 +7,7 @@ import static dev.anabranch.tools.simulation.scenario.FailoverFixture.WORKFLOW_I
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.admin.FailoverNamespaceResponse;
@@ -103,7 +104,7 @@ final class FailoverScenarioTest {
   @Test
   void gracefulFailoverThatIsForcedHalfWayCompletesAndLeavesNoFence() {
     FailoverFixture fixture = new FailoverFixture(SMALL);
-    startStalledDrain(fixture);
+    Futures.logUnexpectedFailure(startStalledDrain(fixture));
 
     fixture.central.getClient().failOverByForce();
     fixture.scenario.healFaults();

@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.environment.Scheduler;
@@ -64,20 +65,19 @@ final class SignalProbe {
       return;
     }
     pendingCount++;
-    channel
-        .call(
+    Futures.handleOutcome(
+        channel.call(
             WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(),
             scenario.getRequests().createSignal(workflowId, "probe"),
-            ApiChannel.CALL_TIMEOUT)
-        .whenComplete(
-            (_, failure) -> {
-              pendingCount--;
-              if (failure == null) {
-                acknowledgementNanos.add(scheduler.getNowNanos());
-              } else {
-                errors.add(ApiException.fromFailure(failure));
-              }
-            });
+            ApiChannel.CALL_TIMEOUT),
+        (_, failure) -> {
+          pendingCount--;
+          if (failure == null) {
+            acknowledgementNanos.add(scheduler.getNowNanos());
+          } else {
+            errors.add(ApiException.fromFailure(failure));
+          }
+        });
     scheduler.schedule(INTERVAL, this::sendSignal);
   }
 }

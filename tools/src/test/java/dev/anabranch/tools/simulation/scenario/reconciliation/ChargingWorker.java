@@ -7,6 +7,7 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_S
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.Message;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.client.TextPayloads;
@@ -69,13 +70,12 @@ final class ChargingWorker {
 
   private <Q extends Message, R extends Message> void pollTasks(
       MethodDescriptor<Q, R> method, Q request, Consumer<R> handler) {
-    channel
-        .call(method, request, POLL_TIMEOUT)
-        .thenAccept(
-            task -> {
-              handler.accept(task);
-              pollTasks(method, request, handler);
-            });
+    Futures.handleSuccess(
+        channel.call(method, request, POLL_TIMEOUT),
+        task -> {
+          handler.accept(task);
+          pollTasks(method, request, handler);
+        });
   }
 
   private void runWorkflowTask(PollWorkflowTaskQueueResponse task) {
@@ -96,7 +96,7 @@ final class ChargingWorker {
           signals.get(scheduledCount).getWorkflowExecutionSignaledEventAttributes().getInput();
       completion.addCommands(PaymentFixture.createCharge(scheduledCount, input));
     }
-    channel.callWithRetries(
+    channel.sendCallWithRetries(
         WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(), completion.build());
   }
 
@@ -114,7 +114,7 @@ final class ChargingWorker {
     scheduler.schedule(
         CHARGE_DURATION,
         () ->
-            channel.callWithRetries(
+            channel.sendCallWithRetries(
                 WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(), completion));
   }
 }

@@ -2,6 +2,7 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -22,7 +23,7 @@ class DeletionCasesTest extends ThreeSiteFixture {
     east.getClient().terminateWorkflow(WORKFLOW_ID);
     east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
 
-    IntStream.range(0, 5).forEach(_ -> startDeletion(east, runId));
+    IntStream.range(0, 5).forEach(_ -> Futures.logUnexpectedFailure(startDeletion(east, runId)));
     scenario.runFor(Duration.ofSeconds(1));
     finishScenario();
 

@@ -84,22 +84,22 @@ class RandomTombstoneTest {
       ApiChannel channel = site.getClient().getChannel();
       switch (kind) {
         case 0 ->
-            channel.call(
+            channel.sendCall(
                 WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
                 requests.createStart(workflowId, script),
                 STEP_INTERVAL);
         case 1 ->
-            channel.call(
+            channel.sendCall(
                 WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(),
                 requests.createSignal(workflowId, "scan"),
                 STEP_INTERVAL);
         case 2 ->
-            channel.call(
+            channel.sendCall(
                 WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(),
                 requests.createSignalWithStart(workflowId, script, "scan"),
                 STEP_INTERVAL);
         default ->
-            channel.call(
+            channel.sendCall(
                 WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
                 requests.createDelete(RequestFactory.createExecution(workflowId, "")),
                 STEP_INTERVAL);
@@ -114,7 +114,7 @@ class RandomTombstoneTest {
       case 3, 4 ->
           site.getClient()
               .getChannel()
-              .call(
+              .sendCall(
                   AdminServiceGrpc.getFailoverNamespaceMethod(),
                   scenario.getRequests().createFailover(site.getName(), true),
                   ApiChannel.CALL_TIMEOUT);
