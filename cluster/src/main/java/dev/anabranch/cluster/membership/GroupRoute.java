@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.membership;
 
+import dev.anabranch.cluster.runtime.Backoff;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.MessageLite;
 import dev.anabranch.cluster.consensus.GroupId;
@@ -33,8 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupRoute {
   private static final int MAX_WAITING_CALLS = 20_000;
-  private static final Duration FIRST_PROBE_INTERVAL = Duration.ofMillis(20);
-  private static final Duration MAX_PROBE_INTERVAL = Duration.ofMillis(320);
+  private static final Backoff PROBE_BACKOFF = new Backoff(Duration.ofMillis(20), Duration.ofMillis(320));
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
   /** The time that a former leader has to answer the calls that it has accepted. */
@@ -134,7 +134,7 @@ final class GroupRoute {
     if (!probing) {
       probing = true;
       probeCount = 0;
-      loop.execute(() -> searchLeader(FIRST_PROBE_INTERVAL));
+      loop.execute(() -> searchLeader(PROBE_BACKOFF.minDelay()));
     }
     return null;
   }
@@ -201,7 +201,7 @@ final class GroupRoute {
       candidate = nodes.get(probeCount++ % nodes.size());
     }
     probeNode(candidate, true);
-    Duration nextInterval = Comparators.min(interval.multipliedBy(2), MAX_PROBE_INTERVAL);
+    Duration nextInterval = PROBE_BACKOFF.getNextDelay(interval);
     runtime.getControlLoop().schedule(interval, () -> searchLeader(nextInterval));
   }
 

@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.membership;
 
+import dev.anabranch.cluster.runtime.Backoff;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.protocol.membership.Member;
 import dev.anabranch.protocol.membership.MemberState;
@@ -35,9 +36,8 @@ final class SlowNodeDetector {
   private static final Duration CONFIRMATION_TIME = Duration.ofMillis(1_200);
 
   /** Doubles with each eviction during a probation, because a node can be slow only under load. */
-  private static final Duration FIRST_RECOVERY_TIME = Duration.ofSeconds(15);
+  private static final Backoff RECOVERY_BACKOFF = new Backoff(Duration.ofSeconds(15), Duration.ofMinutes(32));
 
-  private static final int MAX_DOUBLING_COUNT = 7;
   private static final Duration PROBATION_TIME = Duration.ofMinutes(10);
   private static final int MIN_PEER_COUNT = 2;
 
@@ -106,8 +106,7 @@ final class SlowNodeDetector {
     String name = node.getName();
     boolean hasRecovered =
         compareWithPeers(state, name).filter(PeerComparison::hasRecovered).isPresent();
-    int doublingCount = Math.min(node.getEvictionCount() - 1, MAX_DOUBLING_COUNT);
-    Duration recoveryTime = FIRST_RECOVERY_TIME.multipliedBy(1L << doublingCount);
+    Duration recoveryTime = RECOVERY_BACKOFF.getDelay(node.getEvictionCount());
     if (hasHeldFor(conditionStartNanos, name, hasRecovered, recoveryTime)) {
       LOG.info("Node {} serves again after {} s of normal latency", name, recoveryTime.toSeconds());
     } else if (2 * listServingNames(state).size() <= listActiveNames(state).size()) {

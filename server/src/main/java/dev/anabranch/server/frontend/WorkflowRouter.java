@@ -1,5 +1,6 @@
 package dev.anabranch.server.frontend;
 
+import dev.anabranch.cluster.runtime.Backoff;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -46,8 +47,7 @@ import java.util.function.Supplier;
 public final class WorkflowRouter {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(6);
   private static final Duration MAX_RETRY_TIME = Duration.ofSeconds(10);
-  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(10);
-  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(200);
+  private static final Backoff RETRY_BACKOFF = new Backoff(Duration.ofMillis(10), Duration.ofMillis(200));
 
   /** A live site answers within this time, also while it hands a namespace over. */
   private static final Duration MIN_RELAY_TIME = Duration.ofSeconds(1);
@@ -179,7 +179,7 @@ public final class WorkflowRouter {
     private final WorkflowCall.Builder envelope;
     private final long startNanos = runtime.getClock().getMonotonicNanos();
     private final CompletableFuture<WorkflowReply> result = new CompletableFuture<>();
-    private Duration retryDelay = MIN_RETRY_DELAY;
+    private Duration retryDelay = RETRY_BACKOFF.minDelay();
 
     RoutedCall(
         WorkflowMethod<?, ?> method, WorkflowKey key, ByteString request, CallContext context) {
@@ -259,7 +259,7 @@ public final class WorkflowRouter {
                   attempt.completeExceptionally(
                       new ApiException(Code.UNAVAILABLE, "Site " + site + " is no longer active."));
                 } else if (!attempt.isDone()) {
-                  watchRelay(site, attempt, MAX_RETRY_DELAY);
+                  watchRelay(site, attempt, RETRY_BACKOFF.maxDelay());
                 }
               });
     }
@@ -352,7 +352,7 @@ public final class WorkflowRouter {
             isRefusal && envelope.getIsRetry() ? createUnavailableError(error) : error);
       } else if (hasTimeForRetry()) {
         getLoop().schedule(retryDelay, () -> Futures.logUnexpectedFailure(sendAttempt(List.of())));
-        retryDelay = Comparators.min(retryDelay.multipliedBy(2), MAX_RETRY_DELAY);
+        retryDelay = RETRY_BACKOFF.getNextDelay(retryDelay);
       } else {
         result.completeExceptionally(createUnavailableError(error));
       }
@@ -367,7 +367,7 @@ public final class WorkflowRouter {
       long elapsedNanos = runtime.getClock().getMonotonicNanos() - startNanos;
       return !context.isCancelled()
           && elapsedNanos < MAX_RETRY_TIME.plus(method.maxWait()).toNanos()
-          && context.getReplyTime().compareTo(retryDelay.plus(MAX_RETRY_DELAY)) > 0;
+          && context.getReplyTime().compareTo(retryDelay.plus(RETRY_BACKOFF.maxDelay())) > 0;
     }
 
     private static ApiException createUnavailableError(ApiException cause) {

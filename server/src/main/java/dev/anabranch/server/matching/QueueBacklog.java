@@ -1,5 +1,6 @@
 package dev.anabranch.server.matching;
 
+import dev.anabranch.cluster.runtime.Backoff;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyBuilder;
@@ -30,8 +31,7 @@ final class QueueBacklog {
   /** Bounds a read that skips the rows of the queue's other routes. */
   private static final int MAX_SCANNED_ROW_COUNT = 2_048;
 
-  private static final long MIN_OFFER_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long MAX_OFFER_INTERVAL_NANOS = Duration.ofSeconds(8).toNanos();
+  private static final Backoff OFFER_BACKOFF = new Backoff(Duration.ofSeconds(1), Duration.ofSeconds(8));
 
   private final MatchingContext context;
   private final LeaderSession session;
@@ -92,10 +92,9 @@ final class QueueBacklog {
     long nowNanos = context.getNowNanos();
     List<TaskHint> hints = new ArrayList<>();
     for (Offer offer : window.values()) {
-      if (nowNanos - offer.offerNanos >= offer.intervalNanos) {
+      if (nowNanos - offer.offerNanos >= offer.interval.toNanos()) {
         offer.offerNanos = nowNanos;
-        offer.intervalNanos =
-            Math.clamp(2 * offer.intervalNanos, MIN_OFFER_INTERVAL_NANOS, MAX_OFFER_INTERVAL_NANOS);
+        offer.interval = OFFER_BACKOFF.getNextDelay(offer.interval);
         hints.add(offer.hint);
       }
     }
@@ -112,7 +111,7 @@ final class QueueBacklog {
     NodeId currentNode = context.selector().getPrimaryNode(queue);
     if (!currentNode.equals(primaryNode)) {
       primaryNode = currentNode;
-      window.values().forEach(offer -> offer.intervalNanos = 0);
+      window.values().forEach(offer -> offer.interval = Duration.ZERO);
     }
   }
 
@@ -166,7 +165,7 @@ final class QueueBacklog {
   private static final class Offer {
     private final TaskHint hint;
     private long offerNanos;
-    private long intervalNanos;
+    private Duration interval = Duration.ZERO;
 
     Offer(TaskHint hint, long nowNanos) {
       this.hint = hint;

@@ -1,5 +1,6 @@
 package dev.anabranch.server.matching;
 
+import dev.anabranch.cluster.runtime.Backoff;
 import com.google.common.collect.Comparators;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.EventLoop;
@@ -33,8 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class RendezvousQueue {
   private static final int MAX_HINT_COUNT = 16_384;
   private static final int MAX_BATCH_SIZE = 64;
-  private static final Duration MIN_ANNOUNCE_INTERVAL = Duration.ofMillis(500);
-  private static final Duration MAX_ANNOUNCE_INTERVAL = Duration.ofSeconds(16);
+  private static final Backoff ANNOUNCE_BACKOFF = new Backoff(Duration.ofMillis(500), Duration.ofSeconds(16));
 
   /** A leader renews a hint well within this time for as long as its task waits. */
   private static final Duration HINT_LIFETIME = Duration.ofSeconds(20);
@@ -151,7 +151,7 @@ final class RendezvousQueue {
           response -> loop.execute(() -> finishAssignment(node, idleNode, batch, response)));
     }
     if (!offerNanosByHint.isEmpty() && !isAnnouncing) {
-      announceTasks(MIN_ANNOUNCE_INTERVAL);
+      announceTasks(ANNOUNCE_BACKOFF.minDelay());
     }
   }
 
@@ -224,12 +224,9 @@ final class RendezvousQueue {
         hasPollers, result -> loop.execute(() -> finishAnnouncement(result, interval)));
   }
 
-  private static Duration doubleInterval(Duration interval) {
-    return Comparators.min(interval.multipliedBy(2), MAX_ANNOUNCE_INTERVAL);
-  }
 
   private TaskAnnouncement createAnnouncement(Duration interval) {
-    Duration timeUntilNext = doubleInterval(interval).plus(MatchingMethods.CALL_TIMEOUT);
+    Duration timeUntilNext = ANNOUNCE_BACKOFF.getNextDelay(interval).plus(MatchingMethods.CALL_TIMEOUT);
     long waitMillis =
         context.runtime().getClock().getWallClockMillis()
             - offerNanosByHint.firstKey().getReadyTimeMillis();
@@ -246,7 +243,7 @@ final class RendezvousQueue {
       redirectStickyTasks();
     }
     boolean isStalled = !hasPollers && !offerNanosByHint.isEmpty();
-    Duration nextInterval = isStalled ? doubleInterval(interval) : MIN_ANNOUNCE_INTERVAL;
+    Duration nextInterval = isStalled ? ANNOUNCE_BACKOFF.getNextDelay(interval) : ANNOUNCE_BACKOFF.minDelay();
     loop.schedule(nextInterval, () -> announceTasks(nextInterval));
   }
 

@@ -1,5 +1,6 @@
 package dev.anabranch.server.outbox;
 
+import dev.anabranch.cluster.runtime.Backoff;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -45,8 +46,7 @@ import org.slf4j.event.Level;
  */
 final class OutboxSender {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutboxSender.class);
-  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
-  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(2);
+  private static final Backoff RETRY_BACKOFF = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(2));
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
 
   /**
@@ -159,7 +159,7 @@ final class OutboxSender {
                 requiresConfirmation(message)
                     ? gate.awaitConfirmed(key.namespaceId(), tipId, CONFIRMATION_TIMEOUT)
                     : completedFuture(null),
-            MIN_RETRY_DELAY)
+            RETRY_BACKOFF.minDelay())
         .thenCompose(_ -> requireEnqueued(message));
   }
 
@@ -174,7 +174,7 @@ final class OutboxSender {
     return retryCall(
             message,
             () -> client.deliverMessage(key.namespaceId(), failoverVersion, message),
-            MIN_RETRY_DELAY)
+            RETRY_BACKOFF.minDelay())
         .thenCompose(
             response -> {
               long elapsedNanos = runtime.getClock().getMonotonicNanos() - startNanos;
@@ -199,7 +199,7 @@ final class OutboxSender {
     }
     return message.getInitiatedEventId() == 0
         ? completedFuture(false)
-        : awaitDelay(MAX_RETRY_DELAY).thenApply(_ -> true);
+        : awaitDelay(RETRY_BACKOFF.maxDelay()).thenApply(_ -> true);
   }
 
   private CompletableFuture<Void> handleResponse(
@@ -225,7 +225,7 @@ final class OutboxSender {
                     () ->
                         client.awaitReplication(
                             key.namespaceId(), message, response.getUnreplicatedId()),
-                    MIN_RETRY_DELAY))
+                    RETRY_BACKOFF.minDelay()))
         .thenCompose(_ -> confirmMessage(message, response.getReply()));
   }
 
@@ -264,7 +264,7 @@ final class OutboxSender {
               if (code != Code.UNAVAILABLE && code != Code.RESOURCE_EXHAUSTED) {
                 return failedFuture(failure);
               }
-              Duration nextDelay = Comparators.min(delay.multipliedBy(2), MAX_RETRY_DELAY);
+              Duration nextDelay = RETRY_BACKOFF.getNextDelay(delay);
               return awaitDelay(delay)
                   .thenCompose(_ -> requireEnqueued(message))
                   .thenCompose(_ -> retryCall(message, call, nextDelay));

@@ -1,5 +1,7 @@
 package dev.anabranch.cluster.transport.tcp;
 
+import java.time.Duration;
+import dev.anabranch.cluster.runtime.Backoff;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.TrafficClass;
@@ -14,15 +16,14 @@ import org.jspecify.annotations.Nullable;
  * peer whose address it does not know, and a peer that comes back is reachable as soon as it dials.
  */
 final class PeerLink {
-  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final Backoff DIAL_BACKOFF = new Backoff(Duration.ofMillis(50), Duration.ofMillis(500));
 
   private final NodeId peer;
   private final TrafficClass trafficClass;
   private final int stripeIndex;
   private final TcpPeerNetwork network;
   private volatile @Nullable PeerConnection connection;
-  private long backoffNanos;
+  private Duration dialDelay = Duration.ZERO;
   private long lastFailureNanos;
 
   PeerLink(NodeId peer, TrafficClass trafficClass, int stripeIndex, TcpPeerNetwork network) {
@@ -58,7 +59,7 @@ final class PeerLink {
 
   synchronized void addAcceptedConnection(PeerConnection accepted) {
     connection = accepted;
-    backoffNanos = 0;
+    dialDelay = Duration.ZERO;
   }
 
   /** Returns whether frames were going over {@code closed}. */
@@ -69,14 +70,13 @@ final class PeerLink {
     }
     connection = null;
     lastFailureNanos = System.nanoTime();
-    backoffNanos =
-        wasEstablished ? 0 : Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+    dialDelay = wasEstablished ? Duration.ZERO : DIAL_BACKOFF.getNextDelay(dialDelay);
     return true;
   }
 
   private synchronized @Nullable PeerConnection openConnection() {
     if (connection == null
-        && (backoffNanos == 0 || System.nanoTime() - lastFailureNanos >= backoffNanos)) {
+        && (dialDelay.isZero() || System.nanoTime() - lastFailureNanos >= dialDelay.toNanos())) {
       connection = network.dialPeer(this);
     }
     return connection;

@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.client;
 
+import dev.anabranch.cluster.runtime.Backoff;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -30,8 +31,7 @@ public final class ApiChannel {
   public static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(1);
-  private static final Duration MIN_BACKOFF = Duration.ofMillis(100);
-  private static final Duration MAX_BACKOFF = Duration.ofSeconds(2);
+  private static final Backoff RETRY_BACKOFF = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(2));
   private static final long MAX_LATENCY_NANOS = 500_000;
 
   private final Scheduler scheduler;
@@ -91,7 +91,7 @@ public final class ApiChannel {
       MethodDescriptor<Q, R> method, Q request) {
     CompletableFuture<R> result = new CompletableFuture<>();
     long deadlineNanos = scheduler.getNowNanos() + RETRY_TIMEOUT.toNanos();
-    retryCall(() -> call(method, request, CALL_TIMEOUT), result, MIN_BACKOFF, deadlineNanos);
+    retryCall(() -> call(method, request, CALL_TIMEOUT), result, RETRY_BACKOFF.minDelay(), deadlineNanos);
     return result;
   }
 
@@ -125,7 +125,7 @@ public final class ApiChannel {
         result::complete,
         failure -> {
           if (isRetryable(failure) && scheduler.getNowNanos() < deadlineNanos) {
-            Duration nextBackoff = Comparators.min(backoff.multipliedBy(2), MAX_BACKOFF);
+            Duration nextBackoff = RETRY_BACKOFF.getNextDelay(backoff);
             scheduler.schedule(backoff, () -> retryCall(call, result, nextBackoff, deadlineNanos));
           } else {
             result.completeExceptionally(failure);
