@@ -1,5 +1,6 @@
 package dev.anabranch.server.matching;
 
+import dev.anabranch.cluster.runtime.BoundedMap;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +13,11 @@ final class EvictionLedger {
   private static final int MAX_ENTRY_COUNT = 20_000;
 
   /** Includes the tasks that timed out, since a slow worker's confirmation is as valid. */
-  private final SequencedMap<String, Eviction> unconfirmedByToken = new LinkedHashMap<>();
+  private final SequencedMap<String, Eviction> unconfirmedByToken = BoundedMap.createFifoMap(MAX_ENTRY_COUNT);
 
-  private final SequencedMap<CachedWorkflow, Eviction> lastUnconfirmed = new LinkedHashMap<>();
-  private final SequencedMap<CachedWorkflow, String> confirmedEpochs = new LinkedHashMap<>();
-  private final SequencedMap<String, EvictionTaskKind> confirmedKinds = new LinkedHashMap<>();
+  private final SequencedMap<CachedWorkflow, Eviction> lastUnconfirmed = BoundedMap.createFifoMap(MAX_ENTRY_COUNT);
+  private final SequencedMap<CachedWorkflow, String> confirmedEpochs = BoundedMap.createFifoMap(MAX_ENTRY_COUNT);
+  private final SequencedMap<String, EvictionTaskKind> confirmedKinds = BoundedMap.createFifoMap(MAX_ENTRY_COUNT);
 
   /** Returns the epoch of the last confirmed eviction, or the empty string. */
   synchronized String getConfirmedEpoch(CachedWorkflow workflow) {
@@ -32,8 +33,8 @@ final class EvictionLedger {
   }
 
   synchronized void addEviction(Eviction eviction) {
-    putBounded(unconfirmedByToken, eviction.token(), eviction);
-    putBounded(lastUnconfirmed, eviction.getWorkflow(), eviction);
+    unconfirmedByToken.putLast(eviction.token(), eviction);
+    lastUnconfirmed.putLast(eviction.getWorkflow(), eviction);
   }
 
   /** Returns whether {@code eviction} is neither confirmed nor followed by another one. */
@@ -49,15 +50,9 @@ final class EvictionLedger {
     }
     unconfirmedByToken.remove(token);
     lastUnconfirmed.remove(eviction.getWorkflow());
-    putBounded(confirmedEpochs, eviction.getWorkflow(), eviction.epoch());
-    putBounded(confirmedKinds, eviction.getWorkflow().cacheKey(), eviction.kind());
+    confirmedEpochs.putLast(eviction.getWorkflow(), eviction.epoch());
+    confirmedKinds.putLast(eviction.getWorkflow().cacheKey(), eviction.kind());
     return eviction;
   }
 
-  private static <K, V> void putBounded(SequencedMap<K, V> map, K key, V value) {
-    map.putLast(key, value);
-    if (map.size() > MAX_ENTRY_COUNT) {
-      map.pollFirstEntry();
-    }
-  }
 }

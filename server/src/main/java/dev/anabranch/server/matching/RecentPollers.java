@@ -1,5 +1,6 @@
 package dev.anabranch.server.matching;
 
+import dev.anabranch.cluster.runtime.BoundedMap;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.engine.versioning.VersionIds;
 import io.temporal.api.taskqueue.v1.PollerInfo;
@@ -11,15 +12,12 @@ import java.util.SequencedMap;
 final class RecentPollers {
   private static final int MAX_POLLER_COUNT = 1_000;
 
-  private final SequencedMap<String, LastPoll> pollsByIdentity = new LinkedHashMap<>();
+  private final SequencedMap<String, LastPoll> pollsByIdentity = BoundedMap.createFifoMap(MAX_POLLER_COUNT);
 
   void recordPoll(PollRequest request, long wallClockMillis) {
     double rate = request.maxTasksPerSecond().orElse(PollRequest.UNLIMITED_TASKS_PER_SECOND);
     pollsByIdentity.putLast(
         request.identity(), new LastPoll(wallClockMillis, rate, request.versionId()));
-    if (pollsByIdentity.size() > MAX_POLLER_COUNT) {
-      pollsByIdentity.pollFirstEntry();
-    }
   }
 
   List<PollerInfo> listPollersSince(long wallClockMillis) {

@@ -1,5 +1,6 @@
 package dev.anabranch.server.matching;
 
+import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.protocol.matching.QueueDescription;
 import dev.anabranch.protocol.matching.QueueId;
 import dev.anabranch.protocol.matching.TaskOffer;
@@ -21,7 +22,7 @@ final class Rendezvous {
   Rendezvous(MatchingContext context) {
     this.context = context;
     for (int index = 0; index < context.runtime().getDataLoops().size(); index++) {
-      queuesByLoop.add(new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true));
+      queuesByLoop.add( BoundedMap.createLruMap(MAX_QUEUES_PER_LOOP));
     }
     context
         .transport()
@@ -59,11 +60,6 @@ final class Rendezvous {
 
   private RendezvousQueue getQueue(QueueKey key) {
     SequencedMap<QueueKey, RendezvousQueue> queues = queuesByLoop.get(context.getLoopIndex(key));
-    RendezvousQueue queue =
-        queues.computeIfAbsent(key, absent -> new RendezvousQueue(context, key));
-    if (queues.size() > MAX_QUEUES_PER_LOOP) {
-      queues.pollFirstEntry();
-    }
-    return queue;
+    return queues.computeIfAbsent(key, _ -> new RendezvousQueue(context, key));
   }
 }

@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
@@ -33,7 +34,7 @@ public final class PendingInputs {
   private static final int MAX_CACHED_BYTES_PER_WORKFLOW = 2048;
 
   private final LeaderSession session;
-  private final SequencedMap<WorkflowKey, CachedRows> cachedRows = new LinkedHashMap<>();
+  private final SequencedMap<WorkflowKey, CachedRows> cachedRows = BoundedMap.createFifoMap(MAX_CACHED_WORKFLOW_COUNT);
 
   /** Consecutive rows of one workflow. {@code isLast} says that no row follows them. */
   public record Page(List<WorkflowInput> inputs, boolean isLast) {}
@@ -67,9 +68,6 @@ public final class PendingInputs {
       if (rows.isComplete()) {
         rows.inputsByKey.put(rowKey, input);
       }
-    }
-    if (cachedRows.size() > MAX_CACHED_WORKFLOW_COUNT) {
-      cachedRows.pollFirstEntry();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.anabranch.server.workflow;
 
+import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.store.WorkflowKey;
 import java.util.LinkedHashMap;
@@ -30,11 +31,10 @@ final class StickyMissPredictor {
   private static final int MAX_QUEUE_COUNT = 256;
   private static final int MAX_SAMPLE_COUNT = 1024;
 
-  private final SequencedMap<QueueKey, Estimate[]> estimatesByQueue =
-      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  private final SequencedMap<QueueKey, Estimate[]> estimatesByQueue = BoundedMap.createLruMap(MAX_QUEUE_COUNT);
 
   /** The workflows with a sticky task whose outcome is not yet known. */
-  private final SequencedMap<WorkflowKey, Estimate> samples = new LinkedHashMap<>();
+  private final SequencedMap<WorkflowKey, Estimate> samples = BoundedMap.createFifoMap(MAX_SAMPLE_COUNT);
 
   /** The share of sticky tasks that missed the cache, for one queue and range of idle times. */
   private static final class Estimate {
@@ -59,9 +59,6 @@ final class StickyMissPredictor {
       return true;
     }
     samples.putIfAbsent(workflow, estimate);
-    if (samples.size() > MAX_SAMPLE_COUNT) {
-      samples.pollFirstEntry();
-    }
     return false;
   }
 
@@ -82,9 +79,6 @@ final class StickyMissPredictor {
 
   private Estimate getEstimate(QueueKey queue, long idleMillis) {
     Estimate[] estimates = estimatesByQueue.computeIfAbsent(queue, _ -> new Estimate[BUCKET_COUNT]);
-    if (estimatesByQueue.size() > MAX_QUEUE_COUNT) {
-      estimatesByQueue.pollFirstEntry();
-    }
     int bucketIndex = Long.numberOfLeadingZeros(idleMillis);
     if (estimates[bucketIndex] == null) {
       estimates[bucketIndex] = new Estimate();

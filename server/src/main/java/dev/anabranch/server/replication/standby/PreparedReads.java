@@ -1,5 +1,6 @@
 package dev.anabranch.server.replication.standby;
 
+import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.Transition;
@@ -20,7 +21,7 @@ public final class PreparedReads {
   private static final int MAX_READ_COUNT = 1024;
 
   private final WorkflowStore store;
-  private final SequencedMap<ReadKey, PreparedRead> reads = new LinkedHashMap<>();
+  private final SequencedMap<ReadKey, PreparedRead> reads = BoundedMap.createFifoMap(MAX_READ_COUNT);
 
   private record ReadKey(WorkflowKey workflow, long failoverVersion, long originSequence) {
     ReadKey(WorkflowEntry entry, Transition transition) {
@@ -52,9 +53,6 @@ public final class PreparedReads {
     CompletableFuture<T> result =
         entry.awaitCommit().thenCompose(_ -> store.readRows(key.workflow(), query));
     reads.putLast(key, new PreparedRead(tipId, result));
-    if (reads.size() > MAX_READ_COUNT) {
-      reads.pollFirstEntry();
-    }
     return result;
   }
 
