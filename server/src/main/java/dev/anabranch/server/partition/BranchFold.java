@@ -1,5 +1,7 @@
 package dev.anabranch.server.partition;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.TransitionApplier;
@@ -26,7 +28,7 @@ public final class BranchFold {
   private WorkflowState state;
   private int transitionCount;
   private long byteCount;
-  private String failure = "";
+  private @Nullable FoldFailure failure;
 
   public BranchFold(WorkflowState baseState) {
     this.state = baseState;
@@ -37,18 +39,18 @@ public final class BranchFold {
     rows.scanTransitions(
         branch.getRangesAfter(state.getTipId()),
         transition -> addTransition(transition) && !isFull());
-    if (failure.isEmpty() && !isFull() && !hasReached(branch)) {
-      failure = describeGap();
+    if (failure == null && !isFull() && !hasReached(branch)) {
+      failure = new FoldFailure.MissingTransition(state.getTipId());
     }
     return this;
   }
 
   /** Applies {@code transition}. Returns false if this or an earlier one has failed. */
   public boolean addTransition(Transition transition) {
-    if (failure.isEmpty() && !TransitionIds.isSame(transition.getParentId(), state.getTipId())) {
-      failure = describeGap();
+    if (failure == null && !TransitionIds.isSame(transition.getParentId(), state.getTipId())) {
+      failure = new FoldFailure.MissingTransition(state.getTipId());
     }
-    if (!failure.isEmpty()) {
+    if (failure != null) {
       return false;
     }
     List<RunState> supersededRuns = new ArrayList<>(0);
@@ -57,7 +59,7 @@ public final class BranchFold {
     } catch (RuntimeException e) {
       String id = TransitionIds.formatId(transition.getId());
       LOG.error("Cannot apply transition {} of workflow {}", id, transition.getWorkflowId(), e);
-      failure = "transition " + id + " cannot be applied: " + e;
+      failure = new FoldFailure.InvalidTransition(transition.getId(), e);
       return false;
     }
     runRecords.addAll(
@@ -89,16 +91,12 @@ public final class BranchFold {
     return byteCount;
   }
 
-  /** Returns why the fold cannot continue, or an empty string. */
-  public String getFailure() {
-    return failure;
+  /** Returns why the fold cannot continue, if it has failed. */
+public Optional<FoldFailure> getFailure() { return Optional.ofNullable(failure);
   }
 
   private boolean isFull() {
     return transitionCount >= MAX_SLICE_TRANSITIONS || byteCount >= MAX_SLICE_BYTES;
   }
 
-  private String describeGap() {
-    return "the transition after " + TransitionIds.formatId(state.getTipId()) + " is not stored";
-  }
 }

@@ -1,5 +1,6 @@
 package dev.anabranch.server.reconciliation;
 
+import org.slf4j.event.Level;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
@@ -115,7 +116,7 @@ final class BranchConflictHandler implements ConflictHandler {
           "transition %s with parent %s does not continue the chain of its failover version"
               .formatted(
                   TransitionIds.formatId(transition.getId()),
-                  TransitionIds.formatId(transition.getParentId())));
+                  TransitionIds.formatId(transition.getParentId())), Level.ERROR);
     }
     return STORED;
   }

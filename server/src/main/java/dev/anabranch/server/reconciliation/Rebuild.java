@@ -1,5 +1,7 @@
 package dev.anabranch.server.reconciliation;
 
+import dev.anabranch.server.partition.FoldFailure;
+import java.util.Optional;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
@@ -40,15 +42,13 @@ final class Rebuild {
   private static final int MAX_BYTES_WITHOUT_CHECKPOINT = 8 << 10;
   private static final int FIXED_SLICE_COST = 4;
 
-  /** The result while no reachable site has the history of the winning branch. */
-  static final String MISSING_HISTORY =
-      "its winning branch continues deleted history, which another site has yet to send";
+  
 
   private final WorkflowStore store;
   private final Supplier<BranchRepair> repairFactory;
   private final WorkflowWriter writer;
   private final WorkflowEntry entry;
-  private final CompletableFuture<String> result = new CompletableFuture<>();
+  private final CompletableFuture<Optional<FoldFailure>> result = new CompletableFuture<>();
   private final List<Transition> arrivals = new ArrayList<>();
   private @Nullable WorkflowState state;
   private long bytesSinceCheckpoint;
@@ -68,7 +68,7 @@ final class Rebuild {
    * Starts the fold. The result is empty once the entry has the winning state, and otherwise says
    * why it cannot. It completes in the same loop task.
    */
-  CompletableFuture<String> start() {
+  CompletableFuture<Optional<FoldFailure>> start() {
     runSlice();
     return result;
   }
@@ -97,7 +97,7 @@ final class Rebuild {
           if (isRepaired) {
             runSlice();
           } else {
-            result.complete(MISSING_HISTORY);
+            result.complete(Optional.of(new FoldFailure.MissingHistory()));
           }
         },
         result::completeExceptionally);
@@ -192,7 +192,7 @@ final class Rebuild {
     writeProgress(fold);
     int cost =
         FIXED_SLICE_COST + BackgroundPacer.getCost(fold.getTransitionCount(), fold.getByteCount());
-    if (isCurrent && !fold.getFailure().isEmpty()) {
+    if (isCurrent && fold.getFailure().isPresent()) {
       result.complete(fold.getFailure());
     } else if (hasReadRuns && fold.hasReached(winner)) {
       store.getPacer().chargeCost(cost);
@@ -202,7 +202,7 @@ final class Rebuild {
           .getHeads()
           .finishRebuild(
               entry, fold.getState(), getRunChanges(runs, fold.getState()), bytesSinceCheckpoint);
-      result.complete("");
+      result.complete(Optional.empty());
     } else {
       continueAfterPause(cost);
     }

@@ -1,5 +1,7 @@
 package dev.anabranch.server.reconciliation;
 
+import dev.anabranch.server.partition.FoldFailure;
+import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
@@ -81,8 +83,7 @@ final class Reconciler {
     dirtyWorkflows.enqueueWorkflow(entry.getKey());
   }
 
-  void quarantineWorkflow(WorkflowEntry entry, String reason) {
-    LOG.atLevel(reason.equals(Rebuild.MISSING_HISTORY) ? Level.WARN : Level.ERROR)
+  void quarantineWorkflow(WorkflowEntry entry, String reason, Level logLevel) { LOG.atLevel(logLevel)
         .log("Workflow {} is quarantined: {}", entry.getKey(), reason);
     store.getContext().getMetrics().quarantines().increment();
     store.getHeads().beginQuarantine(entry, reason);
@@ -160,29 +161,30 @@ final class Reconciler {
         started.rebuild().start(),
         failure -> finishRebuild(entry, started, failure),
         failure -> {
-          String message = Failures.reportFailure(key, failure).getMessage();
+          String message = Failures.reportFailure(key, failure).getStatus().getMessage();
           if (session.isOpen()) {
-            finishRebuild(entry, started, "its rows cannot be read: " + message);
+            finishRebuild(entry, started, Optional.of(new FoldFailure.UnreadableRows(message)));
           }
         });
     return started;
   }
 
-  private void finishRebuild(WorkflowEntry entry, RunningRebuild running, String failure) {
+  private void finishRebuild(WorkflowEntry entry, RunningRebuild running, Optional<FoldFailure> failure) {
     rebuilds.remove(entry.getKey());
     entry.unpin();
     if (failure.isEmpty()) {
       store.getContext().getMetrics().rebuilds().increment();
       writeDirtyFlag(entry);
       store.getQueues().resumeQueue(entry.getKey());
-    } else if (!failure.equals(entry.getHead().getQuarantineReason())) {
-      quarantineWorkflow(entry, failure);
-    }
-    if (failure.equals(Rebuild.MISSING_HISTORY)) {
-      session.getLoop().schedule(REPAIR_RETRY_DELAY, () -> recheckWorkflow(entry.getKey()));
-    }
-    running.finished().complete(null);
-  }
+    } else { handleFoldFailure(entry, failure.get()); }
+running.finished().complete(null); }
+
+private void handleFoldFailure(WorkflowEntry entry, FoldFailure failure) {
+boolean isRetryable = failure instanceof FoldFailure.MissingHistory;
+String reason = failure.formatReason();
+if (!reason.equals(entry.getHead().getQuarantineReason())) { quarantineWorkflow(entry, reason, isRetryable ? Level.WARN : Level.ERROR); }
+if (isRetryable) { session.getLoop().schedule(REPAIR_RETRY_DELAY, () -> recheckWorkflow(entry.getKey())); }
+}
 
   private CompletableFuture<Void> salvageAndClearDirtyFlag(
       WorkflowEntry entry, InputLookup inputs, boolean isDrained) {

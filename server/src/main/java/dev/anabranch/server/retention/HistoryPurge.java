@@ -1,5 +1,6 @@
 package dev.anabranch.server.retention;
 
+import com.google.common.base.VerifyException;
 import static com.google.common.base.Verify.verify;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -143,7 +144,7 @@ final class HistoryPurge {
                   .acquirePermit(fold.getTransitionCount())
                   .thenCompose(
                       _ ->
-                          fold.hasReached(branch) || !fold.getFailure().isEmpty()
+                          fold.hasReached(branch) || fold.getFailure().isPresent()
                               ? completedFuture(fold)
                               : foldBranch(branch, fold.getState()));
             });
@@ -156,7 +157,7 @@ final class HistoryPurge {
     if (failedPrecondition != null) {
       return completedFuture(failedPrecondition);
     }
-    verify(fold.getFailure().isEmpty(), "cannot purge %s: %s", key, fold.getFailure());
+    if (fold.getFailure().isPresent()) { throw new VerifyException("cannot purge " + key + ": " + fold.getFailure().get().formatReason()); }
     WorkflowState boundaryState = fold.getState();
     TransitionId oldBoundaryId = entry.getHead().getPurgeBoundaryId();
     if (TransitionIds.isAfter(boundaryId, oldBoundaryId)) {
