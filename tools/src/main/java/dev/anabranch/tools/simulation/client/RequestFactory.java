@@ -1,5 +1,9 @@
 package dev.anabranch.tools.simulation.client;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Message;
+import java.util.Objects;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
 import io.temporal.api.common.v1.Payloads;
@@ -70,9 +74,7 @@ public final class RequestFactory {
 
   public SignalWorkflowExecutionRequest createSignal(String workflowId, String signalName) {
     String requestId = createRequestId();
-    return SignalWorkflowExecutionRequest.newBuilder()
-        .setNamespace(namespace)
-        .setWorkflowExecution(createExecution(workflowId, ""))
+    return setTarget(SignalWorkflowExecutionRequest.newBuilder(), createExecution(workflowId, ""))
         .setSignalName(signalName)
         .setInput(TextPayloads.encodeText(requestId))
         .setRequestId(requestId)
@@ -96,33 +98,25 @@ public final class RequestFactory {
   }
 
   public RequestCancelWorkflowExecutionRequest createCancel(String workflowId) {
-    return RequestCancelWorkflowExecutionRequest.newBuilder()
-        .setNamespace(namespace)
-        .setWorkflowExecution(createExecution(workflowId, ""))
+    return setTarget(RequestCancelWorkflowExecutionRequest.newBuilder(), createExecution(workflowId, ""))
         .setRequestId(createRequestId())
         .build();
   }
 
   public TerminateWorkflowExecutionRequest createTerminate(String workflowId) {
-    return TerminateWorkflowExecutionRequest.newBuilder()
-        .setNamespace(namespace)
-        .setWorkflowExecution(createExecution(workflowId, ""))
+    return setTarget(TerminateWorkflowExecutionRequest.newBuilder(), createExecution(workflowId, ""))
         .setReason(createRequestId())
         .build();
   }
 
   public DeleteWorkflowExecutionRequest createDelete(WorkflowExecution execution) {
-    return DeleteWorkflowExecutionRequest.newBuilder()
-        .setNamespace(namespace)
-        .setWorkflowExecution(execution)
+    return setTarget(DeleteWorkflowExecutionRequest.newBuilder(), execution)
         .build();
   }
 
   /** {@code eventId} is the event that ends the first workflow task to be discarded. */
   public ResetWorkflowExecutionRequest createReset(WorkflowExecution execution, long eventId) {
-    return ResetWorkflowExecutionRequest.newBuilder()
-        .setNamespace(namespace)
-        .setWorkflowExecution(execution)
+    return setTarget(ResetWorkflowExecutionRequest.newBuilder(), execution)
         .setWorkflowTaskFinishEventId(eventId)
         .setReason("simulated reset")
         .setRequestId(createRequestId())
@@ -132,9 +126,7 @@ public final class RequestFactory {
   /** The argument of the update is its ID. The call returns when the update has completed. */
   public UpdateWorkflowExecutionRequest createUpdate(String workflowId, String updateName) {
     String updateId = createRequestId();
-    return UpdateWorkflowExecutionRequest.newBuilder()
-        .setNamespace(namespace)
-        .setWorkflowExecution(createExecution(workflowId, ""))
+    return setTarget(UpdateWorkflowExecutionRequest.newBuilder(), createExecution(workflowId, ""))
         .setWaitPolicy(
             WaitPolicy.newBuilder()
                 .setLifecycleStage(
@@ -152,9 +144,7 @@ public final class RequestFactory {
 
   /** A scripted workflow answers with the payloads of the signals that its run has received. */
   public QueryWorkflowRequest createQuery(String workflowId) {
-    return QueryWorkflowRequest.newBuilder()
-        .setNamespace(namespace)
-        .setExecution(createExecution(workflowId, ""))
+    return setTarget(QueryWorkflowRequest.newBuilder(), createExecution(workflowId, ""))
         .setQuery(WorkflowQuery.newBuilder().setQueryType("signals"))
         .build();
   }
@@ -189,16 +179,12 @@ public final class RequestFactory {
   }
 
   public DescribeWorkflowExecutionRequest createDescribe(WorkflowExecution execution) {
-    return DescribeWorkflowExecutionRequest.newBuilder()
-        .setNamespace(namespace)
-        .setExecution(execution)
+    return setTarget(DescribeWorkflowExecutionRequest.newBuilder(), execution)
         .build();
   }
 
   public GetWorkflowExecutionHistoryRequest createHistoryRequest(WorkflowExecution execution) {
-    return GetWorkflowExecutionHistoryRequest.newBuilder()
-        .setNamespace(namespace)
-        .setExecution(execution)
+    return setTarget(GetWorkflowExecutionHistoryRequest.newBuilder(), execution)
         .build();
   }
 
@@ -210,7 +196,16 @@ public final class RequestFactory {
         .build();
   }
 
-  private String createRequestId() {
+  /** Sets the namespace and the one {@link WorkflowExecution} field, whose name varies. */
+private <B extends Message.Builder> B setTarget(B request, WorkflowExecution execution) {
+  Descriptor type = request.getDescriptorForType();
+  FieldDescriptor executionField = Objects.requireNonNullElse(type.findFieldByName("workflow_execution"), type.findFieldByName("execution"));
+  request.setField(type.findFieldByName("namespace"), namespace);
+  request.setField(executionField, execution);
+  return request;
+}
+
+private String createRequestId() {
     return "request-" + namespace + "-" + ++requestCount;
   }
 }
