@@ -1,10 +1,9 @@
 package dev.anabranch.cluster.membership;
 
-import dev.anabranch.cluster.runtime.Backoff;
-import com.google.common.collect.Comparators;
 import com.google.protobuf.MessageLite;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.GroupKind;
+import dev.anabranch.cluster.runtime.Backoff;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
@@ -34,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupRoute {
   private static final int MAX_WAITING_CALLS = 20_000;
-  private static final Backoff PROBE_BACKOFF = new Backoff(Duration.ofMillis(20), Duration.ofMillis(320));
+  private static final Backoff PROBE_BACKOFF =
+      new Backoff(Duration.ofMillis(20), Duration.ofMillis(320));
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
   /** The time that a former leader has to answer the calls that it has accepted. */

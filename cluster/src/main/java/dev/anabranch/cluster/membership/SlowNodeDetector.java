@@ -36,7 +36,8 @@ final class SlowNodeDetector {
   private static final Duration CONFIRMATION_TIME = Duration.ofMillis(1_200);
 
   /** Doubles with each eviction during a probation, because a node can be slow only under load. */
-  private static final Backoff RECOVERY_BACKOFF = new Backoff(Duration.ofSeconds(15), Duration.ofMinutes(32));
+  private static final Backoff RECOVERY_BACKOFF =
+      new Backoff(Duration.ofSeconds(15), Duration.ofMinutes(32));
 
   private static final Duration PROBATION_TIME = Duration.ofMinutes(10);
   private static final int MIN_PEER_COUNT = 2;

@@ -4,7 +4,10 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 
-/** A map that evicts its first entry when an insertion exceeds its size limit. Unlike a cache library's policy, that is deterministic, as the simulator requires. Not thread-safe. */
+/**
+ * A map that evicts its first entry when an insertion exceeds its size limit. Unlike a cache
+ * library's policy, that is deterministic, as the simulator requires. Not thread-safe.
+ */
 public final class BoundedMap<K, V> extends LinkedHashMap<K, V> {
   private static final long serialVersionUID = 1L;
   private static final int INITIAL_CAPACITY = 16;

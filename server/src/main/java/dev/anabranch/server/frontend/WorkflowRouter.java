@@ -1,6 +1,5 @@
 package dev.anabranch.server.frontend;
 
-import dev.anabranch.cluster.runtime.Backoff;
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
@@ -8,6 +7,7 @@ import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.Backoff;
 import dev.anabranch.cluster.runtime.ClockReading;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
@@ -47,7 +47,8 @@ import java.util.function.Supplier;
 public final class WorkflowRouter {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(6);
   private static final Duration MAX_RETRY_TIME = Duration.ofSeconds(10);
-  private static final Backoff RETRY_BACKOFF = new Backoff(Duration.ofMillis(10), Duration.ofMillis(200));
+  private static final Backoff RETRY_BACKOFF =
+      new Backoff(Duration.ofMillis(10), Duration.ofMillis(200));
 
   /** A live site answers within this time, also while it hands a namespace over. */
   private static final Duration MIN_RELAY_TIME = Duration.ofSeconds(1);

@@ -1,7 +1,6 @@
 package dev.anabranch.server.matching;
 
 import dev.anabranch.cluster.runtime.BoundedMap;
-import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +12,15 @@ final class EvictionLedger {
   private static final int MAX_ENTRY_COUNT = 20_000;
 
   /** Includes the tasks that timed out, since a slow worker's confirmation is as valid. */
-  private final SequencedMap<String, Eviction> unconfirmedByToken = BoundedMap.createFifoMap(MAX_ENTRY_COUNT);
+  private final SequencedMap<String, Eviction> unconfirmedByToken =
+      BoundedMap.createFifoMap(MAX_ENTRY_COUNT);
 
-  private final SequencedMap<CachedWorkflow, Eviction> lastUnconfirmed = BoundedMap.createFifoMap(MAX_ENTRY_COUNT);
-  private final SequencedMap<CachedWorkflow, String> confirmedEpochs = BoundedMap.createFifoMap(MAX_ENTRY_COUNT);
-  private final SequencedMap<String, EvictionTaskKind> confirmedKinds = BoundedMap.createFifoMap(MAX_ENTRY_COUNT);
+  private final SequencedMap<CachedWorkflow, Eviction> lastUnconfirmed =
+      BoundedMap.createFifoMap(MAX_ENTRY_COUNT);
+  private final SequencedMap<CachedWorkflow, String> confirmedEpochs =
+      BoundedMap.createFifoMap(MAX_ENTRY_COUNT);
+  private final SequencedMap<String, EvictionTaskKind> confirmedKinds =
+      BoundedMap.createFifoMap(MAX_ENTRY_COUNT);
 
   /** Returns the epoch of the last confirmed eviction, or the empty string. */
   synchronized String getConfirmedEpoch(CachedWorkflow workflow) {
@@ -54,5 +57,4 @@ final class EvictionLedger {
     confirmedKinds.putLast(eviction.getWorkflow().cacheKey(), eviction.kind());
     return eviction;
   }
-
 }

@@ -1,6 +1,5 @@
 package dev.anabranch.server.matching;
 
-import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.DoubleValue;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

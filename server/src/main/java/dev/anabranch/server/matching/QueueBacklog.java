@@ -1,7 +1,7 @@
 package dev.anabranch.server.matching;
 
-import dev.anabranch.cluster.runtime.Backoff;
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Backoff;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
@@ -31,7 +31,8 @@ final class QueueBacklog {
   /** Bounds a read that skips the rows of the queue's other routes. */
   private static final int MAX_SCANNED_ROW_COUNT = 2_048;
 
-  private static final Backoff OFFER_BACKOFF = new Backoff(Duration.ofSeconds(1), Duration.ofSeconds(8));
+  private static final Backoff OFFER_BACKOFF =
+      new Backoff(Duration.ofSeconds(1), Duration.ofSeconds(8));
 
   private final MatchingContext context;
   private final LeaderSession session;

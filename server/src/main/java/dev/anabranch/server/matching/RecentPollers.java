@@ -1,10 +1,9 @@
 package dev.anabranch.server.matching;
 
-import dev.anabranch.cluster.runtime.BoundedMap;
 import com.google.protobuf.util.Timestamps;
+import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.engine.versioning.VersionIds;
 import io.temporal.api.taskqueue.v1.PollerInfo;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 
@@ -12,7 +11,8 @@ import java.util.SequencedMap;
 final class RecentPollers {
   private static final int MAX_POLLER_COUNT = 1_000;
 
-  private final SequencedMap<String, LastPoll> pollsByIdentity = BoundedMap.createFifoMap(MAX_POLLER_COUNT);
+  private final SequencedMap<String, LastPoll> pollsByIdentity =
+      BoundedMap.createFifoMap(MAX_POLLER_COUNT);
 
   void recordPoll(PollRequest request, long wallClockMillis) {
     double rate = request.maxTasksPerSecond().orElse(PollRequest.UNLIMITED_TASKS_PER_SECOND);

@@ -5,7 +5,6 @@ import dev.anabranch.protocol.matching.QueueDescription;
 import dev.anabranch.protocol.matching.QueueId;
 import dev.anabranch.protocol.matching.TaskOffer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +21,7 @@ final class Rendezvous {
   Rendezvous(MatchingContext context) {
     this.context = context;
     for (int index = 0; index < context.runtime().getDataLoops().size(); index++) {
-      queuesByLoop.add( BoundedMap.createLruMap(MAX_QUEUES_PER_LOOP));
+      queuesByLoop.add(BoundedMap.createLruMap(MAX_QUEUES_PER_LOOP));
     }
     context
         .transport()

@@ -1,8 +1,7 @@
 package dev.anabranch.server.matching;
 
-import dev.anabranch.cluster.runtime.Backoff;
-import com.google.common.collect.Comparators;
 import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.Backoff;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
@@ -34,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class RendezvousQueue {
   private static final int MAX_HINT_COUNT = 16_384;
   private static final int MAX_BATCH_SIZE = 64;
-  private static final Backoff ANNOUNCE_BACKOFF = new Backoff(Duration.ofMillis(500), Duration.ofSeconds(16));
+  private static final Backoff ANNOUNCE_BACKOFF =
+      new Backoff(Duration.ofMillis(500), Duration.ofSeconds(16));
 
   /** A leader renews a hint well within this time for as long as its task waits. */
   private static final Duration HINT_LIFETIME = Duration.ofSeconds(20);
@@ -224,9 +224,9 @@ final class RendezvousQueue {
         hasPollers, result -> loop.execute(() -> finishAnnouncement(result, interval)));
   }
 
-
   private TaskAnnouncement createAnnouncement(Duration interval) {
-    Duration timeUntilNext = ANNOUNCE_BACKOFF.getNextDelay(interval).plus(MatchingMethods.CALL_TIMEOUT);
+    Duration timeUntilNext =
+        ANNOUNCE_BACKOFF.getNextDelay(interval).plus(MatchingMethods.CALL_TIMEOUT);
     long waitMillis =
         context.runtime().getClock().getWallClockMillis()
             - offerNanosByHint.firstKey().getReadyTimeMillis();
@@ -243,7 +243,8 @@ final class RendezvousQueue {
       redirectStickyTasks();
     }
     boolean isStalled = !hasPollers && !offerNanosByHint.isEmpty();
-    Duration nextInterval = isStalled ? ANNOUNCE_BACKOFF.getNextDelay(interval) : ANNOUNCE_BACKOFF.minDelay();
+    Duration nextInterval =
+        isStalled ? ANNOUNCE_BACKOFF.getNextDelay(interval) : ANNOUNCE_BACKOFF.minDelay();
     loop.schedule(nextInterval, () -> announceTasks(nextInterval));
   }
 

@@ -1,11 +1,10 @@
 package dev.anabranch.server.outbox;
 
-import dev.anabranch.cluster.runtime.Backoff;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.collect.Comparators;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Backoff;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.engine.message.Outbox;
@@ -46,7 +45,8 @@ import org.slf4j.event.Level;
  */
 final class OutboxSender {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutboxSender.class);
-  private static final Backoff RETRY_BACKOFF = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(2));
+  private static final Backoff RETRY_BACKOFF =
+      new Backoff(Duration.ofMillis(50), Duration.ofSeconds(2));
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
 
   /**

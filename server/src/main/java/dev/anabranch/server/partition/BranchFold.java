@@ -1,7 +1,5 @@
 package dev.anabranch.server.partition;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.TransitionApplier;
@@ -13,6 +11,8 @@ import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.store.WorkflowRows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -92,11 +92,11 @@ public final class BranchFold {
   }
 
   /** Returns why the fold cannot continue, if it has failed. */
-public Optional<FoldFailure> getFailure() { return Optional.ofNullable(failure);
+  public Optional<FoldFailure> getFailure() {
+    return Optional.ofNullable(failure);
   }
 
   private boolean isFull() {
     return transitionCount >= MAX_SLICE_TRANSITIONS || byteCount >= MAX_SLICE_BYTES;
   }
-
 }

@@ -1,18 +1,6 @@
 package dev.anabranch.server.partition;
 
-import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
-import dev.anabranch.engine.state.TransitionApplier;
-import dev.anabranch.engine.state.Transitions;
-import dev.anabranch.protocol.partition.RunRecord;
-import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.state.WorkflowState;
-import dev.anabranch.protocol.transition.Transition;
-import dev.anabranch.server.store.WorkflowRows;
-import java.util.ArrayList;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import dev.anabranch.protocol.identifiers.TransitionId;
 
 /** Why the transitions of a branch cannot be folded into a state. */

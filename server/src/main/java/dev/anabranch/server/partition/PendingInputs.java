@@ -1,7 +1,7 @@
 package dev.anabranch.server.partition;
 
-import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
@@ -12,7 +12,6 @@ import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
@@ -34,7 +33,8 @@ public final class PendingInputs {
   private static final int MAX_CACHED_BYTES_PER_WORKFLOW = 2048;
 
   private final LeaderSession session;
-  private final SequencedMap<WorkflowKey, CachedRows> cachedRows = BoundedMap.createFifoMap(MAX_CACHED_WORKFLOW_COUNT);
+  private final SequencedMap<WorkflowKey, CachedRows> cachedRows =
+      BoundedMap.createFifoMap(MAX_CACHED_WORKFLOW_COUNT);
 
   /** Consecutive rows of one workflow. {@code isLast} says that no row follows them. */
   public record Page(List<WorkflowInput> inputs, boolean isLast) {}

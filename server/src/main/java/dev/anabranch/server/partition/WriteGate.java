@@ -75,7 +75,7 @@ public interface WriteGate {
   /** Returns whether every site of the namespace is known to store the transition {@code id}. */
   boolean isStoredAtAllSites(String namespaceId, TransitionId id);
 
-  /** Returns the gcWatermarks that each new root must carry. */
+  /** Returns the garbage-collection watermarks that each new root must carry. */
   GarbageCollectionWatermarks getGcWatermarks();
 
   /** Throws {@code UNAVAILABLE} unless the site still has the lease for {@code failoverVersion}. */

@@ -1,6 +1,5 @@
 package dev.anabranch.server.reconciliation;
 
-import org.slf4j.event.Level;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
@@ -20,6 +19,7 @@ import dev.anabranch.server.replication.TransitionSink.StoreResult;
 import dev.anabranch.server.replication.standby.ConflictHandler;
 import dev.anabranch.server.replication.standby.PreparedReads;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.event.Level;
 
 /**
  * Stores the replicated transitions that do not simply extend the winning branch (R2).
@@ -116,7 +116,8 @@ final class BranchConflictHandler implements ConflictHandler {
           "transition %s with parent %s does not continue the chain of its failover version"
               .formatted(
                   TransitionIds.formatId(transition.getId()),
-                  TransitionIds.formatId(transition.getParentId())), Level.ERROR);
+                  TransitionIds.formatId(transition.getParentId())),
+          Level.ERROR);
     }
     return STORED;
   }

@@ -1,7 +1,5 @@
 package dev.anabranch.server.reconciliation;
 
-import dev.anabranch.server.partition.FoldFailure;
-import java.util.Optional;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
@@ -13,6 +11,7 @@ import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.BackgroundPacer;
 import dev.anabranch.server.partition.BranchFold;
+import dev.anabranch.server.partition.FoldFailure;
 import dev.anabranch.server.partition.RunRecords;
 import dev.anabranch.server.partition.StateChange.RunChange;
 import dev.anabranch.server.partition.WorkflowEntry;
@@ -22,6 +21,7 @@ import dev.anabranch.server.store.WorkflowRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +41,6 @@ final class Rebuild {
   // Folding so short a history from the root costs less than a search for a checkpoint.
   private static final int MAX_BYTES_WITHOUT_CHECKPOINT = 8 << 10;
   private static final int FIXED_SLICE_COST = 4;
-
-  
 
   private final WorkflowStore store;
   private final Supplier<BranchRepair> repairFactory;

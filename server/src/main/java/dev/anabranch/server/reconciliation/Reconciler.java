@@ -1,13 +1,12 @@
 package dev.anabranch.server.reconciliation;
 
-import dev.anabranch.server.partition.FoldFailure;
-import java.util.Optional;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.partition.FoldFailure;
 import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.partition.PendingInputs;
 import dev.anabranch.server.partition.WorkflowEntry;
@@ -19,6 +18,7 @@ import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,8 +83,8 @@ final class Reconciler {
     dirtyWorkflows.enqueueWorkflow(entry.getKey());
   }
 
-  void quarantineWorkflow(WorkflowEntry entry, String reason, Level logLevel) { LOG.atLevel(logLevel)
-        .log("Workflow {} is quarantined: {}", entry.getKey(), reason);
+  void quarantineWorkflow(WorkflowEntry entry, String reason, Level logLevel) {
+    LOG.atLevel(logLevel).log("Workflow {} is quarantined: {}", entry.getKey(), reason);
     store.getContext().getMetrics().quarantines().increment();
     store.getHeads().beginQuarantine(entry, reason);
     writeDirtyFlag(entry);
@@ -169,22 +169,30 @@ final class Reconciler {
     return started;
   }
 
-  private void finishRebuild(WorkflowEntry entry, RunningRebuild running, Optional<FoldFailure> failure) {
+  private void finishRebuild(
+      WorkflowEntry entry, RunningRebuild running, Optional<FoldFailure> failure) {
     rebuilds.remove(entry.getKey());
     entry.unpin();
     if (failure.isEmpty()) {
       store.getContext().getMetrics().rebuilds().increment();
       writeDirtyFlag(entry);
       store.getQueues().resumeQueue(entry.getKey());
-    } else { handleFoldFailure(entry, failure.get()); }
-running.finished().complete(null); }
+    } else {
+      handleFoldFailure(entry, failure.get());
+    }
+    running.finished().complete(null);
+  }
 
-private void handleFoldFailure(WorkflowEntry entry, FoldFailure failure) {
-boolean isRetryable = failure instanceof FoldFailure.MissingHistory;
-String reason = failure.formatReason();
-if (!reason.equals(entry.getHead().getQuarantineReason())) { quarantineWorkflow(entry, reason, isRetryable ? Level.WARN : Level.ERROR); }
-if (isRetryable) { session.getLoop().schedule(REPAIR_RETRY_DELAY, () -> recheckWorkflow(entry.getKey())); }
-}
+  private void handleFoldFailure(WorkflowEntry entry, FoldFailure failure) {
+    boolean isRetryable = failure instanceof FoldFailure.MissingHistory;
+    String reason = failure.formatReason();
+    if (!reason.equals(entry.getHead().getQuarantineReason())) {
+      quarantineWorkflow(entry, reason, isRetryable ? Level.WARN : Level.ERROR);
+    }
+    if (isRetryable) {
+      session.getLoop().schedule(REPAIR_RETRY_DELAY, () -> recheckWorkflow(entry.getKey()));
+    }
+  }
 
   private CompletableFuture<Void> salvageAndClearDirtyFlag(
       WorkflowEntry entry, InputLookup inputs, boolean isDrained) {

@@ -101,7 +101,7 @@ final class PeerSites {
     }
   }
 
-  /** Returns the least acknowledgementState over the peers that store the namespace. */
+  /** Returns the lowest acknowledgement state over the peers that store the namespace. */
   AcknowledgementState getAcknowledgementState(String namespaceId, TransitionId id) {
     if (!session.isStoredAt(namespaceId, session.getLocalSite())) {
       return AcknowledgementState.PENDING;

@@ -1,9 +1,8 @@
 package dev.anabranch.server.retention;
 
-import com.google.common.base.VerifyException;
-import static com.google.common.base.Verify.verify;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.VerifyException;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
@@ -157,7 +156,10 @@ final class HistoryPurge {
     if (failedPrecondition != null) {
       return completedFuture(failedPrecondition);
     }
-    if (fold.getFailure().isPresent()) { throw new VerifyException("cannot purge " + key + ": " + fold.getFailure().get().formatReason()); }
+    if (fold.getFailure().isPresent()) {
+      throw new VerifyException(
+          "cannot purge " + key + ": " + fold.getFailure().get().formatReason());
+    }
     WorkflowState boundaryState = fold.getState();
     TransitionId oldBoundaryId = entry.getHead().getPurgeBoundaryId();
     if (TransitionIds.isAfter(boundaryId, oldBoundaryId)) {

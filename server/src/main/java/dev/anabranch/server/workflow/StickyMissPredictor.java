@@ -3,7 +3,6 @@ package dev.anabranch.server.workflow;
 import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.store.WorkflowKey;
-import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
 /**
@@ -31,10 +30,12 @@ final class StickyMissPredictor {
   private static final int MAX_QUEUE_COUNT = 256;
   private static final int MAX_SAMPLE_COUNT = 1024;
 
-  private final SequencedMap<QueueKey, Estimate[]> estimatesByQueue = BoundedMap.createLruMap(MAX_QUEUE_COUNT);
+  private final SequencedMap<QueueKey, Estimate[]> estimatesByQueue =
+      BoundedMap.createLruMap(MAX_QUEUE_COUNT);
 
   /** The workflows with a sticky task whose outcome is not yet known. */
-  private final SequencedMap<WorkflowKey, Estimate> samples = BoundedMap.createFifoMap(MAX_SAMPLE_COUNT);
+  private final SequencedMap<WorkflowKey, Estimate> samples =
+      BoundedMap.createFifoMap(MAX_SAMPLE_COUNT);
 
   /** The share of sticky tasks that missed the cache, for one queue and range of idle times. */
   private static final class Estimate {

@@ -1,12 +1,11 @@
 package dev.anabranch.cluster.transport.tcp;
 
-import java.time.Duration;
-import dev.anabranch.cluster.runtime.Backoff;
 import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.runtime.Backoff;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.transport.PeerHello;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * peer whose address it does not know, and a peer that comes back is reachable as soon as it dials.
  */
 final class PeerLink {
-  private static final Backoff DIAL_BACKOFF = new Backoff(Duration.ofMillis(50), Duration.ofMillis(500));
+  private static final Backoff DIAL_BACKOFF =
+      new Backoff(Duration.ofMillis(50), Duration.ofMillis(500));
 
   private final NodeId peer;
   private final TrafficClass trafficClass;

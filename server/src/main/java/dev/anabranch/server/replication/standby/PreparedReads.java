@@ -8,7 +8,6 @@ import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
-import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -21,7 +20,8 @@ public final class PreparedReads {
   private static final int MAX_READ_COUNT = 1024;
 
   private final WorkflowStore store;
-  private final SequencedMap<ReadKey, PreparedRead> reads = BoundedMap.createFifoMap(MAX_READ_COUNT);
+  private final SequencedMap<ReadKey, PreparedRead> reads =
+      BoundedMap.createFifoMap(MAX_READ_COUNT);
 
   private record ReadKey(WorkflowKey workflow, long failoverVersion, long originSequence) {
     ReadKey(WorkflowEntry entry, Transition transition) {

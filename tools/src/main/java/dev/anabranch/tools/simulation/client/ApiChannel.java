@@ -1,11 +1,10 @@
 package dev.anabranch.tools.simulation.client;
 
-import dev.anabranch.cluster.runtime.Backoff;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Comparators;
 import com.google.protobuf.Message;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Backoff;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.protocol.ApiException;
@@ -31,7 +30,8 @@ public final class ApiChannel {
   public static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(1);
-  private static final Backoff RETRY_BACKOFF = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(2));
+  private static final Backoff RETRY_BACKOFF =
+      new Backoff(Duration.ofMillis(100), Duration.ofSeconds(2));
   private static final long MAX_LATENCY_NANOS = 500_000;
 
   private final Scheduler scheduler;
@@ -91,7 +91,8 @@ public final class ApiChannel {
       MethodDescriptor<Q, R> method, Q request) {
     CompletableFuture<R> result = new CompletableFuture<>();
     long deadlineNanos = scheduler.getNowNanos() + RETRY_TIMEOUT.toNanos();
-    retryCall(() -> call(method, request, CALL_TIMEOUT), result, RETRY_BACKOFF.minDelay(), deadlineNanos);
+    retryCall(
+        () -> call(method, request, CALL_TIMEOUT), result, RETRY_BACKOFF.minDelay(), deadlineNanos);
     return result;
   }
 

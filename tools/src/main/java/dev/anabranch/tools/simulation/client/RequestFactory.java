@@ -1,9 +1,8 @@
 package dev.anabranch.tools.simulation.client;
 
-import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
-import java.util.Objects;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
 import io.temporal.api.common.v1.Payloads;
@@ -31,6 +30,7 @@ import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import java.time.Duration;
+import java.util.Objects;
 
 /**
  * Creates the client requests of one namespace. Each has a new request ID, so sending the same
@@ -98,20 +98,21 @@ public final class RequestFactory {
   }
 
   public RequestCancelWorkflowExecutionRequest createCancel(String workflowId) {
-    return setTarget(RequestCancelWorkflowExecutionRequest.newBuilder(), createExecution(workflowId, ""))
+    return setTarget(
+            RequestCancelWorkflowExecutionRequest.newBuilder(), createExecution(workflowId, ""))
         .setRequestId(createRequestId())
         .build();
   }
 
   public TerminateWorkflowExecutionRequest createTerminate(String workflowId) {
-    return setTarget(TerminateWorkflowExecutionRequest.newBuilder(), createExecution(workflowId, ""))
+    return setTarget(
+            TerminateWorkflowExecutionRequest.newBuilder(), createExecution(workflowId, ""))
         .setReason(createRequestId())
         .build();
   }
 
   public DeleteWorkflowExecutionRequest createDelete(WorkflowExecution execution) {
-    return setTarget(DeleteWorkflowExecutionRequest.newBuilder(), execution)
-        .build();
+    return setTarget(DeleteWorkflowExecutionRequest.newBuilder(), execution).build();
   }
 
   /** {@code eventId} is the event that ends the first workflow task to be discarded. */
@@ -179,13 +180,11 @@ public final class RequestFactory {
   }
 
   public DescribeWorkflowExecutionRequest createDescribe(WorkflowExecution execution) {
-    return setTarget(DescribeWorkflowExecutionRequest.newBuilder(), execution)
-        .build();
+    return setTarget(DescribeWorkflowExecutionRequest.newBuilder(), execution).build();
   }
 
   public GetWorkflowExecutionHistoryRequest createHistoryRequest(WorkflowExecution execution) {
-    return setTarget(GetWorkflowExecutionHistoryRequest.newBuilder(), execution)
-        .build();
+    return setTarget(GetWorkflowExecutionHistoryRequest.newBuilder(), execution).build();
   }
 
   public FailoverNamespaceRequest createFailover(String targetSite, boolean isForced) {
@@ -197,15 +196,17 @@ public final class RequestFactory {
   }
 
   /** Sets the namespace and the one {@link WorkflowExecution} field, whose name varies. */
-private <B extends Message.Builder> B setTarget(B request, WorkflowExecution execution) {
-  Descriptor type = request.getDescriptorForType();
-  FieldDescriptor executionField = Objects.requireNonNullElse(type.findFieldByName("workflow_execution"), type.findFieldByName("execution"));
-  request.setField(type.findFieldByName("namespace"), namespace);
-  request.setField(executionField, execution);
-  return request;
-}
+  private <B extends Message.Builder> B setTarget(B request, WorkflowExecution execution) {
+    Descriptor type = request.getDescriptorForType();
+    FieldDescriptor executionField =
+        Objects.requireNonNullElse(
+            type.findFieldByName("workflow_execution"), type.findFieldByName("execution"));
+    request.setField(type.findFieldByName("namespace"), namespace);
+    request.setField(executionField, execution);
+    return request;
+  }
 
-private String createRequestId() {
+  private String createRequestId() {
     return "request-" + namespace + "-" + ++requestCount;
   }
 }

@@ -106,8 +106,8 @@ public final class TransitionLedger {
 
   /**
    * A transition before the purge boundary counts as stored if the head's tree contains it. Its row
-   * can have been freed by the sender, or in the batch that stored it. One up to the floor has been
-   * reclaimed.
+   * can have been freed by the sender, or in the batch that stored it. One up to the
+   * garbage-collection watermark has been reclaimed.
    */
   private void recordPurgedHistory(
       String site, byte[] key, WorkflowHead head, List<StoredTransition> batch) {
