@@ -68,7 +68,8 @@ final class Probes {
                       client, "request_eager_execution: true heartbeat_timeout {seconds: 1}")),
           Map.entry("unstartedActivityTimeoutTie", client -> probeTimeoutTie(client, "")),
           Map.entry("resetOfRunningActivity", Probes::probeActivityReset),
-          Map.entry("updateInDelayedFailingRun", Probes::probeUpdateInFailingRun),
+          Map.entry("updateInFailingRun", Probes::probeUpdateInFailingRun),
+          Map.entry("updateInDelayedFailingRun", Probes::probeUpdateInDelayedFailingRun),
           Map.entry("updateDeadline", Probes::probeUpdateDeadline),
           Map.entry("malformedRunId", Probes::probeMalformedRunId),
           Map.entry("namespaceNameAndId", Probes::probeNamespaceNameAndId),
@@ -151,7 +152,17 @@ final class Probes {
   }
 
   private static void probeUpdateInFailingRun(ProbeClient client) {
+    client.startWorkflow("");
+    client.completeWorkflowTask("");
+    failRunWithAnUpdate(client);
+  }
+
+  private static void probeUpdateInDelayedFailingRun(ProbeClient client) {
     client.startWorkflow("workflow_start_delay {seconds: 3600}");
+    failRunWithAnUpdate(client);
+  }
+
+  private static void failRunWithAnUpdate(ProbeClient client) {
     var update =
         startCall(
             client,

@@ -60,7 +60,7 @@ class DroppedWorkTest {
 
     scenario.runFor(Duration.ofSeconds(30));
 
-    assertThat(node.getCounterTotal("anabranch.partition.loads")).isBetween(1L, callCount / 2L);
+    assertThat(node.getCounterTotal("anabranch.partition.loads")).isBetween(1L, callCount / 10L);
   }
 
   private CallContext createContext(Duration timeout) {

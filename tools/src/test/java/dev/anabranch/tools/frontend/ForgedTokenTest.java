@@ -9,15 +9,19 @@ import com.google.rpc.Code;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import io.temporal.api.enums.v1.QueryResultType;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondQueryTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -57,13 +61,36 @@ class ForgedTokenTest {
   }
 
   @Test
-  void tokenWithAnyOneBitChangedIsRefused() {
-    for (int bitIndex = 0; bitIndex < token.size() * Byte.SIZE; bitIndex++) {
-      byte[] bytes = token.toByteArray();
-      bytes[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
-      requireRefusal(() -> worker.completeActivity(ByteString.copyFrom(bytes)));
-    }
+  void activityTokenWithAnyOneBitChangedIsRefused() {
+    requireExactToken(token, worker::completeActivity);
+  }
+
+  @Test
+  void workflowTaskTokenWithAnyOneBitChangedIsRefused() {
     worker.completeActivity(token);
+    var task = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+
+    requireExactToken(
+        task.getTaskToken(),
+        taskToken -> worker.completeTask(worker.createCompletion(task).setTaskToken(taskToken)));
+  }
+
+  @Test
+  void queryTokenWithAnyOneBitChangedIsRefused() {
+    var answer =
+        worker
+            .getClient()
+            .getChannel()
+            .call(
+                WorkflowServiceGrpc.getQueryWorkflowMethod(),
+                scenario.getRequests().createQuery("shipment"),
+                Duration.ofMinutes(1));
+    var task = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+
+    requireExactToken(task.getTaskToken(), this::completeQuery);
+
+    scenario.waitUntil("the answer to the query", answer::isDone);
+    assertThat(answer).isCompleted();
   }
 
   @Test
@@ -95,10 +122,23 @@ class ForgedTokenTest {
     var request =
         RespondQueryTaskCompletedRequest.newBuilder()
             .setNamespace(Scenario.NAMESPACE)
+            .setCompletedType(QueryResultType.QUERY_RESULT_TYPE_ANSWERED)
             .setTaskToken(queryToken);
     worker
         .getClient()
         .call(WorkflowServiceGrpc.getRespondQueryTaskCompletedMethod(), request.build());
+  }
+
+  /** Requires that {@code completion} refuses each one-bit change, and accepts {@code original}. */
+  private void requireExactToken(ByteString original, Consumer<ByteString> completion) {
+    var description = worker.getClient().describeRun("shipment", "");
+    for (int bitIndex = 0; bitIndex < original.size() * Byte.SIZE; bitIndex++) {
+      byte[] bytes = original.toByteArray();
+      bytes[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+      requireRefusal(() -> completion.accept(ByteString.copyFrom(bytes)));
+    }
+    assertThat(worker.getClient().describeRun("shipment", "")).isEqualTo(description);
+    completion.accept(original);
   }
 
   private static void requireRefusal(Runnable call) {

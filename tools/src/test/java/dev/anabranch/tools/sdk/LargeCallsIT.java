@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Thousands of concurrent calls at the size limits, against nodes with a heap of 1 GiB. */
 @Timeout(value = 4, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -68,7 +71,18 @@ final class LargeCallsIT {
   void answersConcurrentReadsOfALargeHistory() {
     client.startWorkflow("read", start -> start.setInput(LARGEST_PAYLOADS)).join();
 
-    assertThat(startCalls(1_000, _ -> client.readHistory("read")).join()).containsOnlyKeys(Code.OK);
+    // The limit on the unread responses of one connection must not be what protects the heap.
+    List<LargeCalls> connections =
+        IntStream.range(0, 30)
+            .mapToObj(index -> new LargeCalls(addresses.get(index % addresses.size())))
+            .toList();
+
+    Map<Code, Long> outcomes =
+        startCalls(1_000, index -> connections.get(index % connections.size()).readHistory("read"))
+            .join();
+
+    connections.forEach(LargeCalls::close);
+    assertThat(outcomes).containsOnlyKeys(Code.OK);
   }
 
   @Test
@@ -149,16 +163,22 @@ final class LargeCallsIT {
   }
 
   @Tag("external")
-  @Test
-  void savesSimultaneousLargeResultsOfAGoWorker() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"200, 1000000", "500, 400000"})
+  void savesSimultaneousLargeResultsOfAGoWorker(int resultCount, int resultBytes)
+      throws IOException {
     try (SdkProcesses processes = new SdkProcesses(directory)) {
       var program = processes.buildGo(Path.of("src/test/workers/go-results"));
 
       List<String> output =
           processes.runProgram(
-              "go", program, "-address=" + addresses.getFirst(), "-count=200", "-bytes=1000000");
+              "go",
+              program,
+              "-address=" + addresses.getFirst(),
+              "-count=" + resultCount,
+              "-bytes=" + resultBytes);
 
-      assertThat(output).contains("saved 200 results");
+      assertThat(output).contains("saved " + resultCount + " results");
     }
   }
 

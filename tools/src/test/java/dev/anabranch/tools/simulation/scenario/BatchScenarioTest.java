@@ -103,6 +103,29 @@ final class BatchScenarioTest {
   }
 
   @Test
+  void negatedConditionSkipsTheRunsThatLackTheAttribute() {
+    Scenario scenario = Scenario.start(SMALL.withSites(List.of("east")));
+    ScenarioClient client = scenario.getSite("east").getClient();
+    scenario.getSite("east").startWorker();
+    for (String workflowId : List.of("first", "second")) {
+      client.startWorkflow(workflowId, new Step.RunChild(List.of(new Step.AwaitSignal("arrived"))));
+      client.awaitEvents(workflowId, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED, 1);
+    }
+    var request = createRequest().setVisibilityQuery("NOT (ParentWorkflowId = 'first')");
+    request.getSignalOperationBuilder().setSignal("recalled");
+
+    client.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
+    awaitEnd(client);
+
+    assertThat(List.of("first", "first/0", "second", "second/0"))
+        .filteredOn(
+            id ->
+                client.getHistory(id, "").stream()
+                    .anyMatch(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes))
+        .containsExactly("second/0");
+  }
+
+  @Test
   void batchWithAMalformedQueryIsRefused() {
     Scenario scenario = Scenario.start(SMALL.withSites(List.of("east")));
     StartBatchOperationRequest.Builder request = createRequest().setVisibilityQuery("Carrier = 1");

@@ -1,0 +1,89 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.rpc.Code;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.namespace.FailoverRecord;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Failovers while a standby with intact disks needs a snapshot, because the log was trimmed. */
+class SnapshotFailoverTest extends ThreeSiteFixture {
+  private static final Duration TWO_TRIM_INTERVALS = Duration.ofSeconds(65);
+
+  SnapshotFailoverTest() {
+    super(OPTIONS.withAutomaticFailover(true).withConfigValue("replication.log-limit", "1KiB"));
+    startReplicated(AWAIT_RELEASE);
+  }
+
+  @Test
+  void forcedFailoverToTheReceiverOfASnapshotIsRefused() {
+    stallSnapshotsTo(List.of(west));
+
+    ApiException error =
+        catchApiException(
+            () ->
+                west.getClient()
+                    .callOnce(
+                        AdminServiceGrpc.getFailoverNamespaceMethod(),
+                        scenario.getRequests().createFailover("west", /* isForced= */ true)));
+
+    assertThat(error.getCode()).isEqualTo(Code.FAILED_PRECONDITION);
+    assertThat(error).hasMessageContainingAll("Site west is receiving a snapshot", "central");
+    sendSignal(east, "departed");
+    finishScenario();
+  }
+
+  @Test
+  void automaticFailoverDoesNotWaitForASnapshotWhoseOnlySourceIsDown() {
+    stallSnapshotsTo(List.of(central, west));
+
+    east.killNodes();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(listFailovers()).map(FailoverRecord::getTargetSite).containsExactly("central");
+    assertThat(central.getClient().describeNamespace().getWritablePartitionCount()).isOne();
+    sendSignal(central, "departed");
+    finishScenario();
+  }
+
+  /** Lets the log overflow while {@code sites} lag, and holds the pages of their snapshots. */
+  private void stallSnapshotsTo(List<SimulatedSite> sites) {
+    List<NetworkFault> holds =
+        sites.stream().map(site -> holdFramesTo(site, TrafficClass.REPLICATION)).toList();
+    sites.forEach(site -> holdFramesTo(site, TrafficClass.BULK));
+    for (int index = 0; index < 20; index++) {
+      sendSignal(east, "trimmed");
+    }
+    scenario.runFor(TWO_TRIM_INTERVALS);
+    for (int index = 0; index < sites.size(); index++) {
+      // The restart discards the log entries that are in the held frames.
+      sites.get(index).killNodes();
+      holds.get(index).heal();
+      scenario.runFor(Duration.ofSeconds(1));
+      sites.get(index).startNodes();
+      scenario.runFor(Duration.ofSeconds(20));
+    }
+    assertThat(listFailovers()).isEmpty();
+  }
+
+  private NetworkFault holdFramesTo(SimulatedSite site, TrafficClass trafficClass) {
+    return scenario
+        .getNetwork()
+        .holdFrames(
+            Route.matchClass(trafficClass)
+                .and(Route::isBetweenSites)
+                .and(route -> route.target().site().equals(site.getName())));
+  }
+
+  private List<FailoverRecord> listFailovers() {
+    return west.getClient().describeNamespace().getNamespace().getFailoversList();
+  }
+}
