@@ -8,6 +8,7 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunStateOrBuilder;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.ChildOrphaned;
+import dev.anabranch.protocol.transition.ChildReplaced;
 import io.temporal.api.history.v1.HistoryEvent;
 
 /** Applies a parent's events about its children. */
@@ -28,6 +29,14 @@ public final class ChildApplier {
                 .setWorkflowType(attributes.getWorkflowType().getName())
                 .setParentClosePolicy(attributes.getParentClosePolicy()));
     removeOrphan(state, messageId);
+  }
+
+  public static void applyReplaced(RunState.Builder run, ChildReplaced replaced) {
+    int index =
+        Runs.findIndex(
+            run.getChildrenList(), child -> child.getMessageId().equals(replaced.getMessageId()));
+    run.setChildren(
+        index, run.getChildren(index).toBuilder().setMessageId(replaced.getNewMessageId()));
   }
 
   /** The first run ID is the message ID, which links a reset parent to its inherited children. */

@@ -68,15 +68,12 @@ public final class ChildCommandHandler {
     TransitionRecord.Builder record = TransitionRecord.newBuilder();
     if (!isAdoption) {
       record.setInput(Orphans.createInitiationReceipt(run, messageId));
-      // An orphan with the same workflow ID would make the start fail.
-      Orphans.terminateOrphans(
-          decision,
-          orphan ->
-              Suspensions.isSupported(decision)
-                  && orphan.getWorkflowId().equals(command.getWorkflowId()));
+      Orphans.releaseWorkflowId(decision, command.getWorkflowId());
     }
     decision.appendEvent(event, record);
-    enqueueStart(decision, messageId, event.build(), ChildStart.newBuilder());
+    ChildStart.Builder start =
+        ChildStart.newBuilder().setAdoptsOrphan(isAdoption && Suspensions.isSupported(decision));
+    enqueueStart(decision, messageId, event.build(), start);
     if (isAdoption) {
       ChildModes.sendCommand(decision, command.getWorkflowId(), messageId, CHILD_MODE_RUNNING);
     }

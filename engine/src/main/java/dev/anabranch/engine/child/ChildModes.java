@@ -9,6 +9,8 @@ import dev.anabranch.engine.message.MessageIds;
 import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.run.TerminateHandler;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
@@ -24,7 +26,9 @@ import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.common.v1.WorkflowExecution;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * parent's branch. A site that takes over therefore has that branch, or sends the report again.
  */
 public final class ChildModes {
-  public static final String TERMINATION_REASON =
+  private static final String TERMINATION_REASON =
       "Rolled back after a failover: only a losing branch started this workflow or its ancestor.";
 
   private static final String SCHEDULED_BY_ATTRIBUTE = "TemporalScheduledById";
@@ -59,13 +63,27 @@ public final class ChildModes {
     return index < 0 ? null : state.getOutbox(index).getChildModeCommand().getMode();
   }
 
+  /** Returns the input IDs that a command for the chain {@code startId} depends on. */
+  public static List<String> listInputIds(String startId) {
+    return List.of(InputIds.forMessage(startId), InputIds.forDetachedChildren(startId));
+  }
+
+  /** Returns whether {@code message} can suspend or terminate a chain, or cause such a command. */
+  public static boolean canStopChain(WorkflowMessage message) {
+    return message.hasChildModeReport()
+        || message.getChildModeCommand().getMode() != CHILD_MODE_RUNNING;
+  }
+
   /**
    * Applies a command at the child. Returns false if this branch does not have its chain.
    *
-   * @param hasDetachedChildren whether the chain has ever detached a child on this branch
+   * <p>A closed or deleted chain is suspended too. That retains its tombstone for as long as the
+   * parent can repeat its start.
+   *
+   * @param hasInput whether the branch has one of the IDs that {@link #listInputIds} returns
    */
   public static boolean receiveCommand(
-      Decision decision, WorkflowMessage command, boolean hasDetachedChildren) {
+      Decision decision, WorkflowMessage command, Predicate<String> hasInput) {
     String startId = command.getChildMessageId();
     ChildMode mode = requireKnownMode(command.getChildModeCommand());
     WorkflowState state = decision.getState();
@@ -75,12 +93,17 @@ public final class ChildModes {
     Map<String, String> children = listChildren(state, startId);
     boolean mayLackChildren =
         mode != CHILD_MODE_RUNNING
-            && hasDetachedChildren
+            && hasInput.test(InputIds.forDetachedChildren(startId))
             && !TrimmedChildren.isRestored(state, startId);
-    if (!isOpen && !wasSuspended && children.isEmpty() && !mayLackChildren) {
-      return isCurrent || startId.equals(Suspensions.getStartId(state.getDeletedRun()));
-    }
+    boolean isKnown =
+        isCurrent
+            || startId.equals(Suspensions.getStartId(state.getDeletedRun()))
+            || hasInput.test(InputIds.forMessage(startId));
     boolean isSuspended = mode == CHILD_MODE_SUSPENDED;
+    boolean isInactive = !isOpen && !wasSuspended && children.isEmpty() && !mayLackChildren;
+    if (isInactive && !(isKnown && isSuspended)) {
+      return isKnown;
+    }
     if (isSuspended != wasSuspended) {
       recordSuspension(decision, startId, isSuspended);
     } else if (mode != CHILD_MODE_TERMINATED) {
@@ -88,10 +111,12 @@ public final class ChildModes {
     }
     children.forEach(
         (childStartId, workflowId) -> enqueueCommand(decision, workflowId, childStartId, mode));
-    if (mode != CHILD_MODE_TERMINATED) {
+    if (isSuspended != wasSuspended) {
       sendReport(decision, command.getSender(), startId, mode);
-    } else if (isOpen) {
-      TerminateHandler.terminateByServer(decision, TERMINATION_REASON);
+    }
+    if (isOpen && mode == CHILD_MODE_TERMINATED) {
+      TerminateHandler.terminateByServer(
+          decision, TERMINATION_REASON, RollbackTermination.ORPHAN.getIdentity());
     }
     if (isOpen && isSuspended && decision.hasStartedTask()) {
       // The task's commands would otherwise start children and send signals.
@@ -105,7 +130,10 @@ public final class ChildModes {
   public static void receiveReport(Decision decision, WorkflowMessage report) {
     String startId = report.getChildMessageId();
     ChildMode requiredMode = getRequiredMode(decision.getState(), startId);
-    if (requiredMode != requireKnownMode(report.getChildModeReport())) {
+    ChildMode reportedMode = requireKnownMode(report.getChildModeReport());
+    boolean isIrreversible =
+        reportedMode == CHILD_MODE_TERMINATED && requiredMode == CHILD_MODE_RUNNING;
+    if (requiredMode != reportedMode && !isIrreversible) {
       enqueueCommand(decision, report.getSender().getWorkflowId(), startId, requiredMode);
     }
   }

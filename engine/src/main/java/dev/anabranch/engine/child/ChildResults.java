@@ -1,5 +1,6 @@
 package dev.anabranch.engine.child;
 
+import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_TERMINATED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_FAILED;
 import static io.temporal.api.enums.v1.StartChildWorkflowExecutionFailedCause.START_CHILD_WORKFLOW_EXECUTION_FAILED_CAUSE_WORKFLOW_ALREADY_EXISTS;
@@ -8,6 +9,7 @@ import dev.anabranch.engine.message.MessageIds;
 import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.EventReferences;
@@ -45,7 +47,9 @@ public final class ChildResults {
     }
     enqueueResult(
         decision,
-        MessageIds.forChildResult(run),
+        RollbackTermination.isRollbackEvent(run.getCloseEvent())
+            ? MessageIds.forLostChild(startMessageId)
+            : MessageIds.forChildResult(run),
         run.getStart(),
         startMessageId,
         ChildResultEvents.createResultEvent(decision.getWorkflowId(), run));
@@ -98,6 +102,14 @@ public final class ChildResults {
     if (child == null) {
       return false;
     }
+    if (isLostChildReceipt(receipt)) {
+      if (ChildReplacements.tryReplaceChild(decision, child)) {
+        return false;
+      }
+      // The report can come from a branch that loses to one on which the child is open.
+      ChildModes.sendCommand(
+          decision, child.getWorkflowId(), child.getMessageId(), CHILD_MODE_TERMINATED);
+    }
     appendResult(decision, child, result, TransitionRecord.newBuilder().setInput(receipt));
     // The state must keep a suspended child, which is still open if its close has rolled back.
     boolean isClosed = !mayHaveDescendants && !Suspensions.isSuspended(decision.getState());
@@ -113,7 +125,12 @@ public final class ChildResults {
     String inputId = record.getInput().getInputId();
     return !startId.isEmpty()
         && !inputId.equals(InputIds.forChild(startId))
-        && !inputId.equals(InputIds.forMessage(MessageIds.forLostChild(startId)));
+        && !isLostChildReceipt(record.getInput());
+  }
+
+  private static boolean isLostChildReceipt(InputReceipt receipt) {
+    String messageId = MessageIds.forLostChild(receipt.getChildMessageId());
+    return receipt.getInputId().equals(InputIds.forMessage(messageId));
   }
 
   /** Tells the parent whether its child has started. */
@@ -121,6 +138,13 @@ public final class ChildResults {
       Decision decision, WorkflowMessage message, MessageReply reply) {
     PendingChild child = findChild(decision, message.getId());
     if (child == null) {
+      return;
+    }
+    boolean isLost =
+        reply.hasChildResultEvent()
+            ? reply.getChildRolledBack()
+            : reply.getOutcome() == MessageReply.Outcome.OUTCOME_CHILD_DELETED;
+    if (isLost && ChildReplacements.tryReplaceChild(decision, child)) {
       return;
     }
     boolean isAccepted = reply.getOutcome() == MessageReply.Outcome.OUTCOME_ACCEPTED;

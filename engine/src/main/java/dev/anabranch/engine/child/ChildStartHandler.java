@@ -1,11 +1,14 @@
 package dev.anabranch.engine.child;
 
+import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_RUNNING;
 import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_SUSPENDED;
 
+import dev.anabranch.engine.message.MessageIds;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StartRequests;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Fields;
+import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.protocol.state.RunState;
@@ -28,11 +31,11 @@ public final class ChildStartHandler {
    */
   public static MessageReply startChild(
       Decision decision, WorkflowMessage message, InputReceipt receipt, boolean isDuplicate) {
+    if (Suspensions.isSuspended(decision.getState(), message.getId())) {
+      // The sender's branch can lack the command that suspended the child.
+      ChildModes.sendReport(decision, message.getSender(), message.getId(), CHILD_MODE_SUSPENDED);
+    }
     if (isStartedBy(decision.getRun(), message)) {
-      if (Suspensions.isSuspended(decision.getState())) {
-        // The sender's branch can lack the command that suspended the child.
-        ChildModes.sendReport(decision, message.getSender(), message.getId(), CHILD_MODE_SUSPENDED);
-      }
       return adoptChild(decision.getWorkflowId(), decision.getRun());
     }
     StartWorkflowExecutionRequest request = message.getChildStart().getRequest();
@@ -47,9 +50,16 @@ public final class ChildStartHandler {
     if (wasStarted && unconfirmedResult != null) {
       return MessageReply.newBuilder()
           .setChildResultEvent(unconfirmedResult.getChildResultEvent())
+          .setChildRolledBack(
+              unconfirmedResult.getId().equals(MessageIds.forLostChild(message.getId())))
           .build();
     }
-    if (wasStarted || StartHandler.findConflict(decision, request) != null) {
+    if (wasStarted) {
+      return MessageReply.newBuilder()
+          .setOutcome(MessageReply.Outcome.OUTCOME_CHILD_DELETED)
+          .build();
+    }
+    if (StartHandler.findConflict(decision, request) != null) {
       return MessageReply.newBuilder()
           .setOutcome(MessageReply.Outcome.OUTCOME_ALREADY_EXISTS)
           .build();
@@ -74,6 +84,9 @@ public final class ChildStartHandler {
             .setRootVersion(message.getChildStart().getRootVersion()),
         event,
         TransitionRecord.newBuilder().setInput(receipt));
+    if (message.getChildStart().getAdoptsOrphan()) {
+      ChildModes.sendReport(decision, message.getSender(), message.getId(), CHILD_MODE_RUNNING);
+    }
     WorkflowTaskScheduler.notifyWorkflow(decision);
     return MessageReply.getDefaultInstance();
   }
@@ -88,6 +101,7 @@ public final class ChildStartHandler {
     MessageReply.Builder reply = MessageReply.newBuilder();
     if (!Runs.isOpen(lastRun)) {
       reply.setChildResultEvent(ChildResultEvents.createResultEvent(workflowId, lastRun));
+      reply.setChildRolledBack(RollbackTermination.isRollbackEvent(lastRun.getCloseEvent()));
     }
     return reply.build();
   }

@@ -80,6 +80,13 @@ public final class Orphans {
     }
   }
 
+  /** Terminates each orphan that would make the start of a child with {@code workflowId} fail. */
+  static void releaseWorkflowId(Decision decision, String workflowId) {
+    if (Suspensions.isSupported(decision)) {
+      terminateOrphans(decision, orphan -> orphan.getWorkflowId().equals(workflowId));
+    }
+  }
+
   private static void terminateOrphan(Decision decision, ChildOrphaned orphan) {
     if (Suspensions.isSupported(decision)) {
       ChildModes.sendCommand(

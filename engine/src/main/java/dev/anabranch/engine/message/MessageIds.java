@@ -47,9 +47,15 @@ public final class MessageIds {
             .putLong(fingerprint)
             .putInt(repetitionCount);
     String id = UUID.nameUUIDFromBytes(hasher.hash().asBytes()).toString();
-    while (run.getTerminatedOrphanIdsList().contains(id)) {
+    return run.getTerminatedOrphanIdsList().contains(id) ? getReplacementId(run, id) : id;
+  }
+
+  /** Returns the ID that follows {@code messageId}, which cannot start a child again. */
+  public static String getReplacementId(RunStateOrBuilder run, String messageId) {
+    String id = messageId;
+    do {
       id = UUID.nameUUIDFromBytes(id.getBytes(StandardCharsets.UTF_8)).toString();
-    }
+    } while (run.getTerminatedOrphanIdsList().contains(id));
     return id;
   }
 
@@ -75,7 +81,7 @@ public final class MessageIds {
     return startId + "/mode-report";
   }
 
-  /** The ID of the message that reports that the start of a child was rolled back. */
+  /** The ID of the message that reports that a rollback has ended a child. */
   public static String forLostChild(String startMessageId) {
     return startMessageId + "/lost";
   }

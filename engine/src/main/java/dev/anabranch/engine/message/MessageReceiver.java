@@ -20,29 +20,32 @@ import dev.anabranch.protocol.transition.MessageReply.Outcome;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.history.v1.HistoryEvent;
+import java.util.List;
+import java.util.function.Predicate;
 
 /** Processes a message at its target. Processing a message again has no further effect. */
 public final class MessageReceiver {
   private MessageReceiver() {}
 
-  /** Returns the ID that the caller of {@link #receiveMessage} looks up in the input index. */
-  public static String getInputId(WorkflowMessage message) {
+  /** Returns the IDs that the caller of {@link #receiveMessage} looks up in the input index. */
+  public static List<String> listInputIds(WorkflowMessage message) {
     return message.hasChildModeCommand()
-        ? InputIds.forDetachedChildren(message.getChildMessageId())
-        : InputIds.forMessage(message.getId());
+        ? ChildModes.listInputIds(message.getChildMessageId())
+        : List.of(InputIds.forMessage(message.getId()));
   }
 
   /**
    * Applies {@code message} to the workflow of {@code decision}.
    *
-   * @param hasInput whether the branch has the input {@link #getInputId} of the message
+   * @param hasInput whether the branch has one of the IDs that {@link #listInputIds} returns
    */
   public static MessageReply receiveMessage(
-      Decision decision, WorkflowMessage message, boolean hasInput) {
+      Decision decision, WorkflowMessage message, Predicate<String> hasInput) {
     InputReceipt.Builder receipt = createReceipt(message);
+    String inputId = receipt.getInputId();
     return switch (message.getBodyCase()) {
       case CHILD_START ->
-          ChildStartHandler.startChild(decision, message, receipt.build(), hasInput);
+          ChildStartHandler.startChild(decision, message, receipt.build(), hasInput.test(inputId));
       case CHILD_RESULT_EVENT -> {
         boolean isAwaited =
             ChildResults.deliverResult(
@@ -50,10 +53,14 @@ public final class MessageReceiver {
                 message.getChildResultEvent(),
                 receipt.build(),
                 message.getHasDetachedChildren());
-        yield toReply(isAwaited || hasInput ? Outcome.OUTCOME_ACCEPTED : Outcome.OUTCOME_NOT_FOUND);
+        boolean isAccepted = isAwaited || hasInput.test(inputId);
+        yield toReply(isAccepted ? Outcome.OUTCOME_ACCEPTED : Outcome.OUTCOME_NOT_FOUND);
       }
       case REQUEST_EVENT ->
-          toReply(hasInput ? Outcome.OUTCOME_ACCEPTED : receiveRequest(decision, message, receipt));
+          toReply(
+              hasInput.test(inputId)
+                  ? Outcome.OUTCOME_ACCEPTED
+                  : receiveRequest(decision, message, receipt));
       case CHILD_MODE_COMMAND -> {
         boolean isFound = ChildModes.receiveCommand(decision, message, hasInput);
         yield toReply(isFound ? Outcome.OUTCOME_ACCEPTED : Outcome.OUTCOME_NOT_FOUND);

@@ -13,6 +13,7 @@ import com.google.protobuf.ByteString;
 import dev.anabranch.engine.activity.StandaloneActivityHandler;
 import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.state.Fingerprints;
+import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.versioning.VersioningApplier;
@@ -89,6 +90,9 @@ public final class RunApplier {
             .setOrigin(run.getOrigin())
             .addAllAttachedRequestIds(run.getAttachedRequestIdsList());
     summary.getStartBuilder().setFirstExecutionRunId(Runs.getFirstRunId(run));
+    if (RollbackTermination.ORPHAN.matchesEvent(run.getCloseEvent())) {
+      summary.setCloseEvent(run.getCloseEvent());
+    }
     return summary.build();
   }
 

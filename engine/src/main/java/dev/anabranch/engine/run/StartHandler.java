@@ -10,6 +10,7 @@ import static io.temporal.api.enums.v1.WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_P
 
 import com.google.rpc.Code;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
@@ -53,6 +54,10 @@ public final class StartHandler {
 
   /** Returns the result of the request {@code requestId}, if it has resolved to {@code run}. */
   public static @Nullable StartResult findEarlierResult(RunState run, String requestId) {
+    if (isTerminatedOrphan(run) && isStartedBy(run, requestId)) {
+      // A schedule repeats the request only if the branch that terminated the run has lost.
+      return null;
+    }
     if (isStartedBy(run, requestId)) {
       // A retry resolves to the run that the request started, also after it has continued as new.
       return new StartResult(
@@ -116,7 +121,7 @@ public final class StartHandler {
   /** Returns the error if the policies of {@code request} forbid replacing the current run. */
   public static @Nullable ApiException findConflict(
       Decision decision, StartWorkflowExecutionRequest request) {
-    if (!decision.hasRun()) {
+    if (!decision.hasRun() || isTerminatedOrphan(decision.getRun())) {
       return null;
     }
     WorkflowIdReusePolicy reusePolicy = request.getWorkflowIdReusePolicy();
@@ -140,6 +145,10 @@ public final class StartHandler {
   public static boolean terminatesOpenRun(StartWorkflowExecutionRequest request) {
     return request.getWorkflowIdConflictPolicy() == WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING
         || request.getWorkflowIdReusePolicy() == WORKFLOW_ID_REUSE_POLICY_TERMINATE_IF_RUNNING;
+  }
+
+  private static boolean isTerminatedOrphan(RunState run) {
+    return RollbackTermination.ORPHAN.matchesEvent(run.getCloseEvent());
   }
 
   private static ApiException createConflict(Decision decision, String condition, String policy) {

@@ -7,6 +7,7 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Fields;
 import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
 import dev.anabranch.protocol.state.RunState;
@@ -24,6 +25,10 @@ public final class TerminateHandler {
       Decision decision, TerminateWorkflowExecutionRequest request) {
     decision.getLimits().checkIdLength("Identity", request.getIdentity());
     decision.getLimits().checkPayloadSize("Details", request.getDetails());
+    if (RollbackTermination.isReservedIdentity(request.getIdentity())) {
+      throw Errors.createInvalidArgument(
+          "Identity %s is reserved for terminations by a rollback.", request.getIdentity());
+    }
     RunState run =
         decision.requireRunOfChain(
             request.getWorkflowExecution().getRunId(), request.getFirstExecutionRunId());
@@ -50,8 +55,14 @@ public final class TerminateHandler {
 
   /** Terminates the run as a consequence of this branch, which no other branch takes over. */
   public static void terminateByServer(Decision decision, String reason) {
+    terminateByServer(decision, reason, Runs.SERVER_IDENTITY);
+  }
+
+  public static void terminateByServer(Decision decision, String reason, String identity) {
     WorkflowTaskFailures.failTask(decision, WORKFLOW_TASK_FAILED_CAUSE_FORCE_CLOSE_COMMAND);
-    RunCloser.closeRun(decision, createEvent(decision, reason));
+    HistoryEvent.Builder event = createEvent(decision, reason);
+    event.getWorkflowExecutionTerminatedEventAttributesBuilder().setIdentity(identity);
+    RunCloser.closeRun(decision, event);
   }
 
   /** Returns a Terminated event with the server's identity. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.anabranch.engine.activity.ActivityApplier;
 import dev.anabranch.engine.activity.CompletedInputs;
+import dev.anabranch.engine.child.ChildApplier;
 import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.message.MessageApplier;
 import dev.anabranch.engine.run.RunApplier;
@@ -152,6 +153,7 @@ public final class TransitionApplier {
 
       case MESSAGE_CONFIRMED -> MessageApplier.applyConfirmed(state, record.getMessageConfirmed());
       case CHILD_ORPHANED -> state.addOrphanedChildren(record.getChildOrphaned());
+      case CHILD_REPLACED -> ChildApplier.applyReplaced(getRunBuilder(), record.getChildReplaced());
       case SUSPENSION_CHANGED -> Suspensions.applyChanged(state, record.getSuspensionChanged());
       case CHILDREN_RESTORED -> Suspensions.applyRestored(state, record.getChildrenRestored());
       case CHILD_DETACHED -> Suspensions.applyDetached(state, record.getChildDetached());

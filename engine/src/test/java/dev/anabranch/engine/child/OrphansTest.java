@@ -9,12 +9,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.rpc.Code;
 import dev.anabranch.engine.run.DeletionHandler;
+import dev.anabranch.engine.run.TerminateHandler;
+import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.task.StartedWorkflowTask;
 import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -296,6 +299,73 @@ class OrphansTest {
   }
 
   @Test
+  void childThatAnAdoptionCreatedIsSuspendedWhenTheAdoptionRollsBack() {
+    TestBranch newChild = new TestBranch("leg");
+    winner.reinjectFrom(loser);
+    deliverMessages(winner, newChild);
+    TestBranch nextWinner = winner.fork();
+    winner.completeTask(START_CHILD);
+    deliverMessages(winner, newChild);
+
+    deliverMessages(newChild, nextWinner);
+    deliverMessages(nextWinner, newChild);
+
+    assertThat(newChild.getState().hasRun()).isTrue();
+    assertThat(newChild.getTasks()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostOrphanIsReplacedWhetherItsReportOrTheReplyArrivesFirst(boolean isReportFirst) {
+    TestBranch rival = loseChildToAClosedRun();
+    winner.completeTask(START_CHILD);
+
+    if (!isReportFirst) {
+      winner.deliverMessagesTo(rival);
+    }
+    rival.deliverMessagesTo(winner);
+    deliverMessages(winner, rival);
+
+    assertThat(rival.getTasks()).hasSize(1);
+    assertThat(winner.getRun().getChildren(0).getRunId())
+        .isEqualTo(rival.getRun().getRunId())
+        .isNotEqualTo(child.getRun().getRunId());
+  }
+
+  @Test
+  void replacementThatRollsBackIsSuspendedAndAdopted() {
+    TestBranch rival = loseChildToAClosedRun();
+    TestBranch nextWinner = winner.fork();
+    winner.completeTask(START_CHILD);
+    winner.deliverMessagesTo(rival);
+    deliverMessages(winner, rival);
+    String replacementRunId = rival.getRun().getRunId();
+    nextWinner.reinjectFrom(winner);
+    deliverMessages(nextWinner, rival);
+    assertThat(rival.getTasks()).isEmpty();
+
+    nextWinner.completeTask(START_CHILD);
+    nextWinner.deliverMessagesTo(rival);
+    deliverMessages(nextWinner, rival);
+
+    assertThat(rival.getTasks()).hasSize(1);
+    assertThat(nextWinner.getRun().getChildren(0).getRunId()).isEqualTo(replacementRunId);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void clientCannotTerminateWithTheIdentityOfARollback(RollbackTermination termination) {
+    var request =
+        TerminateWorkflowExecutionRequest.newBuilder()
+            .setIdentity(termination.getIdentity())
+            .build();
+
+    TestBranch.assertFailsWith(
+        Code.INVALID_ARGUMENT,
+        () -> child.execute(decision -> TerminateHandler.terminateWorkflow(decision, request)));
+  }
+
+  @Test
   void formatVersion1SendsNoCommand() {
     winner.setFormatVersion(FormatVersions.VERSION_1);
 
@@ -327,6 +397,17 @@ class OrphansTest {
     }
     suspendChild();
     deliverMessages(child, grandchild);
+  }
+
+  /** Returns the winning branch of the child's workflow ID. */
+  private TestBranch loseChildToAClosedRun() {
+    TestBranch rival = new TestBranch("leg").fork();
+    rival.start(_ -> {});
+    rival.terminate();
+    rival.reinjectFrom(child);
+    winner.reinjectFrom(loser);
+    deliverMessages(winner, rival);
+    return rival;
   }
 
   private void suspendChild() {

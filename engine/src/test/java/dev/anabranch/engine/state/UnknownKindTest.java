@@ -30,8 +30,7 @@ class UnknownKindTest {
           Code.UNIMPLEMENTED,
           () ->
               branch.execute(
-                  decision ->
-                      MessageReceiver.receiveMessage(decision, message, /* hasInput= */ false)));
+                  decision -> MessageReceiver.receiveMessage(decision, message, _ -> false)));
     }
   }
 

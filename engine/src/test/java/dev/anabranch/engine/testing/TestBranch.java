@@ -316,10 +316,10 @@ public final class TestBranch {
   public void deliverMessagesTo(TestBranch target) {
     for (WorkflowMessage message : state.getOutboxList()) {
       if (message.getTarget().getWorkflowId().equals(target.workflowId)) {
-        boolean isDuplicate = target.getInputIds().contains(InputIds.forMessage(message.getId()));
+        var inputIds = target.getInputIds();
         MessageReply reply =
             target.decide(
-                decision -> MessageReceiver.receiveMessage(decision, message, isDuplicate));
+                decision -> MessageReceiver.receiveMessage(decision, message, inputIds::contains));
         execute(decision -> Outbox.recordReply(decision, message, reply));
       }
     }

@@ -11,6 +11,7 @@ import dev.anabranch.server.partition.PartitionOptions;
 import dev.anabranch.server.reconciliation.ReconciliationControl;
 import dev.anabranch.server.replication.PartitionReplication;
 import dev.anabranch.server.replication.ReplicationContext;
+import dev.anabranch.server.retention.PartitionRetention;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -34,6 +35,7 @@ public final class PartitionHost {
                 session -> PartitionLeader.open(session, context, node, factories));
     PartitionReplication.registerMethods(endpoint, PartitionLeader::getReplication);
     ReconciliationControl.registerMethods(endpoint, PartitionLeader::getReconciliation);
+    PartitionRetention.registerMethods(endpoint, PartitionLeader::getRetention);
   }
 
   /**

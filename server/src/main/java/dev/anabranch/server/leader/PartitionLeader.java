@@ -38,6 +38,7 @@ public final class PartitionLeader implements GroupLeader {
   private PartitionLeader(
       LeaderSession session,
       PartitionContext context,
+      ReplicationContext node,
       PartitionReplication replication,
       StoredState stored) {
     this.replication = replication;
@@ -49,7 +50,12 @@ public final class PartitionLeader implements GroupLeader {
             stored.timerWatermarks(),
             stored.unsealedSlots());
     reconciliation = new PartitionReconciliation(store, replication, stored.lastRollbackSequence());
-    retention = new PartitionRetention(store, replication::getAcknowledgementState);
+    retention =
+        new PartitionRetention(
+            store,
+            replication::getAcknowledgementState,
+            node.router(),
+            node.topology().getPartitionCount());
   }
 
   static CompletableFuture<PartitionLeader> open(
@@ -68,7 +74,8 @@ public final class PartitionLeader implements GroupLeader {
         .thenCombine(
             storedState,
             (replication, stored) ->
-                new PartitionLeader(session, context, replication, stored).start(serviceFactories));
+                new PartitionLeader(session, context, replicationContext, replication, stored)
+                    .start(serviceFactories));
   }
 
   public Partition getPartition() {
@@ -81,6 +88,10 @@ public final class PartitionLeader implements GroupLeader {
 
   public PartitionReconciliation getReconciliation() {
     return reconciliation;
+  }
+
+  PartitionRetention getRetention() {
+    return retention;
   }
 
   GroupLeader getService(int index) {

@@ -38,12 +38,11 @@ final class ChildResultLookup {
     this.parentKey = parentKey;
   }
 
-  /** Adds the child's last result to {@code response} if a reset run has not found that child. */
+  /** Adds the child's last result to {@code response} if that child has been deleted. */
   CompletableFuture<DeliverMessageResponse> addMissingResult(
       WorkflowMessage message, DeliverMessageResponse response) {
-    if (!message.getChildStart().getAdoptOnly()
-        || message.getChildStart().hasRecordedResultEvent()
-        || response.getReply().getOutcome() != MessageReply.Outcome.OUTCOME_ALREADY_EXISTS) {
+    if (message.getChildStart().hasRecordedResultEvent()
+        || response.getReply().getOutcome() != MessageReply.Outcome.OUTCOME_CHILD_DELETED) {
       return completedFuture(response);
     }
     return requestScan(message.getId())

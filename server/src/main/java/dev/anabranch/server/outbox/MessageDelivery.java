@@ -10,6 +10,7 @@ import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.run.CloseEvents;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.protocol.ApiException;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Applies one message at the leader of its target's partition.
@@ -81,17 +83,16 @@ final class MessageDelivery {
   }
 
   private CompletableFuture<DeliverMessageResponse> deliverOnce() {
-    String inputId = MessageReceiver.getInputId(message);
     return findAddressedRun()
         .thenCompose(
             run ->
                 partition.updateWorkflow(
                     key,
-                    List.of(inputId),
+                    MessageReceiver.listInputIds(message),
                     update ->
                         applyMessage(
                             update.getDecision(),
-                            update.hasInput(inputId),
+                            update::hasInput,
                             run.filter(each -> !Runs.isOpen(each)))))
         .thenCompose(
             response ->
@@ -114,10 +115,14 @@ final class MessageDelivery {
   }
 
   private List<ChildDetached> readDetachedChildren(WorkflowRows rows, Branch branch) {
-    return rows.readInputOccurrences(MessageReceiver.getInputId(message)).stream()
+    return rows.readInputOccurrences(getDetachedChildrenId()).stream()
         .filter(occurrence -> branch.contains(occurrence.getTransitionId()))
         .flatMap(occurrence -> occurrence.getDetachedChildrenList().stream())
         .toList();
+  }
+
+  private String getDetachedChildrenId() {
+    return InputIds.forDetachedChildren(message.getChildMessageId());
   }
 
   private CompletableFuture<?> restoreChildren(List<ChildDetached> children) {
@@ -157,7 +162,7 @@ final class MessageDelivery {
 
   /** {@code closedRun} is the result of {@link #findAddressedRun}, if that run is closed. */
   private DeliverMessageResponse.Builder applyMessage(
-      Decision decision, boolean hasInput, Optional<RunState> closedRun) {
+      Decision decision, Predicate<String> hasInput, Optional<RunState> closedRun) {
     OutboxSender.requireVersion(decision, request.getFailoverVersion());
     // A child that has closed can have given its ID to another chain of runs.
     boolean isEarlierChild =
@@ -174,7 +179,8 @@ final class MessageDelivery {
       StateSizeLimit.checkGrowth(decision);
     }
     requiresRestoration =
-        hasInput && TrimmedChildren.requiresRestoration(decision.getState(), message);
+        TrimmedChildren.requiresRestoration(decision.getState(), message)
+            && hasInput.test(getDetachedChildrenId());
     var response = DeliverMessageResponse.newBuilder().setReply(reply);
     if (reply.getOutcome() == Outcome.OUTCOME_ACCEPTED) {
       decision.claimVersion();

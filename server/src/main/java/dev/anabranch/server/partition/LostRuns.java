@@ -2,6 +2,7 @@ package dev.anabranch.server.partition;
 
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.partition.RunFate;
 import dev.anabranch.protocol.partition.RunRecord;
@@ -21,8 +22,6 @@ import java.util.List;
  * and a termination, which depend only on the starting transition and so are equal at all sites.
  */
 public final class LostRuns {
-  private static final String TERMINATION_IDENTITY = "anabranch-rollback";
-
   private LostRuns() {}
 
   /** Returns a record for each run that the losing {@code transition} starts. */
@@ -64,7 +63,7 @@ public final class LostRuns {
             .setWorkflowExecutionTerminatedEventAttributes(
                 WorkflowExecutionTerminatedEventAttributes.newBuilder()
                     .setReason(reason)
-                    .setIdentity(TERMINATION_IDENTITY))
+                    .setIdentity(RollbackTermination.LOST_START.getIdentity()))
             .build();
     RunState run =
         RunState.newBuilder()

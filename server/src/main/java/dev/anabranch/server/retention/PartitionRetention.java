@@ -2,6 +2,9 @@ package dev.anabranch.server.retention;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.membership.GroupLeader;
+import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.membership.LeaderEndpoint;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
@@ -17,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** The retention of one partition during one leader session. Confined to its loop. */
 public final class PartitionRetention {
@@ -28,6 +32,8 @@ public final class PartitionRetention {
   private final WorkflowStore store;
   private final LeaderSession session;
   private final RunExpiry expiry;
+  private final SettlementReporter settlementReporter;
+  private final SettlementBarrier barrier;
   private final TombstoneQueue tombstones;
   private final PurgeQueue purges;
   private final RollbackExpiry rollbackExpiry;
@@ -38,19 +44,33 @@ public final class PartitionRetention {
 
   /** {@code settlements} takes a namespace ID and a committed transition. */
   public PartitionRetention(
-      WorkflowStore store, BiFunction<String, TransitionId, AcknowledgementState> settlements) {
+      WorkflowStore store,
+      BiFunction<String, TransitionId, AcknowledgementState> settlements,
+      GroupRouter router,
+      int partitionCount) {
     this.store = store;
     this.session = store.getSession();
     this.expiry = new RunExpiry(store);
     this.rollbackExpiry = new RollbackExpiry(store);
-    this.tombstones = new TombstoneQueue(store, settlements);
+    this.settlementReporter = new SettlementReporter(store, settlements);
+    this.barrier = new SettlementBarrier(store, router, partitionCount);
+    this.tombstones = new TombstoneQueue(store, settlements, barrier);
     this.purges = new PurgeQueue(store, settlements, tombstones);
+  }
+
+  /** Serves the calls of other partitions' retention at partition leaders. */
+  public static <L extends GroupLeader> void registerMethods(
+      LeaderEndpoint<L> endpoint, Function<L, PartitionRetention> accessor) {
+    endpoint.register(
+        SettlementBarrier.GET_STATUS,
+        (leader, request) -> accessor.apply(leader).settlementReporter.getStatus(request));
   }
 
   /** Call it before the partition stores a transition. */
   public void start() {
     store.addStateListener(expiry::handleStateChange);
     store.addStateListener(tombstones::handleStateChange);
+    store.addStateListener(settlementReporter::handleStateChange);
     store.getWriter().setPurgeRequestHandler(purges::addRequest);
     store.getWriteGate().addWritableListener(dueNamespaceIds::add);
     session.getLoop().schedule(SWEEP_INTERVAL, this::sweepNamespaces);
@@ -64,6 +84,7 @@ public final class PartitionRetention {
         tombstones.sweepNamespace(namespace.getId());
         rollbackExpiry.sweepNamespace(namespace);
       } else if (droppedNamespaceIds.add(namespace.getId())) {
+        barrier.removeNamespace(namespace.getId());
         dropNamespace(namespace.getId());
       }
     }

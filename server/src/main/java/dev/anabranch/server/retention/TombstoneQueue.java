@@ -11,6 +11,7 @@ import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.WorkflowMessage;
 import dev.anabranch.server.partition.GarbageCollectionWatermarks;
 import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.partition.WorkflowEntry;
@@ -29,7 +30,8 @@ import java.util.function.BiFunction;
  * <p>Each site decides for itself, and only for a transition that has settled at all sites. Then no
  * tail can arrive that needs those IDs (R7), and whatever else arrives follows the tombstone. Roots
  * carry the {@link GarbageCollectionWatermarks garbage-collection watermark}, so a site that still
- * has the tombstone takes no new start for a rival.
+ * has the tombstone takes no new start for a rival. The {@link SettlementBarrier} waits for the
+ * tails of other partitions, which can repeat a message or orphan an ancestor.
  */
 final class TombstoneQueue implements RowSweep.RowHandler {
   /**
@@ -41,6 +43,7 @@ final class TombstoneQueue implements RowSweep.RowHandler {
 
   private final WorkflowStore store;
   private final BiFunction<String, TransitionId, AcknowledgementState> settlements;
+  private final SettlementBarrier barrier;
   private final RowSweep sweep;
   private final long retentionMillis;
 
@@ -53,7 +56,10 @@ final class TombstoneQueue implements RowSweep.RowHandler {
   }
 
   TombstoneQueue(
-      WorkflowStore store, BiFunction<String, TransitionId, AcknowledgementState> settlements) {
+      WorkflowStore store,
+      BiFunction<String, TransitionId, AcknowledgementState> settlements,
+      SettlementBarrier barrier) {
+    this.barrier = barrier;
     this.store = store;
     this.settlements = settlements;
     this.sweep = new RowSweep(store, PartitionTable.TOMBSTONE, this);
@@ -94,7 +100,14 @@ final class TombstoneQueue implements RowSweep.RowHandler {
   public CompletableFuture<Boolean> processRow(String namespaceId, KeyParser fields) {
     long timeMillis = fields.readLong();
     WorkflowKey key = new WorkflowKey(namespaceId, fields.readString());
-    byte[] rowKey = getRowKey(key, timeMillis);
+    return barrier
+        .tryAdvanceTo(namespaceId, timeMillis)
+        .thenCompose(
+            hasPassed ->
+                hasPassed ? visitRow(key, getRowKey(key, timeMillis)) : completedFuture(false));
+  }
+
+  private CompletableFuture<Boolean> visitRow(WorkflowKey key, byte[] rowKey) {
     return store
         .getPacer()
         .acquirePermit(VISIT_COST)
@@ -119,6 +132,9 @@ final class TombstoneQueue implements RowSweep.RowHandler {
     WorkflowState state = entry.getState();
     if (entry.getTree().isEmpty()) {
       return completedFuture(Outcome.FINISHED);
+    }
+    if (mayReceiveCommand(state)) {
+      return completedFuture(Outcome.POSTPONED);
     }
     if (state.hasRun() || entry.isRebuilding()) {
       return expireInputs(entry.getKey(), rowKey, Outcome.FINISHED);
@@ -157,7 +173,14 @@ final class TombstoneQueue implements RowSweep.RowHandler {
         && state.getOutboxCount() == 0
         && state.getOrphanedChildrenCount() == 0
         && state.getSuspendedStartIdsCount() == 0
-        && hasExpired(state.getTimestampMillis());
+        && hasExpired(state.getTimestampMillis())
+        && barrier.hasPassed(entry.getKey().namespaceId(), state.getTimestampMillis());
+  }
+
+  /** The command that ended a suspension can roll back until its report has left the outbox. */
+  private static boolean mayReceiveCommand(WorkflowState state) {
+    return state.getSuspendedStartIdsCount() > 0
+        || state.getOutboxList().stream().anyMatch(WorkflowMessage::hasChildModeReport);
   }
 
   /** Completes with {@code outcome}, unless the inputs are still needed. */

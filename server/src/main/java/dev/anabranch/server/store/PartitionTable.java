@@ -58,6 +58,10 @@ public enum PartitionTable {
   TASK_BACKLOG(0x30),
   /** Messages to other workflows that are not yet confirmed. */
   OUTBOX(0x31),
+  /**
+   * (namespace ID, workflow ID): an outbox with a message that can suspend or terminate a child.
+   */
+  STOP_MESSAGE(0x32),
   /** List and count indexes. */
   VISIBILITY(0x40),
   /** (namespace ID, workflow ID): the wake time of a schedule or a batch operation. */

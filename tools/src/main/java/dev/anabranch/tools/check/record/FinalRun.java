@@ -1,5 +1,6 @@
 package dev.anabranch.tools.check.record;
 
+import dev.anabranch.engine.state.RollbackTermination;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.time.Instant;
 import java.util.List;
@@ -11,11 +12,7 @@ public record FinalRun(String workflowId, String runId, List<HistoryEvent> event
 
   /** Returns whether the run was terminated because only a losing branch had started it. */
   public boolean isOrphan() {
-    return events
-        .getLast()
-        .getWorkflowExecutionTerminatedEventAttributes()
-        .getReason()
-        .contains("only a losing branch started");
+    return RollbackTermination.ORPHAN.matchesEvent(events.getLast());
   }
 
   public boolean isScheduled() {

@@ -4,6 +4,7 @@ import com.google.common.collect.Multimaps;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Timestamps;
+import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.replication.LogStatus;
 import dev.anabranch.protocol.replication.PartitionStatus;
@@ -57,14 +58,6 @@ public final class Recorder {
 
   RunIndex getRuns() {
     return runs;
-  }
-
-  /** The event that a site shows at the end of a run whose start rolled back. It is not stored. */
-  static boolean isRollbackNotice(HistoryEvent event) {
-    return event
-        .getWorkflowExecutionTerminatedEventAttributes()
-        .getReason()
-        .endsWith("which started this run, is on a losing branch.");
   }
 
   void recordCall(Call call, boolean isWorker, Object request, Object response) {
@@ -185,7 +178,7 @@ public final class Recorder {
     if (isWorker && events.getLast().hasWorkflowTaskStartedEventAttributes()) {
       // A worker's task can end with a Scheduled and a Started event that are never stored.
       storedCount = Math.max(0, storedCount - 2);
-    } else if (isRollbackNotice(events.getLast())) {
+    } else if (RollbackTermination.LOST_START.matchesEvent(events.getLast())) {
       storedCount--;
     }
     while (storedCount > 0 && events.get(storedCount - 1).getTaskId() == UNSTORED_TASK_ID) {

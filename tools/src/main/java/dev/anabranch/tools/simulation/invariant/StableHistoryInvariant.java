@@ -4,6 +4,7 @@ import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
+import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.tools.simulation.client.CallRecord;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.ledger.RunEvent;
@@ -157,11 +158,7 @@ final class StableHistoryInvariant implements Invariant {
   private static boolean isLostRun(
       WorkflowTree tree, Predicate<String> isCandidateRunId, List<HistoryEvent> events) {
     return events.size() <= 2
-        && events
-            .getLast()
-            .getWorkflowExecutionTerminatedEventAttributes()
-            .getReason()
-            .startsWith("Rolled back")
+        && RollbackTermination.LOST_START.matchesEvent(events.getLast())
         && tree.getTransitions().stream()
             .flatMap(transition -> transition.getEvents().stream())
             .map(RunEvent::getRunId)

@@ -1,22 +1,20 @@
 package dev.anabranch.tools.simulation.scenario;
 
 import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
+import static dev.anabranch.tools.simulation.scenario.ManualTasks.assertNoTask;
+import static dev.anabranch.tools.simulation.scenario.ManualTasks.completeTask;
+import static dev.anabranch.tools.simulation.scenario.ManualTasks.createChildStart;
+import static dev.anabranch.tools.simulation.scenario.ManualTasks.createCompletion;
+import static dev.anabranch.tools.simulation.scenario.ManualTasks.createContinueAsNew;
+import static dev.anabranch.tools.simulation.scenario.ManualTasks.startWorkflow;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.anabranch.engine.state.Runs;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import io.temporal.api.command.v1.Command;
-import io.temporal.api.command.v1.CompleteWorkflowExecutionCommandAttributes;
-import io.temporal.api.command.v1.ContinueAsNewWorkflowExecutionCommandAttributes;
-import io.temporal.api.common.v1.Payloads;
-import io.temporal.api.enums.v1.CommandType;
-import io.temporal.api.enums.v1.ParentClosePolicy;
 import io.temporal.api.history.v1.HistoryEvent;
-import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
-import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,11 +35,7 @@ final class AbandonedChildScenarioTest {
 
   @BeforeEach
   void startParent() {
-    east.call(
-        WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
-        requests.createStart("shipment", Payloads.getDefaultInstance()).toBuilder()
-            .setTaskQueue(Runs.toNormalQueue("Shipment"))
-            .build());
+    startWorkflow(scenario, "shipment", "Shipment");
     scenario.awaitReplication();
   }
 
@@ -100,12 +94,7 @@ final class AbandonedChildScenarioTest {
     for (int index = 0; index < stopCount; index++) {
       commands.add(createChildStart("stop-" + index, "Stop"));
     }
-    commands.add(
-        Command.newBuilder()
-            .setCommandType(CommandType.COMMAND_TYPE_CONTINUE_AS_NEW_WORKFLOW_EXECUTION)
-            .setContinueAsNewWorkflowExecutionCommandAttributes(
-                ContinueAsNewWorkflowExecutionCommandAttributes.getDefaultInstance())
-            .build());
+    commands.add(createContinueAsNew());
     completeTask(client, "Leg", commands);
   }
 
@@ -113,15 +102,7 @@ final class AbandonedChildScenarioTest {
   static void assertDescendantsEnd(
       Scenario scenario, ScenarioClient client, int stopCount, boolean isAdopted) {
     if (isAdopted) {
-      var poll =
-          client
-              .getChannel()
-              .call(
-                  WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(),
-                  createPoll("Stop"),
-                  DELIVERY_DELAY);
-      scenario.waitUntil("the end of the poll", poll::isDone);
-      assertThat(poll.join().getWorkflowExecution().getWorkflowId()).isEmpty();
+      assertNoTask(scenario, client, "Stop");
       completeTask(client, "Shipment", List.of(createChildStart("leg", "Leg")));
       for (int index = 0; index < stopCount; index++) {
         completeTask(client, "Stop", List.of(createCompletion()));
@@ -134,45 +115,5 @@ final class AbandonedChildScenarioTest {
                   ? WORKFLOW_EXECUTION_STATUS_COMPLETED
                   : WORKFLOW_EXECUTION_STATUS_TERMINATED);
     }
-  }
-
-  private static void completeTask(ScenarioClient client, String type, List<Command> commands) {
-    var task = client.call(WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(), createPoll(type));
-    client.call(
-        WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(),
-        RespondWorkflowTaskCompletedRequest.newBuilder()
-            .setNamespace(Scenario.NAMESPACE)
-            .setTaskToken(task.getTaskToken())
-            .addAllCommands(commands)
-            .build());
-  }
-
-  private static PollWorkflowTaskQueueRequest createPoll(String type) {
-    return PollWorkflowTaskQueueRequest.newBuilder()
-        .setNamespace(Scenario.NAMESPACE)
-        .setTaskQueue(Runs.toNormalQueue(type))
-        .build();
-  }
-
-  private static Command createChildStart(String workflowId, String type) {
-    Command.Builder command =
-        Command.newBuilder()
-            .setCommandType(CommandType.COMMAND_TYPE_START_CHILD_WORKFLOW_EXECUTION);
-    command
-        .getStartChildWorkflowExecutionCommandAttributesBuilder()
-        .setWorkflowId(workflowId)
-        .setTaskQueue(Runs.toNormalQueue(type))
-        .setParentClosePolicy(ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON)
-        .getWorkflowTypeBuilder()
-        .setName(type);
-    return command.build();
-  }
-
-  private static Command createCompletion() {
-    return Command.newBuilder()
-        .setCommandType(CommandType.COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION)
-        .setCompleteWorkflowExecutionCommandAttributes(
-            CompleteWorkflowExecutionCommandAttributes.getDefaultInstance())
-        .build();
   }
 }

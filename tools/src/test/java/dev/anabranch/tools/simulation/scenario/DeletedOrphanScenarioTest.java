@@ -3,14 +3,22 @@ package dev.anabranch.tools.simulation.scenario;
 import static dev.anabranch.tools.simulation.scenario.AbandonedChildScenarioTest.assertDescendantsEnd;
 import static dev.anabranch.tools.simulation.scenario.AbandonedChildScenarioTest.startDescendants;
 import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
+import static dev.anabranch.tools.simulation.scenario.ManualTasks.assertNoTask;
+import static dev.anabranch.tools.simulation.scenario.ManualTasks.completeTask;
+import static dev.anabranch.tools.simulation.scenario.ManualTasks.createChildStart;
+import static dev.anabranch.tools.simulation.scenario.ManualTasks.createCompletion;
+import static dev.anabranch.tools.simulation.scenario.ManualTasks.createContinueAsNew;
+import static dev.anabranch.tools.simulation.scenario.ManualTasks.startWorkflow;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED;
 
-import dev.anabranch.engine.state.Runs;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
-import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.command.v1.Command;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,12 +47,7 @@ final class DeletedOrphanScenarioTest {
     Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT));
     scenario.runFor(DELIVERY_DELAY);
     PartitionLeaders leaders = new PartitionLeaders(scenario, PARTITION_COUNT);
-    String parentId =
-        IntStream.range(0, 100)
-            .mapToObj(index -> "shipment-" + index)
-            .filter(id -> !leaders.findLeader(id).equals(leaders.findLeader("leg")))
-            .findFirst()
-            .orElseThrow();
+    String parentId = chooseParentId(leaders);
     startParent(scenario, parentId);
     ScenarioClient east = scenario.getSite("east").getClient();
     SimulatedSite west = scenario.getSite("west");
@@ -90,17 +93,67 @@ final class DeletedOrphanScenarioTest {
     assertDescendantsEnd(scenario, west, stopCount, isAdopted);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tombstoneStaysWhileThePartitionOfAnAncestorIsNotReplicated(boolean isAdopted) {
+    Scenario scenario =
+        Scenario.start(
+            ScenarioOptions.DEFAULT
+                .withPartitionCount(PARTITION_COUNT)
+                .withConfigValue("reconciliation.tombstone-retention", "2s"));
+    scenario.runFor(DELIVERY_DELAY);
+    PartitionLeaders leaders = new PartitionLeaders(scenario, PARTITION_COUNT);
+    String ancestorId = chooseParentId(leaders);
+    String parentId =
+        chooseWorkflowId("route-", id -> leaders.findLeader(id).equals(leaders.findLeader("leg")));
+    startWorkflow(scenario, ancestorId, "Order");
+    scenario.awaitReplication();
+    ScenarioClient east = scenario.getSite("east").getClient();
+    SimulatedSite west = scenario.getSite("west");
+    NetworkFault hold = leaders.holdReplicationOf(ancestorId);
+    List<Command> parentStart = List.of(createChildStart(parentId, "Shipment"));
+    completeTask(east, "Order", parentStart);
+    completeTask(east, "Shipment", List.of(createChildStart("leg", "Leg")));
+    String stopId =
+        chooseWorkflowId("stop-", id -> leaders.findLeader(id).equals(leaders.findLeader("leg")));
+    completeTask(east, "Leg", List.of(createChildStart(stopId, "Stop"), createContinueAsNew()));
+    deleteChildRuns(scenario, east, Deletion.ALL_RUNS);
+    scenario.runFor(DELIVERY_DELAY.multipliedBy(2));
+    forkParentAtWest(scenario, ancestorId);
+
+    hold.heal();
+    scenario.runFor(DELIVERY_DELAY);
+
+    assertNoTask(scenario, west.getClient(), "Stop");
+    completeTask(west.getClient(), "Order", isAdopted ? parentStart : List.of(createCompletion()));
+    if (isAdopted) {
+      completeTask(west.getClient(), "Stop", List.of(createCompletion()));
+    } else {
+      west.getClient().awaitEvents(stopId, EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED, 1);
+    }
+    for (SimulatedSite site : scenario.getSites()) {
+      scenario.waitUntil(
+          "the reclamation at " + site.getName(),
+          () -> site.getCounterTotal("anabranch.retention.trees.reclaimed") > 0);
+    }
+  }
+
+  private static String chooseParentId(PartitionLeaders leaders) {
+    return chooseWorkflowId(
+        "shipment-", id -> !leaders.findLeader(id).equals(leaders.findLeader("leg")));
+  }
+
+  private static String chooseWorkflowId(String prefix, Predicate<String> condition) {
+    return IntStream.range(0, 100)
+        .mapToObj(index -> prefix + index)
+        .filter(condition)
+        .findFirst()
+        .orElseThrow();
+  }
+
   private static void startParent(Scenario scenario, String parentId) {
     startWorkflow(scenario, parentId, "Shipment");
     scenario.awaitReplication();
-  }
-
-  private static void startWorkflow(Scenario scenario, String workflowId, String queueName) {
-    var request =
-        scenario.getRequests().createStart(workflowId, Payloads.getDefaultInstance()).toBuilder()
-            .setTaskQueue(Runs.toNormalQueue(queueName));
-    ScenarioClient east = scenario.getSite("east").getClient();
-    east.call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), request.build());
   }
 
   private static void forkParentAtWest(Scenario scenario, String parentId) {

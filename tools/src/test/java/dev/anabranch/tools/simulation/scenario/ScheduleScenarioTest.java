@@ -1,6 +1,7 @@
 package dev.anabranch.tools.simulation.scenario;
 
 import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_ALLOW_ALL;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_BUFFER_ALL;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.Test;
 
 final class ScheduleScenarioTest {
   private static final String SCHEDULE_ID = "nightly";
+  private static final String SCHEDULE_WORKFLOW_ID = "temporal-sys-scheduler:" + SCHEDULE_ID;
   private static final int INTERVAL_SECONDS = 2;
   private static final int PARTITION_COUNT = 3;
   private static final ScenarioOptions ONE_SITE = SMALL.withSites(List.of("east"));
@@ -106,25 +108,49 @@ final class ScheduleScenarioTest {
   }
 
   @Test
+  void actionStartsAgainIfALosingBranchTerminatedItsOrphan() {
+    Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT));
+    ScenarioClient east = scenario.getSite("east").getClient();
+    ScenarioClient west = scenario.getSite("west").getClient();
+    scenario.runFor(Duration.ofSeconds(15));
+    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_BUFFER_ALL);
+    PartitionLeaders leaders = new PartitionLeaders(scenario, PARTITION_COUNT);
+    Instant time = chooseTimeOfAnotherLeader(leaders);
+    west.failOverGracefully();
+    scenario.awaitReplication();
+    NetworkFault hold = scenario.getSite("west").holdReplication();
+    patchSchedule(west, createTrigger(time));
+    scenario.runFor(Duration.ofSeconds(2));
+    east.failOverByForce();
+    patchSchedule(east, createTrigger());
+    hold.heal();
+    scenario.runFor(Duration.ofSeconds(10));
+    hold = leaders.holdReplicationOf(SCHEDULE_WORKFLOW_ID);
+    deleteSchedule(east);
+    east.awaitEvents("shipment-" + time, EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED, 1);
+    scenario.runFor(Duration.ofSeconds(2));
+    west.failOverByForce();
+    patchSchedule(west, SchedulePatch.newBuilder().setPause("rival"));
+    hold.heal();
+
+    scenario.getSite("west").startWorker();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(west.describeRun("shipment-" + time, "").getWorkflowExecutionInfo().getStatus())
+        .isEqualTo(WORKFLOW_EXECUTION_STATUS_COMPLETED);
+    scenario.finish();
+  }
+
+  @Test
   void skipPolicyHoldsWhenOnlyTheStartedWorkflowIsStranded() {
     Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT));
     ScenarioClient west = scenario.getSite("west").getClient();
     scenario.runFor(Duration.ofSeconds(15));
     createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
     PartitionLeaders leaders = new PartitionLeaders(scenario, PARTITION_COUNT);
-    NodeId scheduleLeader = leaders.findLeader("temporal-sys-scheduler:" + SCHEDULE_ID);
-    Instant time =
-        LongStream.range(1, 100)
-            .mapToObj(Instant::ofEpochSecond)
-            .filter(each -> !leaders.findLeader("shipment-" + each).equals(scheduleLeader))
-            .findFirst()
-            .orElseThrow();
+    Instant time = chooseTimeOfAnotherLeader(leaders);
     NetworkFault hold = leaders.holdReplicationOf("shipment-" + time);
-    SchedulePatch.Builder trigger = createTrigger();
-    trigger
-        .getTriggerImmediatelyBuilder()
-        .setScheduledTime(Timestamps.fromMillis(time.toEpochMilli()));
-    patchSchedule(scenario.getSite("east").getClient(), trigger);
+    patchSchedule(scenario.getSite("east").getClient(), createTrigger(time));
     scenario.runFor(Duration.ofSeconds(2));
 
     west.failOverByForce();
@@ -284,12 +310,7 @@ final class ScheduleScenarioTest {
         .singleElement()
         .satisfies(entry -> assertThat(entry.getScheduleId()).isEqualTo(SCHEDULE_ID));
 
-    client.call(
-        WorkflowServiceGrpc.getDeleteScheduleMethod(),
-        DeleteScheduleRequest.newBuilder()
-            .setNamespace(Scenario.NAMESPACE)
-            .setScheduleId(SCHEDULE_ID)
-            .build());
+    deleteSchedule(client);
     assertThat(client.call(WorkflowServiceGrpc.getListSchedulesMethod(), list).getSchedulesList())
         .isEmpty();
     assertThatThrownBy(() -> describeSchedule(client)).hasMessage("schedule not found");
@@ -347,6 +368,33 @@ final class ScheduleScenarioTest {
   private static SchedulePatch.Builder createTrigger() {
     return SchedulePatch.newBuilder()
         .setTriggerImmediately(TriggerImmediatelyRequest.getDefaultInstance());
+  }
+
+  private static SchedulePatch.Builder createTrigger(Instant time) {
+    SchedulePatch.Builder trigger = createTrigger();
+    trigger
+        .getTriggerImmediatelyBuilder()
+        .setScheduledTime(Timestamps.fromMillis(time.toEpochMilli()));
+    return trigger;
+  }
+
+  /** Returns a nominal time whose workflow has another partition leader than the schedule. */
+  private static Instant chooseTimeOfAnotherLeader(PartitionLeaders leaders) {
+    NodeId scheduleLeader = leaders.findLeader(SCHEDULE_WORKFLOW_ID);
+    return LongStream.range(1, 100)
+        .mapToObj(Instant::ofEpochSecond)
+        .filter(each -> !leaders.findLeader("shipment-" + each).equals(scheduleLeader))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void deleteSchedule(ScenarioClient client) {
+    client.call(
+        WorkflowServiceGrpc.getDeleteScheduleMethod(),
+        DeleteScheduleRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setScheduleId(SCHEDULE_ID)
+            .build());
   }
 
   private static Schedule.Builder createDefinition(

@@ -1,0 +1,73 @@
+package dev.anabranch.engine.child;
+
+import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_RUNNING;
+import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_TERMINATED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED;
+
+import dev.anabranch.engine.message.MessageIds;
+import dev.anabranch.engine.message.Outbox;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.protocol.state.PendingChild;
+import dev.anabranch.protocol.transition.ChildReplaced;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.protocol.transition.WorkflowMessage;
+import io.temporal.api.history.v1.HistoryEvent;
+
+/**
+ * Starts a new child if a start finds only a run that a rollback has ended, or a deleted run whose
+ * result is unknown.
+ *
+ * <p>The new child has another run ID. Clients have seen the old run as closed, and a report of its
+ * end can still reach the parent.
+ */
+final class ChildReplacements {
+  private ChildReplacements() {}
+
+  /** Returns false and appends nothing if the parent has already seen {@code child} start. */
+  static boolean tryReplaceChild(Decision decision, PendingChild child) {
+    String oldId = child.getMessageId();
+    int startIndex = Outbox.findIndex(decision.getState(), oldId);
+    if (!child.getRunId().isEmpty() || startIndex < 0 || !Suspensions.isSupported(decision)) {
+      return false;
+    }
+    WorkflowMessage oldStart = decision.getState().getOutbox(startIndex);
+    Outbox.confirmMessage(decision, oldStart);
+    // The old child can have descendants, and its branch can win again.
+    ChildModes.sendCommand(decision, child.getWorkflowId(), oldId, CHILD_MODE_TERMINATED);
+
+    String newId = MessageIds.getReplacementId(decision.getRun(), oldId);
+    boolean isAdoption = Orphans.findOrphan(decision.getState(), newId) != null;
+    decision.appendRecord(
+        TransitionRecord.newBuilder()
+            .setChildReplaced(
+                ChildReplaced.newBuilder().setMessageId(oldId).setNewMessageId(newId)));
+    if (!isAdoption) {
+      Orphans.releaseWorkflowId(decision, child.getWorkflowId());
+      recordInitiation(decision, child, newId);
+    }
+    WorkflowMessage.Builder newStart = oldStart.toBuilder().setId(newId);
+    newStart.getChildStartBuilder().setAdoptsOrphan(isAdoption);
+    newStart.getChildStartBuilder().getRequestBuilder().setRequestId(newId);
+    Outbox.enqueueMessage(decision, newStart);
+    if (isAdoption) {
+      ChildModes.sendCommand(decision, child.getWorkflowId(), newId, CHILD_MODE_RUNNING);
+    }
+    return true;
+  }
+
+  /** Makes the new child an orphan if the replacement rolls back. */
+  private static void recordInitiation(Decision decision, PendingChild child, String messageId) {
+    HistoryEvent.Builder event =
+        decision.createEvent(EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED);
+    event
+        .getStartChildWorkflowExecutionInitiatedEventAttributesBuilder()
+        .setWorkflowId(child.getWorkflowId())
+        .setParentClosePolicy(child.getParentClosePolicy())
+        .getWorkflowTypeBuilder()
+        .setName(child.getWorkflowType());
+    decision.appendRecord(
+        TransitionRecord.newBuilder()
+            .setUndeliveredEvent(event)
+            .setInput(Orphans.createInitiationReceipt(decision.getRun(), messageId)));
+  }
+}

@@ -1,0 +1,91 @@
+package dev.anabranch.server.retention;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.engine.child.ChildModes;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.retention.SettlementStatus;
+import dev.anabranch.protocol.retention.SettlementStatusRequest;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.server.partition.StateChange;
+import dev.anabranch.server.partition.WorkflowStore;
+import dev.anabranch.server.partition.WriteGate;
+import dev.anabranch.server.store.PartitionTable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** Answers the requests of {@link SettlementBarrier} for one partition. Confined to its loop. */
+final class SettlementReporter {
+  private static final byte[] EMPTY_VALUE = {};
+
+  private final WorkflowStore store;
+  private final BiFunction<String, TransitionId, AcknowledgementState> settlements;
+  private long stopMessageRevision;
+
+  SettlementReporter(
+      WorkflowStore store, BiFunction<String, TransitionId, AcknowledgementState> settlements) {
+    this.store = store;
+    this.settlements = settlements;
+  }
+
+  /** Indexes the workflows whose outbox has a message that can suspend or terminate a child. */
+  void handleStateChange(StateChange change, KeyValueWriter writer) {
+    boolean hadMessage = hasStopMessage(change.before());
+    boolean hasMessage = hasStopMessage(change.after());
+    if (!hadMessage && !hasMessage) {
+      return;
+    }
+    stopMessageRevision++;
+    byte[] rowKey = PartitionTable.STOP_MESSAGE.startKey(change.key()).build();
+    if (!hadMessage) {
+      writer.put(rowKey, EMPTY_VALUE);
+    } else if (!hasMessage) {
+      writer.delete(rowKey);
+    }
+  }
+
+  CompletableFuture<SettlementStatus> getStatus(SettlementStatusRequest request) {
+    String namespaceId = request.getNamespaceId();
+    WriteGate gate = store.getWriteGate();
+    if (!gate.isWritable(namespaceId) || gate.hasOpenLagWindow(namespaceId)) {
+      return completedFuture(SettlementStatus.getDefaultInstance());
+    }
+    TransitionId nextId = gate.getNextTransitionId(namespaceId);
+    boolean isSettled =
+        request.hasEarlierId()
+            && settlements.apply(namespaceId, request.getEarlierId())
+                == AcknowledgementState.ALL_SITES;
+    SettlementStatus status =
+        SettlementStatus.newBuilder()
+            .setQuiescent(true)
+            .setLastId(nextId.toBuilder().setOriginSequence(nextId.getOriginSequence() - 1))
+            .setEarlierIdSettled(isSettled)
+            .setLeaderEpoch(store.getSession().getEpoch())
+            .setStopMessageRevision(stopMessageRevision)
+            .build();
+    return store
+        .getSession()
+        .awaitCommit()
+        .thenCompose(_ -> store.getSession().confirmLeadership())
+        .thenCompose(_ -> store.getSession().read(reader -> hasPendingWork(reader, namespaceId)))
+        .thenApply(isPending -> isPending ? SettlementStatus.getDefaultInstance() : status);
+  }
+
+  private static boolean hasStopMessage(WorkflowState state) {
+    return state.getOutboxCount() > 0
+        && state.getOutboxList().stream().anyMatch(ChildModes::canStopChain);
+  }
+
+  private static boolean hasPendingWork(KeyValueReader reader, String namespaceId) {
+    return hasRows(reader, PartitionTable.RECONCILIATION, namespaceId)
+        || hasRows(reader, PartitionTable.STOP_MESSAGE, namespaceId);
+  }
+
+  private static boolean hasRows(KeyValueReader reader, PartitionTable table, String namespaceId) {
+    KeyBuilder prefix = table.startKey().addString(namespaceId);
+    return !RowSweep.readKeys(reader, prefix.build(), prefix.buildPrefixEnd(), 1).isEmpty();
+  }
+}
