@@ -147,3 +147,45 @@ Deleting a suspended run used to terminate its children. Its tombstone now keeps
 
 The first test stranded the whole site, and passed without the fix. The fault needs the parent's partition stranded while the
 child's partition replicates and purges.
+
+## Orphans that cannot be adopted
+
+Seed 76896 started a completed, deleted orphan again under its old run ID. A suspension had no effect on a closed chain, so the
+tombstone was reclaimed while the parent could still adopt. The scripted test found a second wrong answer: before the
+reclamation, the parent was told that the workflow already existed.
+
+| Option | Result |
+| --- | --- |
+| Copy the result into the parent's orphan record | Up to 2 MiB of state per orphan |
+| Never create a child on adoption, and use a new ID if it is not found | A child that is only stranded loses its lineage, so its signals and children are repeated |
+| **Suspend closed and deleted chains too, and read the result from the parent's history** | Chosen. The suspension retains the tombstone. It also stops a reset from reviving an orphan |
+
+In that seed the command that terminated the orphan also rolled back, which ended the suspension for good. A termination is now
+reported like the other modes. So is a child that an adoption creates, because an adoption is no input and rolls back unnoticed.
+
+The second audit found a parent that adopted a child whose own start had lost, and saw it terminated. The same happened to an
+orphan that a losing branch had terminated, and a schedule lost its action in that way.
+
+| Option | Result |
+| --- | --- |
+| Start the child again with its run ID | The report that it was lost can still be in flight. Its children, already terminated, would be adopted in turn |
+| Send a termination only from confirmed history | Does not cover a lost start. A child that needs the orphan's workflow ID would wait for the wide area |
+| **Replace the message ID while the parent has no Started event** | Chosen. The new ID derives from the old one, so a replacement that rolls back is adopted too |
+
+The new child has a new lineage, and repeats the old one's signals. A parent that has seen the child start cannot be given another
+run ID, and still sees it terminated.
+
+## Tombstones and the other partitions
+
+Reclamation waited only for the tails of the tombstone's own partition. With an ancestor's partition stranded for longer than the
+tombstone retention, a deleted run's list of children was freed, and a grandchild ran on under a suspended ancestor.
+
+| Option | Result |
+| --- | --- |
+| Keep a tombstone while one of its children exists | One call per child at each visit, and one retention per level of the tree. A repeated start or signal is still not recognized |
+| Ask the parent whether the initiation has settled | The parent can be reclaimed, and its own start can lose |
+| **Wait until every partition of the namespace has settled and reconciled** | Chosen. With P partitions, each asks P leaders two or three times, twice per retention |
+
+One round is not enough: a command can move from a partition that has yet to answer to one that has answered. The second round
+compares a revision of each partition's unconfirmed commands. The cost is that one partition without a leader, or one quarantined
+workflow, retains all tombstones of its namespace.
