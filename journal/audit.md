@@ -129,7 +129,7 @@ Three reports were errors of the audit's rules. Each was traced in the history b
 
 A model that wrote none of the code ran this audit too. Eight runs recorded 138,543 calls, 59,692 activity executions and
 41 failovers. No acknowledged signal was lost or duplicated, and no multi-site step ran again after its acknowledgement.
-The five findings below are **not fixed**.
+A finding below is **not fixed** unless it says so.
 
 **Method.** Three sites of three nodes had round trips of 40 to 150 ms, 1% loss and a workflow cache of 128 KiB. A Python client
 (SDK 1.38) and two workers each in Python and Go (SDK 1.53) used default options and the address that follows the active site.
@@ -168,6 +168,7 @@ wiped node, killed workers, held replication, and graceful and forced failovers.
    old site had stored. `docs/routing.md` now says so.
 4. **A parent can adopt a child that no longer exists.** After two failovers, the starts of two orphans had rolled back too. The
    parent adopted them and at once saw them as terminated, although their workflow IDs had no open run.
+   **Fixed:** the parent [gets a new child](messages-between-workflows.md#orphans-that-cannot-be-adopted). `OrphanAdoptionScenarioTest` covers it.
 5. **A start got "already started", and took effect 3 s later,** when a paused node resumed. That node probably held an earlier attempt.
    No document promises otherwise.
 

@@ -1,10 +1,10 @@
 package dev.anabranch.server.retention;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
-import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
