@@ -164,7 +164,8 @@ In that seed the command that terminated the orphan also rolled back, which ende
 reported like the other modes. So is a child that an adoption creates, because an adoption is no input and rolls back unnoticed.
 
 The second audit found a parent that adopted a child whose own start had lost, and saw it terminated. The same happened to an
-orphan that a losing branch had terminated, and a schedule lost its action in that way.
+orphan that a losing branch had terminated, and a schedule lost its action in that way. An orphan that had never started
+failed to start because another orphan had its workflow ID.
 
 | Option | Result |
 | --- | --- |

@@ -107,6 +107,9 @@ public final class ChildModes {
     if (isSuspended != wasSuspended) {
       recordSuspension(decision, startId, isSuspended);
     } else if (mode != CHILD_MODE_TERMINATED) {
+      if (command.getChildModeCommand().getAdoptsOrphan()) {
+        sendReport(decision, command.getSender(), startId, mode);
+      }
       return true;
     }
     children.forEach(
@@ -179,13 +182,15 @@ public final class ChildModes {
     if (findUnconfirmedCommand(decision.getState(), startId) == CHILD_MODE_TERMINATED) {
       return;
     }
+    boolean isAdoption =
+        mode == CHILD_MODE_RUNNING && Orphans.findOrphan(decision.getState(), startId) != null;
     Outbox.enqueueMessage(
         decision,
         WorkflowMessage.newBuilder()
             .setId(MessageIds.forModeCommand(startId))
             .setTarget(Runs.toExecution(workflowId, ""))
             .setChildMessageId(startId)
-            .setChildModeCommand(createBody(decision, mode)));
+            .setChildModeCommand(createBody(decision, mode).setAdoptsOrphan(isAdoption)));
   }
 
   private static ChildModeMessage.Builder createBody(Decision decision, ChildMode mode) {

@@ -8,20 +8,34 @@ import dev.anabranch.engine.message.MessageIds;
 import dev.anabranch.engine.message.Outbox;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.state.PendingChild;
+import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.ChildReplaced;
+import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.history.v1.HistoryEvent;
 
 /**
- * Starts a new child if a start finds only a run that a rollback has ended, or a deleted run whose
- * result is unknown.
+ * Starts a new child if a start finds only a run that a rollback has ended, a deleted run whose
+ * result is unknown, or another orphan.
  *
  * <p>The new child has another run ID. Clients have seen the old run as closed, and a report of its
  * end can still reach the parent.
  */
 final class ChildReplacements {
   private ChildReplacements() {}
+
+  /** {@code reply} answers the start of {@code child}. */
+  static boolean requiresReplacement(WorkflowState parent, PendingChild child, MessageReply reply) {
+    if (reply.hasChildResultEvent()) {
+      return reply.getChildRolledBack();
+    }
+    if (reply.getOutcome() == MessageReply.Outcome.OUTCOME_ALREADY_EXISTS) {
+      return parent.getOrphanedChildrenList().stream()
+          .anyMatch(orphan -> orphan.getWorkflowId().equals(child.getWorkflowId()));
+    }
+    return reply.getOutcome() == MessageReply.Outcome.OUTCOME_CHILD_DELETED;
+  }
 
   /** Returns false and appends nothing if the parent has already seen {@code child} start. */
   static boolean tryReplaceChild(Decision decision, PendingChild child) {

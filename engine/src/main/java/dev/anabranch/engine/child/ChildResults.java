@@ -140,11 +140,8 @@ public final class ChildResults {
     if (child == null) {
       return;
     }
-    boolean isLost =
-        reply.hasChildResultEvent()
-            ? reply.getChildRolledBack()
-            : reply.getOutcome() == MessageReply.Outcome.OUTCOME_CHILD_DELETED;
-    if (isLost && ChildReplacements.tryReplaceChild(decision, child)) {
+    if (ChildReplacements.requiresReplacement(decision.getState(), child, reply)
+        && ChildReplacements.tryReplaceChild(decision, child)) {
       return;
     }
     boolean isAccepted = reply.getOutcome() == MessageReply.Outcome.OUTCOME_ACCEPTED;

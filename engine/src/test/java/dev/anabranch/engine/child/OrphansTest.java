@@ -2,6 +2,7 @@ package dev.anabranch.engine.child;
 
 import static dev.anabranch.engine.testing.Commands.completeRun;
 import static dev.anabranch.engine.testing.Commands.startChild;
+import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_RUNNING;
 import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON;
 import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
@@ -312,6 +313,24 @@ class OrphansTest {
 
     assertThat(newChild.getState().hasRun()).isTrue();
     assertThat(newChild.getTasks()).isEmpty();
+  }
+
+  @Test
+  void runThatAScheduleStartedAndAdoptedIsSuspendedWhenTheAdoptionRollsBack() {
+    TestBranch scheduled = new TestBranch("leg");
+    winner.reinjectFrom(loser);
+    deliverMessages(winner, scheduled);
+    TestBranch nextWinner = winner.fork();
+    String startId = child.getRun().getRunId();
+    scheduled.start(request -> request.setRequestId(startId));
+    winner.execute(
+        decision -> ChildModes.sendCommand(decision, "leg", startId, CHILD_MODE_RUNNING));
+    deliverMessages(winner, scheduled);
+
+    deliverMessages(scheduled, nextWinner);
+    deliverMessages(nextWinner, scheduled);
+
+    assertThat(scheduled.getTasks()).isEmpty();
   }
 
   @ParameterizedTest

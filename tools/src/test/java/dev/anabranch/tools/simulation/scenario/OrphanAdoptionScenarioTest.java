@@ -142,6 +142,30 @@ final class OrphanAdoptionScenarioTest {
   }
 
   @Test
+  void adoptionOfADeletedOrphanGivesItsResultAfterItsWorkflowIdWasReused() {
+    String orphanRunId = createOrphan(/* isCompleted= */ true);
+    deleteRun(east, "leg", "");
+    startWorkflow(scenario, "leg", "Other");
+    deleteRun(east, "leg", "");
+    scenario.runFor(RECLAMATION_DELAY);
+
+    completeTask(east, "Shipment", START_CHILD);
+
+    assertChildCompleted(east);
+    assertThat(getStartedRunId(east)).isEqualTo(orphanRunId);
+  }
+
+  @Test
+  void orphanThatNeverStartedTakesItsWorkflowIdFromAnotherOrphan() {
+    NetworkFault hold = scenario.getSite("west").holdReplication();
+    String rivalRunId =
+        startChild(west, List.of(createChildStart("leg", "Rival"), START_CHILD.getFirst()));
+    forkParent(east, hold);
+
+    assertChildIsReplaced(east, START_CHILD, rivalRunId);
+  }
+
+  @Test
   void completedOrphanCannotBeReset() {
     createOrphan(/* isCompleted= */ true);
     var reset = scenario.getRequests().createReset(RequestFactory.createExecution("leg", ""), 4);
