@@ -103,6 +103,9 @@ final class NamespacePrinter {
         Math.max(FormatVersions.VERSION_1, response.getDeploymentFormatVersion()));
     printField(output, "Site lease", describeLease(response));
     printField(output, "Partitions", describePartitions(response));
+    if (namespace.getDetachment().getComplete()) {
+      printField(output, "Detached site", namespace.getDetachment().getSite());
+    }
     if (response.hasReconciliation()) {
       printReconciliation(response.getReconciliation(), output);
     } else {
@@ -160,6 +163,10 @@ final class NamespacePrinter {
     String summary =
         "%d of %d writable"
             .formatted(response.getWritablePartitionCount(), response.getPartitionCount());
+    if (response.getRecoveringPartitionCount() > 0) {
+      summary +=
+          "; %d catching up from other sites".formatted(response.getRecoveringPartitionCount());
+    }
     if (response.getConfirmationStalledPartitionCount() > 0) {
       summary +=
           "; %d waiting for a second site to confirm"

@@ -24,6 +24,13 @@ public interface LeaderSession extends KeyValueWriter {
   /** Returns a number that is greater than that of every earlier session of the group. */
   long getEpoch();
 
+  /**
+   * Returns a random number that changes whenever a partition resumes after a majority of its
+   * replicas has restarted, and 0 before the first time. Their disks can be old copies, so the rows
+   * can then lack writes that had committed.
+   */
+  long getRestartId();
+
   /** Returns the group's loop. It drops tasks that are due after the session has closed. */
   EventLoop getLoop();
 

@@ -241,9 +241,17 @@ final class Replica {
    */
   void trustIncarnation(long incarnationId) {
     if (log.getHardState().getAdmittedIncarnationId() == incarnationId) {
-      replicatedLog.finishRecovery();
+      if (group.kind() == GroupKind.PARTITION) {
+        replicatedLog.attestStorage();
+      } else {
+        replicatedLog.finishRecovery();
+      }
       requestCycle();
     }
+  }
+
+  long getRestartId() {
+    return rows.getApplied().getRestartId();
   }
 
   EntryId getAppliedEntry() {

@@ -80,6 +80,9 @@ final class ReplicaRows {
       } else {
         WriteBatch.replayWrites(entry.getWrites(), rows);
       }
+      if (entry.getRestartId() != 0) {
+        next.setRestartId(entry.getRestartId());
+      }
       next.setTerm(entry.getTerm()).setIndex(entry.getIndex());
     }
 

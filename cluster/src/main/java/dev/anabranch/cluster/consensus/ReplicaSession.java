@@ -58,6 +58,11 @@ final class ReplicaSession implements LeaderSession {
   }
 
   @Override
+  public long getRestartId() {
+    return replica.getRestartId();
+  }
+
+  @Override
   public EventLoop getLoop() {
     return loop;
   }

@@ -150,6 +150,8 @@ final class NamespaceReporter {
             (int) partitions.stream().filter(PartitionStatus::getWritable).count())
         .setConfirmationStalledPartitionCount(
             (int) partitions.stream().filter(PartitionStatus::getConfirmationStalled).count())
+        .setRecoveringPartitionCount(
+            (int) partitions.stream().filter(PartitionStatus::getRecovering).count())
         .addAllLags(summary.listLags())
         .addAllWindows(summary.listWindows());
   }

@@ -1,5 +1,8 @@
 package dev.anabranch.server.admin;
 
+import dev.anabranch.server.namespace.FailoverVersions;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.engine.state.Fields;
 import dev.anabranch.protocol.admin.LagWindow;
@@ -22,7 +25,6 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Sums the statuses of the partitions that answered into the lag and windows of a namespace. */
 record ReplicationSummary(
@@ -43,15 +45,15 @@ record ReplicationSummary(
 
   List<LagWindow> listWindows() {
     List<FailoverRecord> failovers = listCompletedFailovers();
-    List<Map<Long, PartitionWindow>> windowsByPartition =
+    List<TreeMap<Long, PartitionWindow>> windowsByPartition =
         partitions.stream()
-            .map(partition -> PartitionWindow.mapByVersion(partition, failovers))
+            .map(partition -> new TreeMap<>(PartitionWindow.mapByVersion(partition, failovers)))
             .toList();
     List<LagWindow> windows = new ArrayList<>();
     for (FailoverRecord failover : failovers) {
       List<PartitionWindow> parts =
           windowsByPartition.stream()
-              .flatMap(byVersion -> Stream.ofNullable(byVersion.get(failover.getTargetVersion())))
+              .flatMap(byVersion -> findWindow(byVersion, failover.getTargetVersion()).stream())
               .toList();
       windows.add(createWindow(failover, parts));
     }
@@ -75,6 +77,14 @@ record ReplicationSummary(
       findReplicationGap(role, nowMillis).ifPresent(gaps::add);
     }
     return gaps;
+  }
+
+  /** A partition skips a version that its site renews first, and then has the next one's window. */
+  private static Optional<PartitionWindow> findWindow(NavigableMap<Long, PartitionWindow> windowsByVersion, long version) {
+    int siteIndex = FailoverVersions.getSiteIndex(version);
+    return Optional.ofNullable(windowsByVersion.ceilingEntry(version))
+        .filter(entry -> FailoverVersions.getSiteIndex(entry.getKey()) == siteIndex)
+        .map(Map.Entry::getValue);
   }
 
   private Optional<ReportGap> findReplicationGap(SiteRole role, long nowMillis) {

@@ -64,39 +64,24 @@ final class DeclarationManager {
     }
   }
 
-  /**
-   * Reads the stored declaration. A node with a restored disk first suspends one that no earlier
-   * leader has sent to it, because all disks of the site can then be old copies.
-   */
-  static CompletableFuture<SurvivorDeclaration> loadDeclaration(
-      FailoverContext context, LeaderSession session) {
-    return session
-        .read(DeclarationManager::readDeclaration)
-        .thenCompose(
-            stored -> {
-              long knownVersion = context.cache().getDeclaration().getFailoverVersion();
-              if (!context.isDiskRestored() || stored.getFailoverVersion() <= knownVersion) {
-                return CompletableFuture.completedFuture(stored);
-              }
-              SurvivorDeclaration suspended = SurvivorDeclarations.suspendDeclaration(stored);
-              stageDeclaration(session, suspended);
-              return session.awaitCommit().thenApply(_ -> suspended);
-            });
-  }
-
-  private static void stageDeclaration(LeaderSession session, SurvivorDeclaration declaration) {
-    session.put(MetadataTable.SURVIVOR_DECLARATION.startKey().build(), declaration.toByteArray());
-  }
-
   /** Returns the stored declaration, whose version is zero if the site has never made one. */
-  private static SurvivorDeclaration readDeclaration(KeyValueReader reader) {
+  static SurvivorDeclaration readDeclaration(KeyValueReader reader) {
     byte[] row = reader.get(MetadataTable.SURVIVOR_DECLARATION.startKey().build());
     return row == null
         ? SurvivorDeclaration.getDefaultInstance()
         : StoredRows.parseRow(SurvivorDeclaration.parser(), row);
   }
 
-  /** Changes nothing if {@code request} is not confirmed, or if a declaration is in effect. */
+  /** Reads the site's last declaration linearizably. */
+  CompletableFuture<SurvivorDeclaration> confirmDeclaration() {
+    SurvivorDeclaration declaration = staged;
+    return session.confirmLeadership().thenApply(_ -> declaration);
+  }
+
+  /**
+   * Changes nothing if {@code request} is not confirmed. A repetition takes a new version, which
+   * resumes the partitions that have restarted since the last one.
+   */
   CompletableFuture<DeclareSitesLostResponse> declareSitesLost(DeclareSitesLostRequest request) {
     DirectorySnapshot directory = context.cache().getSnapshot();
     validateRequest(request, directory);
@@ -107,10 +92,7 @@ final class DeclarationManager {
         .filter(
             namespace -> SurvivorDeclarations.canTakeOver(namespace, site, directory.getRevision()))
         .forEach(namespace -> response.addNamespaces(namespace.toBuilder().clearFailovers()));
-    boolean isInEffect =
-        SurvivorDeclarations.isPending(directory, staged)
-            && !SurvivorDeclarations.isSuspended(staged);
-    if (request.getConfirmed() && !isInEffect) {
+    if (request.getConfirmed()) {
       SurvivorDeclaration declaration = createDeclaration(request, directory);
       LOGGER.warn(
           "Site {} becomes active without a lease at failover version {}: {}",
@@ -118,7 +100,7 @@ final class DeclarationManager {
           declaration.getFailoverVersion(),
           declaration.getReason());
       staged = declaration;
-      stageDeclaration(session, declaration);
+      session.put(MetadataTable.SURVIVOR_DECLARATION.startKey().build(), declaration.toByteArray());
       return session
           .awaitCommit()
           .thenRun(() -> publishDeclaration(declaration))
@@ -168,15 +150,15 @@ final class DeclarationManager {
             .mapToLong(NamespaceRecord::getFailoverVersion)
             .reduce(staged.getFailoverVersion(), Math::max);
     int siteIndex = context.topology().getSites().indexOf(site);
+    long nowMillis = context.runtime().getClock().getWallClockMillis();
     String reason = "an operator declared the sites " + request.getLostSitesList() + " lost";
     return SurvivorDeclaration.newBuilder()
         .setSite(site)
         .setIncarnation(directory.getSite(site).getIncarnation())
         .setFailoverVersion(
-            FailoverVersions.getNextVersion(
-                FailoverVersions.skipUnknownVersions(highestVersion), siteIndex))
+            FailoverVersions.getDeclaredVersion(highestVersion, siteIndex, nowMillis))
         .setRevision(directory.getRevision())
-        .setDeclareTime(Timestamps.fromMillis(context.runtime().getClock().getWallClockMillis()))
+        .setDeclareTime(Timestamps.fromMillis(nowMillis))
         .setReason(request.getReason().isEmpty() ? reason : reason + ": " + request.getReason())
         .build();
   }
@@ -187,7 +169,8 @@ final class DeclarationManager {
   }
 
   private void submitDeclaration(SurvivorDeclaration declaration) {
-    if (!SurvivorDeclarations.isPending(context.cache().getSnapshot(), declaration)) {
+    if (!declaration.equals(staged)
+        || !SurvivorDeclarations.isPending(context.cache().getSnapshot(), declaration)) {
       return;
     }
     Runnable scheduleRetry =

@@ -14,8 +14,7 @@ record FailoverContext(
     GroupRouter router,
     Topology topology,
     DirectoryCache cache,
-    DirectoryClient directoryClient,
-    boolean isDiskRestored) {
+    DirectoryClient directoryClient) {
 
   String getLocalSite() {
     return topology.getLocalNode().site();

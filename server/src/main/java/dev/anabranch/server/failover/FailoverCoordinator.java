@@ -43,6 +43,7 @@ final class FailoverCoordinator {
   private final FailoverEditor editor;
   private final ReplicationProbe probe;
   private final SiteChangeCoordinator siteChanges;
+  private final SiteDetacher detacher;
 
   /** By namespace ID: the last attempt for which this session has called the partitions. */
   private final Map<String, Long> startedAttemptIds = new HashMap<>();
@@ -65,13 +66,15 @@ final class FailoverCoordinator {
       VoterMonitor monitor,
       FailoverEditor editor,
       ReplicationProbe probe,
-      SiteChangeCoordinator siteChanges) {
+      SiteChangeCoordinator siteChanges,
+      SiteDetacher detacher) {
     this.loop = loop;
     this.writer = writer;
     this.monitor = monitor;
     this.editor = editor;
     this.probe = probe;
     this.siteChanges = siteChanges;
+    this.detacher = detacher;
   }
 
   /**
@@ -84,6 +87,7 @@ final class FailoverCoordinator {
       checkNamespaces();
       indexNamespaces();
     }
+    detacher.checkSites();
     loop.scheduleTick(hasPendingFailover ? FAILOVER_TICK_INTERVAL : TICK_INTERVAL, this::runTick);
   }
 

@@ -10,6 +10,7 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.DirectoryChange;
 import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.server.namespace.NamespaceEditor;
+import dev.anabranch.server.namespace.NamespaceSites;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +64,7 @@ final class FailoverEditor {
             namespace.getFailoverVersion(), deploymentSites.indexOf(targetSite));
     finishAttempt(
         change,
-        namespace.toBuilder().setActiveSite(targetSite).setFailoverVersion(version),
+        NamespaceSites.activateSite(namespace.toBuilder(), targetSite, version),
         namespace.getPendingFailover().toBuilder()
             .setState(FailoverState.FAILOVER_STATE_COMPLETED)
             .setTargetSite(targetSite)

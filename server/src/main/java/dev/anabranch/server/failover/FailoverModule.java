@@ -25,16 +25,13 @@ public final class FailoverModule {
       Transport transport,
       GroupRouter router,
       Topology topology,
-      List<InitialNamespace> initialNamespaces,
-      boolean isDiskRestored) {
+      List<InitialNamespace> initialNamespaces) {
     EventLoop controlLoop = runtime.getControlLoop();
     String localSite = topology.getLocalNode().site();
     DirectoryCache cache = new DirectoryCache(controlLoop);
     DirectoryClient directoryClient = new DirectoryClient(controlLoop, router, cache, localSite);
-    context =
-        new FailoverContext(
-            runtime, transport, router, topology, cache, directoryClient, isDiskRestored);
-    authority = new LeaseAuthority(runtime, cache, localSite, isDiskRestored);
+    context = new FailoverContext(runtime, transport, router, topology, cache, directoryClient);
+    authority = new LeaseAuthority(runtime, cache, localSite);
     GlobalMetadataLeader.hostService(context, initialNamespaces);
     SiteMetadataLeader.hostService(context);
     FormatUpgrader.registerHandler(transport);

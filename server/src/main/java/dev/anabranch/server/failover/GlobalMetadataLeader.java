@@ -51,8 +51,10 @@ final class GlobalMetadataLeader implements GroupLeader {
     loop.execute(new FormatUpgrader(context, loop, writer)::pollNodes);
     if (context.isMultiSite()) {
       SiteChangeCoordinator siteChanges = new SiteChangeCoordinator(context, loop, writer);
+      SiteDetacher detacher = new SiteDetacher(sites, writer, monitor, siteChanges);
       loop.execute(
-          new FailoverCoordinator(loop, writer, monitor, failoverEditor, probe, siteChanges)
+          new FailoverCoordinator(
+                  loop, writer, monitor, failoverEditor, probe, siteChanges, detacher)
               ::runTick);
     }
   }
@@ -139,6 +141,8 @@ final class GlobalMetadataLeader implements GroupLeader {
       case START_FAILOVER -> failoverRequests.startFailover(command.getStartFailover());
       case REGISTER_SITE ->
           stageChange(change -> siteEditor.registerSite(change, command.getRegisterSite()));
+      case RENEW_VERSIONS ->
+          stageChange(change -> siteEditor.renewVersions(change, command.getRenewVersions()));
       case RETIRE_SITE ->
           stageChange(change -> siteEditor.retireSite(change, command.getRetireSite().getSite()));
       case COMMIT_DECLARATION ->

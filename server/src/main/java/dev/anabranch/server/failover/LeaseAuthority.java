@@ -34,23 +34,18 @@ final class LeaseAuthority implements NamespaceAuthority {
   private final EventLoop controlLoop;
   private final NamespaceDirectory directory;
   private final String localSite;
-  private final boolean isDiskRestored;
   private final ListenerList<String> listeners = new ListenerList<>();
   private final Map<String, Long> reportedVersions = new ConcurrentHashMap<>();
   private final AtomicBoolean wasExpiryObserved = new AtomicBoolean();
   private volatile Lease lease;
   private volatile boolean siteRegistered;
-  private volatile boolean hasHeldLease;
-  private volatile boolean disksVerified;
   private @Nullable ScheduledTask expiryTask;
 
-  LeaseAuthority(
-      NodeRuntime runtime, NamespaceDirectory directory, String localSite, boolean isDiskRestored) {
+  LeaseAuthority(NodeRuntime runtime, NamespaceDirectory directory, String localSite) {
     this.clock = runtime.getClock();
     this.controlLoop = runtime.getControlLoop();
     this.directory = directory;
     this.localSite = localSite;
-    this.isDiskRestored = isDiskRestored;
     this.lease = new Lease(ClockReading.readClock(clock), 0);
     directory.addListener(namespace -> listeners.notifyListeners(namespace.getId()));
   }
@@ -59,8 +54,6 @@ final class LeaseAuthority implements NamespaceAuthority {
   public Authority getAuthority(String namespaceId) {
     boolean hasLease = getRemainingLeaseNanos() > 0;
     boolean isRegistered = siteRegistered;
-    // A restored directory can predate the addition of sites to an unreplicated namespace.
-    boolean isDirectoryTrusted = !isDiskRestored || areDisksVerified();
     NamespaceRecord namespace = directory.findById(namespaceId);
     if (namespace == null
         || namespace.getDeleted()
@@ -75,23 +68,13 @@ final class LeaseAuthority implements NamespaceAuthority {
         namespace.getReplicated()
             ? (hasLease || (namespace.getDeclarationPending() && isRegistered))
                 && reportedVersions.getOrDefault(namespaceId, 0L) <= version
-            : isRegistered && isDirectoryTrusted;
+            : isRegistered;
     return isConfirmed ? new Authority.Active(version) : Authority.UNCONFIRMED;
   }
 
   @Override
   public boolean isSiteRegistered() {
     return siteRegistered;
-  }
-
-  @Override
-  public boolean hasHeldLease() {
-    return hasHeldLease;
-  }
-
-  @Override
-  public boolean areDisksVerified() {
-    return hasHeldLease || disksVerified;
   }
 
   @Override
@@ -131,19 +114,8 @@ final class LeaseAuthority implements NamespaceAuthority {
     }
   }
 
-  /** Call it like {@link #extendLease}. */
-  void markDisksVerified() {
-    if (!disksVerified) {
-      disksVerified = true;
-      if (isDiskRestored) {
-        notifyActiveNamespaces();
-      }
-    }
-  }
-
   /** Call it on the control loop, after the lease's directory has been merged. */
   void extendLease(Lease newLease) {
-    hasHeldLease = true;
     Lease previousLease = lease;
     ClockReading now = ClockReading.readClock(clock);
     long remainingNanos = newLease.getRemainingNanos(now);

@@ -31,7 +31,6 @@ final class LeaseClient {
             .setKnownRevision(context.cache().getSnapshot().getRevision())
             .setSessionEpoch(lastUpdate.getSessionEpoch())
             .setUpdateSequence(lastUpdate.getUpdateSequence())
-            .setDisksVerified(authority.areDisksVerified())
             .build();
     ClockReading sendTime = ClockReading.readClock(context.runtime().getClock());
     EventLoop loop = context.runtime().getControlLoop();
@@ -55,9 +54,6 @@ final class LeaseClient {
     context.cache().mergeDeclaration(update.getDeclaration());
     context.cache().mergeDelta(update.getDelta());
     authority.setSiteRegistered(update.getSiteRegistered());
-    if (update.getDisksVerified() || !context.isMultiSite()) {
-      authority.markDisksVerified();
-    }
     if (update.getLeaseNanos() > 0) {
       authority.extendLease(new Lease(sendTime, update.getLeaseNanos()));
     }

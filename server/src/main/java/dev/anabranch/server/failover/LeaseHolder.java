@@ -31,7 +31,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The lease goes only to the incarnation that the directory names. A site with empty disks has a
  * new one. A site whose renewal count is below a voter's has restored disks, and takes a new one.
- * Registering it revokes the site's versions, so no transition ID is issued twice.
+ * Registering it moves the site's namespaces to a site with current data, and reports its lag
+ * windows as lost. Restored disks that pass this check are safe too, because every partition
+ * catches up after a restart.
  */
 final class LeaseHolder {
   private static final Logger LOGGER = LoggerFactory.getLogger(LeaseHolder.class);

@@ -1,5 +1,6 @@
 package dev.anabranch.server.failover;
 
+import java.util.function.UnaryOperator;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
@@ -20,12 +21,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Completes the pending site changes, on the global leader. A later leader repeats the steps.
+ * Completes the pending site changes and detachments, on the global leader. A later leader repeats
+ * the steps.
  *
  * <p>Each partition passes a barrier at every site, after which it confirms only with quorums of
  * both site lists, and writes only with a lease (R1). Then every target site must store what any
  * site had at its barrier. That includes all that the previous sites alone have confirmed (R9), and
- * the stranded tail of a leaving site.
+ * the stranded tail of a leaving site. A detachment takes the same steps without the detached site.
  */
 final class SiteChangeCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(SiteChangeCoordinator.class);
@@ -49,9 +51,7 @@ final class SiteChangeCoordinator {
    * Starts to complete the site change of the staged {@code namespace}, unless that is in progress.
    */
   void advanceChange(NamespaceRecord namespace) {
-    if (namespace.hasPendingFailover()
-        || attemptsByNamespace.containsKey(namespace.getId())
-        || namespace.getRevision() > writer.getCommitted().getRevision()) {
+    if (!canStartAttempt(namespace)) {
       return;
     }
     if (namespace.getSiteChange().getLeavingSitesList().contains(namespace.getActiveSite())) {
@@ -63,9 +63,21 @@ final class SiteChangeCoordinator {
           change -> change.putNamespace(NamespaceSites.cancelChange(namespace).toBuilder()));
       return;
     }
-    Attempt attempt = new Attempt(namespace);
-    attemptsByNamespace.put(namespace.getId(), attempt);
-    IntStream.range(0, partitionCount).forEach(attempt::collectWatermarks);
+    new Attempt(namespace, namespace.getSitesList(), NamespaceSites::completeChange).start();
+  }
+
+  /** Like {@link #advanceChange}, for the incomplete detachment of {@code namespace}. */
+  void advanceDetachment(NamespaceRecord namespace) {
+    if (canStartAttempt(namespace)) {
+      List<String> attachedSites = NamespaceSites.listAttachedSites(namespace);
+      new Attempt(namespace, attachedSites, NamespaceSites::completeDetachment).start();
+    }
+  }
+
+  private boolean canStartAttempt(NamespaceRecord namespace) {
+    return !namespace.hasPendingFailover()
+        && !attemptsByNamespace.containsKey(namespace.getId())
+        && namespace.getRevision() <= writer.getCommitted().getRevision();
   }
 
   private static NamespaceRecord clearSettings(NamespaceRecord namespace) {
@@ -75,10 +87,17 @@ final class SiteChangeCoordinator {
   /** Ends without effect after a failover, or if a site is retired or loses its disks. */
   private final class Attempt {
     private final NamespaceRecord namespace;
+    private final List<String> sourceSites;
+    private final UnaryOperator<NamespaceRecord> completion;
     private final SiteChangeBarrier barrier;
     private int finishedPartitionCount;
 
-    Attempt(NamespaceRecord namespace) {
+    Attempt(
+        NamespaceRecord namespace,
+        List<String> sourceSites,
+        UnaryOperator<NamespaceRecord> completion) {
+      this.sourceSites = sourceSites;
+      this.completion = completion;
       this.namespace = clearSettings(namespace);
       this.barrier =
           SiteChangeBarrier.newBuilder()
@@ -87,9 +106,14 @@ final class SiteChangeCoordinator {
               .build();
     }
 
-    void collectWatermarks(int partitionIndex) {
+    void start() {
+      attemptsByNamespace.put(namespace.getId(), this);
+      IntStream.range(0, partitionCount).forEach(this::collectWatermarks);
+    }
+
+    private void collectWatermarks(int partitionIndex) {
       callSites(
-          namespace.getSitesList(),
+          sourceSites,
           partitionIndex,
           barrier,
           responses -> {
@@ -112,8 +136,9 @@ final class SiteChangeCoordinator {
     }
 
     private void awaitWatermarks(int partitionIndex, List<Watermark> watermarks) {
+      List<String> targetSites = completion.apply(namespace).getSitesList();
       callSites(
-          NamespaceSites.completeChange(namespace).getSitesList(),
+          sourceSites.stream().filter(targetSites::contains).toList(),
           partitionIndex,
           barrier.toBuilder().addAllRequiredWatermarks(watermarks).build(),
           _ -> finishPartition());
@@ -127,12 +152,14 @@ final class SiteChangeCoordinator {
       attemptsByNamespace.remove(namespace.getId());
       writer.stageChange(
           change -> {
-            NamespaceRecord completed =
-                NamespaceSites.completeChange(change.getNamespace(namespace.getId()));
+            NamespaceRecord completed = completion.apply(change.getNamespace(namespace.getId()));
             LOGGER.info(
-                "Proposing the sites {} for namespace {}",
+                "Proposing the sites {} for namespace {}{}",
                 completed.getSitesList(),
-                completed.getName());
+                completed.getName(),
+                completed.hasDetachment()
+                    ? ", with " + completed.getDetachment().getSite() + " detached"
+                    : "");
             change.putNamespace(completed.toBuilder());
           });
     }

@@ -35,7 +35,6 @@ final class SiteDirectory {
   private List<ParkedPoll> parkedPolls = new ArrayList<>();
   private @Nullable ScheduledTask pollTimeout;
   private long updateSequence;
-  private boolean disksVerified;
   private SiteRecord expectedSite = SiteRecord.getDefaultInstance();
   private @Nullable Lease lease;
   private @Nullable SurvivorDeclaration declaration;
@@ -97,7 +96,6 @@ final class SiteDirectory {
   }
 
   CompletableFuture<LeaseUpdate> pollUpdate(LeasePoll request) {
-    disksVerified |= request.getDisksVerified();
     ParkedPoll poll =
         new ParkedPoll(request, ClockReading.readClock(clock), new CompletableFuture<>());
     if (request.getSessionEpoch() != session.getEpoch()
@@ -139,7 +137,6 @@ final class SiteDirectory {
             .setSessionEpoch(session.getEpoch())
             .setUpdateSequence(updateSequence)
             .setSiteRegistered(isSiteRegistered())
-            .setDisksVerified(disksVerified)
             .setLeaseNanos(getRemainingLeaseNanos(poll.arrivalTime()));
     if (declaration != null) {
       update.setDeclaration(declaration);

@@ -3,12 +3,14 @@ package dev.anabranch.server.failover;
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_AUTOMATIC;
 import static dev.anabranch.protocol.namespace.FailoverKind.FAILOVER_KIND_GRACEFUL;
 import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_DRAINING;
+import static dev.anabranch.protocol.namespace.FailoverState.FAILOVER_STATE_REVOKING;
 
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.RegisterSiteCommand;
+import dev.anabranch.protocol.namespace.RenewVersionsCommand;
 import dev.anabranch.protocol.namespace.SiteRecord;
 import dev.anabranch.server.namespace.DirectoryChange;
 import dev.anabranch.server.namespace.NamespaceEditor;
@@ -16,7 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Registers and retires sites on the global leader. */
+/** Registers and retires sites, and renews their versions, on the global leader. */
 final class SiteEditor {
   private final List<String> deploymentSites;
   private final FailoverEditor failoverEditor;
@@ -48,6 +50,26 @@ final class SiteEditor {
         discardPreviousIncarnation(change, namespace, site);
         markWindowsLost(change, namespace.getId(), site);
         recordReplacement(change, namespace.getId(), command);
+      }
+    }
+  }
+
+  /**
+   * Replaces every version that the site can have written under by the command's read revision. The
+   * site stays active, so no lease has to expire. A version that is being revoked needs no renewal.
+   */
+  void renewVersions(DirectoryChange change, RenewVersionsCommand command) {
+    String site = command.getSite();
+    SiteRecord record = change.getBase().getSite(site);
+    if (record.getRenewalRevision() > command.getReadRevision()) {
+      return;
+    }
+    change.putSite(record.toBuilder().setRenewalRevision(change.getRevision()).build());
+    for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
+      if (namespace.getActiveSite().equals(site)
+          && namespace.getPendingFailover().getState() != FAILOVER_STATE_REVOKING) {
+        startRenewal(change, namespace, "partitions of site " + site + " restarted");
+        failoverEditor.completeAttempt(change, namespace.getId(), site);
       }
     }
   }
@@ -88,19 +110,23 @@ final class SiteEditor {
     String reason = "site " + site + " started with empty or restored disks";
     if (namespace.getActiveSite().equals(site) && (isDraining || !namespace.hasPendingFailover())) {
       // The coordinator prefers a healthy standby, and otherwise gives this site a new version.
-      failoverEditor.startAttempt(
-          change,
-          namespace.getId(),
-          FailoverRecord.newBuilder()
-              .setKind(FAILOVER_KIND_AUTOMATIC)
-              .setTargetSite(site)
-              .setReason(reason));
+      startRenewal(change, namespace, reason);
       if (!namespace.getReplicated()) {
         failoverEditor.completeAttempt(change, namespace.getId(), site);
       }
     } else if (isDraining && pending.getTargetSite().equals(site)) {
       failoverEditor.abortAttempt(change, namespace.getId(), reason);
     }
+  }
+
+  private void startRenewal(DirectoryChange change, NamespaceRecord namespace, String reason) {
+    failoverEditor.startAttempt(
+        change,
+        namespace.getId(),
+        FailoverRecord.newBuilder()
+            .setKind(FAILOVER_KIND_AUTOMATIC)
+            .setTargetSite(namespace.getActiveSite())
+            .setReason(reason));
   }
 
   /** Makes the site catch up before it serves reads or counts toward a quorum of sites (R9). */

@@ -35,6 +35,8 @@ final class SiteMetadataLeader implements GroupLeader {
     endpoint.register(
         DirectoryClient.STORE_AT_SITE, (leader, delta) -> leader.siteDirectory.storeDelta(delta));
     endpoint.register(
+        DirectoryClient.READ_DECLARATION, (leader, _) -> leader.declarations.confirmDeclaration());
+    endpoint.register(
         LeaseProtocol.DECLARE_SITES_LOST,
         (leader, request) -> leader.declarations.declareSitesLost(request));
     endpoint.register(
@@ -48,8 +50,7 @@ final class SiteMetadataLeader implements GroupLeader {
         .thenCombine(
             session
                 .read(LeaseHolder::readIdentity)
-                .thenCombine(
-                    DeclarationManager.loadDeclaration(context, session), StoredState::new),
+                .thenCombine(session.read(DeclarationManager::readDeclaration), StoredState::new),
             (store, stored) -> new SiteMetadataLeader(context, session, store, stored));
   }
 

@@ -91,6 +91,11 @@ final class VoterMonitor {
     return leases.stream().allMatch(lease -> lease.getRemainingMillis() <= -delay.toMillis());
   }
 
+  boolean hasLease(String site) {
+    return listReportedLeases(listRecentReports(), site).stream()
+        .anyMatch(lease -> lease.getRemainingMillis() > 0);
+  }
+
   /**
    * Returns whether {@code site} is renewing its lease and has had it for a whole lease duration.
    * After a fault that hit all sites, this gives the active site time to recover as well.

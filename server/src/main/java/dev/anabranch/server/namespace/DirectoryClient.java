@@ -1,5 +1,6 @@
 package dev.anabranch.server.namespace;
 
+import com.google.protobuf.Empty;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.runtime.EventLoop;
@@ -9,6 +10,7 @@ import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.namespace.DirectoryCommand;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.protocol.namespace.DirectoryRevision;
+import dev.anabranch.protocol.namespace.SurvivorDeclaration;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -30,6 +32,14 @@ public final class DirectoryClient {
           TrafficClass.CONTROL,
           DirectoryDelta.parser(),
           DirectoryRevision.parser());
+
+  /** Served by a site's metadata leader. */
+  public static final PeerMethod<Empty, SurvivorDeclaration> READ_DECLARATION =
+      new PeerMethod<>(
+          "directory.read-declaration",
+          TrafficClass.CONTROL,
+          Empty.parser(),
+          SurvivorDeclaration.parser());
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(1);
@@ -77,6 +87,17 @@ public final class DirectoryClient {
             remainingTime,
             () -> sendCommand(command, remainingTime.get()))
         .thenCompose(directory -> storeAtLocalSite(directory, knownRevision));
+  }
+
+  /** Returns this node's copy of the committed directory, without a call. */
+  public DirectorySnapshot getCachedDirectory() {
+    return cache.getSnapshot();
+  }
+
+  /** Reads the local site's last declaration linearizably. Its version is 0 if there is none. */
+  public CompletableFuture<SurvivorDeclaration> readDeclaration(Duration timeout) {
+    return router.callLeader(
+        localSite, GroupId.SITE_METADATA, READ_DECLARATION, Empty.getDefaultInstance(), timeout);
   }
 
   private CompletableFuture<DirectorySnapshot> storeAtLocalSite(

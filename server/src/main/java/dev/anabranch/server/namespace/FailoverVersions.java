@@ -24,6 +24,14 @@ public final class FailoverVersions {
     return version + 1_000L * INCREMENT;
   }
 
+  /**
+   * Returns the version of a declaration at the wall-clock time {@code nowMillis}. Nothing but the
+   * time distinguishes two declarations on the same copy of a site's disks.
+   */
+  public static long getDeclaredVersion(long highestVersion, int siteIndex, long nowMillis) {
+    return getNextVersion(skipUnknownVersions(highestVersion) + nowMillis * INCREMENT, siteIndex);
+  }
+
   /** Returns the least version above {@code version} that belongs to the site {@code siteIndex}. */
   public static long getNextVersion(long version, int siteIndex) {
     checkArgument(

@@ -20,18 +20,6 @@ public interface NamespaceAuthority {
   boolean isSiteRegistered();
 
   /**
-   * Returns whether this process has had the site's lease. The voters have then checked that the
-   * site's disks are not old copies.
-   */
-  boolean hasHeldLease();
-
-  /**
-   * Returns whether the site has had its lease since all of its nodes were last down at once. Until
-   * then, all its disks can be old copies. A deployment of one site needs no lease for this.
-   */
-  boolean areDisksVerified();
-
-  /**
    * Reports that a transition with {@code version} exists. From now on this node is not active
    * under a lower version.
    */

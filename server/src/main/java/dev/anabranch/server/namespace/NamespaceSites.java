@@ -8,7 +8,7 @@ import dev.anabranch.protocol.namespace.SiteChange;
 import dev.anabranch.protocol.namespace.SiteRecord;
 import java.util.List;
 
-/** The state transitions of a {@link SiteChange} in a namespace record. */
+/** The state transitions of a {@link SiteChange} and of a detachment in a namespace record. */
 public final class NamespaceSites {
   private NamespaceSites() {}
 
@@ -26,6 +26,30 @@ public final class NamespaceSites {
   public static boolean isMember(NamespaceRecord namespace, String site) {
     return namespace.getSitesList().contains(site)
         || namespace.getRetiredSitesList().contains(site);
+  }
+
+  /** Returns whether {@code site} must be sent no log entries of {@code namespace}. */
+  public static boolean isDetached(NamespaceRecord namespace, String site) {
+    return namespace.getDetachment().getSite().equals(site);
+  }
+
+  public static List<String> listAttachedSites(NamespaceRecord namespace) {
+    return namespace.getSitesList().stream().filter(site -> !isDetached(namespace, site)).toList();
+  }
+
+  public static NamespaceRecord completeDetachment(NamespaceRecord namespace) {
+    return namespace.toBuilder()
+        .setDetachment(namespace.getDetachment().toBuilder().setComplete(true))
+        .build();
+  }
+
+  /** Makes {@code site} active at {@code version}, which ends its detachment. */
+  public static NamespaceRecord.Builder activateSite(
+      NamespaceRecord.Builder namespace, String site, long version) {
+    if (namespace.getDetachment().getSite().equals(site)) {
+      namespace.clearDetachment();
+    }
+    return namespace.setActiveSite(site).setFailoverVersion(version);
   }
 
   public static boolean isJoining(NamespaceRecord namespace, String site) {

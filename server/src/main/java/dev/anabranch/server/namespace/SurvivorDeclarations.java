@@ -12,41 +12,44 @@ import dev.anabranch.protocol.namespace.SurvivorDeclaration;
  * in the global group.
  */
 public final class SurvivorDeclarations {
+  /** What a site's last declaration permits to one of its partitions. */
+  public enum State {
+    /** There is no declaration, or the global group has committed or discarded it. */
+    NOT_PENDING,
+    /** The partition activates the declared version without a lease or a second site. */
+    IN_EFFECT,
+    /**
+     * The declaration can predate the partition's restart, and permits nothing. Its log can lack
+     * entries, and the global group can have committed and replaced its version.
+     */
+    SUSPENDED
+  }
+
   private SurvivorDeclarations() {}
 
   /** Returns whether {@code directory} lacks {@code declaration} and can still commit it. */
   public static boolean isPending(DirectorySnapshot directory, SurvivorDeclaration declaration) {
     SiteRecord site = directory.getSite(declaration.getSite());
-    long declaredVersion =
-        isSuspended(declaration)
-            ? declaration.getRestoredVersion()
-            : declaration.getFailoverVersion();
     return site.getIncarnation() == declaration.getIncarnation()
-        && site.getDeclaredVersion() < declaredVersion;
-  }
-
-  public static boolean isSuspended(SurvivorDeclaration declaration) {
-    return declaration.getRestoredVersion() != 0;
+        && site.getDeclaredVersion() < declaration.getFailoverVersion();
   }
 
   /**
-   * Returns {@code restored} at its site's next version, which is activated only after a commit.
+   * Returns the state of {@code declaration} for a partition that has restarted.
+   *
+   * @param versionAtRestart the version of the site's last declaration at some time after that
    */
-  public static SurvivorDeclaration suspendDeclaration(SurvivorDeclaration restored) {
-    if (isSuspended(restored)) {
-      return restored;
+  public static State getState(
+      DirectorySnapshot directory, SurvivorDeclaration declaration, long versionAtRestart) {
+    if (!isPending(directory, declaration)) {
+      return State.NOT_PENDING;
     }
-    long version = restored.getFailoverVersion();
-    return restored.toBuilder()
-        .setRestoredVersion(version)
-        .setFailoverVersion(
-            FailoverVersions.getNextVersion(version, FailoverVersions.getSiteIndex(version)))
-        .build();
+    return declaration.getFailoverVersion() > versionAtRestart ? State.IN_EFFECT : State.SUSPENDED;
   }
 
-  /** Clears the fields that exist only in the view of a site with a pending declaration. */
+  /** Clears the field that exists only in the view of a site with a pending declaration. */
   public static NamespaceRecord.Builder clearPendingState(NamespaceRecord namespace) {
-    return namespace.toBuilder().clearDeclarationPending().clearDeclarationSuspended();
+    return namespace.toBuilder().clearDeclarationPending();
   }
 
   /**
@@ -60,7 +63,6 @@ public final class SurvivorDeclarations {
         siteChange.getLeavingSitesList().contains(site) && siteChange.getRevision() <= revision;
     return !mayBeRemoved
         && !namespace.getDeleted()
-        && namespace.getReplicated()
         && namespace.getSitesList().contains(site)
         && !NamespaceSites.isJoining(namespace, site);
   }
@@ -104,7 +106,6 @@ public final class SurvivorDeclarations {
         ? recordFailover(namespace, declaration, site, version)
             .setDeclaredVersion(version)
             .setDeclarationPending(true)
-            .setDeclarationSuspended(isSuspended(declaration))
             .build()
         : namespace;
   }
@@ -134,6 +135,6 @@ public final class SurvivorDeclarations {
         .setStartTime(declaration.getDeclareTime())
         .setEndTime(declaration.getDeclareTime())
         .setReason(declaration.getReason());
-    return updated.setActiveSite(targetSite).setFailoverVersion(targetVersion);
+    return NamespaceSites.activateSite(updated, targetSite, targetVersion);
   }
 }

@@ -80,9 +80,7 @@ public final class Node implements AutoCloseable {
     api = new ApiDispatcher(runtime.getMeterRegistry());
     GroupRouter router = membership.getRouter();
     Topology topology = membership.getTopology();
-    boolean isRestored = environment.consensusOptions().restored();
-    failover =
-        new FailoverModule(runtime, transport, router, topology, config.namespaces(), isRestored);
+    failover = new FailoverModule(runtime, transport, router, topology, config.namespaces());
     environment.network().requireFormatVersion(failover.getDirectory()::getFormatVersion);
     ReplicationContext replication =
         new ReplicationContext(
@@ -90,6 +88,7 @@ public final class Node implements AutoCloseable {
             topology,
             router,
             failover.getDirectory(),
+            failover.getDirectoryClient(),
             failover.getAuthority(),
             new ReplicationMetrics(runtime.getMeterRegistry()),
             config.replication().logLimit().bytes());

@@ -54,9 +54,8 @@ public interface WriteGate {
   boolean canConfirmWrites(String namespaceId);
 
   /**
-   * Returns whether clients may read the namespace here. After its site has started with empty or
-   * restored disks, a partition lacks events that it has shown, until it has caught up. After all
-   * nodes have restarted, only a lease rules that out.
+   * Returns whether clients may read the namespace here. After a restart or the loss of its disks,
+   * a partition can lack events that it has shown, until it has caught up.
    */
   boolean isReadable(String namespaceId);
 
@@ -68,8 +67,7 @@ public interface WriteGate {
         : CompletableFuture.failedFuture(
             new ApiException(
                 Code.UNAVAILABLE,
-                "This site has restarted, and has not yet verified its disks with another site or"
-                    + " caught up from one."));
+                "This site has restarted, and has not yet caught up from the other sites."));
   }
 
   /** Returns whether every site of the namespace is known to store the transition {@code id}. */

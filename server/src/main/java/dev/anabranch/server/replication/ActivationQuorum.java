@@ -74,7 +74,7 @@ final class ActivationQuorum {
     caughtUpSites.add(session.getLocalSite());
     NamespaceRecord current = session.findLiveNamespace(namespace.getId());
     if (current != null && current.getDeclarationPending()) {
-      return !current.getDeclarationSuspended() && isIntact(session.getLocalSite());
+      return !fences.isRecoveringFromDiskLoss(namespace.getId());
     }
     return current != null
         && SiteQuorums.isActivationQuorum(current, caughtUpSites, this::isIntact);

@@ -59,7 +59,7 @@ final class Activator {
    * activated or is no longer the current one.
    */
   void catchUp(NamespaceRecord namespace, Runnable onFinished) {
-    if (mayLackEntries(namespace)) {
+    if (fences.isRecovering(namespace.getId()) || mayLackEntries(namespace)) {
       new CatchUp(namespace, onFinished).startRound();
     } else {
       session.leader().getLoop().execute(onFinished);

@@ -85,6 +85,11 @@ final class ConfirmationTracker {
     return fences.isAccepting(namespaceId);
   }
 
+  /** Returns whether {@code site} may receive further entries, and so confirm them. */
+  boolean isAttached(String namespaceId, String site) {
+    return fences.isAttached(namespaceId, site);
+  }
+
   /** Stages the confirmed sequences, for a later leader that cannot reach the other sites. */
   void storeConfirmedSequences(List<String> namespaceIds) {
     for (String namespaceId : namespaceIds) {

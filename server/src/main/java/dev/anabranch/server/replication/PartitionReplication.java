@@ -2,9 +2,11 @@ package dev.anabranch.server.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.Activation;
@@ -13,6 +15,7 @@ import dev.anabranch.protocol.replication.BranchRequest;
 import dev.anabranch.protocol.replication.Fence;
 import dev.anabranch.protocol.replication.FenceRequest;
 import dev.anabranch.protocol.replication.PartitionStatus;
+import dev.anabranch.protocol.replication.RestartRecord;
 import dev.anabranch.protocol.replication.SiteWatermarks;
 import dev.anabranch.protocol.replication.VersionFence;
 import dev.anabranch.server.namespace.Subscription;
@@ -54,12 +57,12 @@ public final class PartitionReplication implements PeerBranches {
     this.recovery = new StandbyRecovery(session, logs, versionFences);
     this.peers = new PeerSites(session, logs);
     this.receivers = new LogReceivers(session, logs, versionFences);
-    this.fetcher = new SegmentFetcher(session, logs, receivers);
+    this.fetcher = new SegmentFetcher(session, logs, versionFences, receivers);
     Activator activator = new Activator(session, logs, peers, versionFences, fetcher);
     this.gate =
         new PartitionWriteGate(
             session, logs, peers, fences, versionFences, confirmations, activator);
-    this.reporter = new StatusReporter(session, logs, peers, confirmations, gate);
+    this.reporter = new StatusReporter(session, logs, peers, versionFences, confirmations, gate);
   }
 
   /** Loads the partition's watermarks and fences. Nothing is written before {@link #start}. */
@@ -71,9 +74,14 @@ public final class PartitionReplication implements PeerBranches {
                 new StoredState(
                     OriginLogs.readStoredLogs(reader),
                     FenceTable.readStoredFences(reader),
-                    VersionFences.readStoredFences(reader)))
+                    VersionFences.readStoredFences(reader),
+                    RestartGuard.readStoredRecord(reader)))
         .thenApply(
-            stored -> new PartitionReplication(new ReplicationSession(leader, context), stored));
+            stored -> {
+              RestartGuard guard = new RestartGuard(leader, context, stored.restart());
+              return new PartitionReplication(
+                  new ReplicationSession(leader, context, guard), stored);
+            });
   }
 
   /** Serves the calls of other sites and of {@link ReplicationControl}. */
@@ -136,9 +144,8 @@ public final class PartitionReplication implements PeerBranches {
     subscriptions.add(context.authority().addListener(this::submitNamespaceChange));
     subscriptions.add(
         context.directory().addListener(namespace -> submitNamespaceChange(namespace.getId())));
-    for (NamespaceRecord namespace : context.directory().listNamespaces()) {
-      submitNamespaceChange(namespace.getId());
-    }
+    submitAllNamespaces();
+    new RestartRecovery(session, versionFences, this::submitAllNamespaces).startAttempt();
   }
 
   /** Returns the lag window that {@code failoverVersion} reported, if this site has it. */
@@ -178,6 +185,12 @@ public final class PartitionReplication implements PeerBranches {
     }
   }
 
+  private void submitAllNamespaces() {
+    for (NamespaceRecord namespace : session.context().directory().listNamespaces()) {
+      submitNamespaceChange(namespace.getId());
+    }
+  }
+
   private void submitNamespaceChange(String namespaceId) {
     session.leader().getLoop().execute(() -> handleNamespaceChange(namespaceId));
   }
@@ -195,6 +208,10 @@ public final class PartitionReplication implements PeerBranches {
 
   private CompletableFuture<PartitionStatus> fenceAndDrain(FenceRequest request) {
     String namespaceId = request.getNamespaceId();
+    if (session.restartGuard().isBlocked(namespaceId)) {
+      throw new ApiException(
+          Code.UNAVAILABLE, "The partition has restarted, and its log can be incomplete.");
+    }
     fences.addFence(namespaceId, request.getFence());
     return session
         .leader()
@@ -212,5 +229,6 @@ public final class PartitionReplication implements PeerBranches {
   private record StoredState(
       List<OriginLogs.StoredLog> logs,
       Map<String, Fence> fences,
-      Map<String, VersionFence> versionFences) {}
+      Map<String, VersionFence> versionFences,
+      RestartRecord restart) {}
 }

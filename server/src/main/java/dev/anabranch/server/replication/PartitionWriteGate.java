@@ -188,18 +188,6 @@ final class PartitionWriteGate implements WriteGate {
 
   @Override
   public boolean isReadable(String namespaceId) {
-    // The authority is read before the directory, because LeaseClient writes it afterwards.
-    boolean areDisksVerified = session.context().authority().areDisksVerified();
-    NamespaceRecord namespace = session.context().directory().findById(namespaceId);
-    boolean needsLease =
-        namespace == null
-            || namespace.getDeclarationSuspended()
-            || (namespace.getReplicated() && !namespace.getDeclarationPending());
-    return (areDisksVerified || !needsLease) && hasCaughtUp(namespaceId);
-  }
-
-  /** Returns false while the partition is known to lack data of the namespace that it once had. */
-  boolean hasCaughtUp(String namespaceId) {
     if (versionFences.isRecordStale(namespaceId)) {
       return false;
     }
@@ -336,7 +324,7 @@ final class PartitionWriteGate implements WriteGate {
   }
 
   private Authority getAuthority(String namespaceId) {
-    return session.context().authority().getAuthority(namespaceId);
+    return session.getAuthority(namespaceId);
   }
 
   private String getNamespaceName(String namespaceId) {

@@ -117,6 +117,7 @@ final class PeerSite {
     return reachability == Reachability.REACHABLE
         && !isTransferringSnapshot(namespaceId)
         && session.isStoredAt(namespaceId, site)
+        && confirmations.isAttached(namespaceId, site)
         && !session.hasPendingDeclaration(namespaceId);
   }
 
@@ -339,8 +340,7 @@ final class PeerSite {
     }
     NamespaceWatermarks.Builder namespace = confirmations.describeWatermarks(namespaceId);
     if (activeNamespaceIds.contains(namespaceId)
-        && session.context().authority().getAuthority(namespaceId)
-            instanceof Authority.Active(long version)) {
+        && session.getAuthority(namespaceId) instanceof Authority.Active(long version)) {
       for (Watermark.Builder watermark : namespace.getWatermarksBuilderList()) {
         if (watermark.getFailoverVersion() == version) {
           watermark.setCompleteThroughMillis(heartbeatMillis);
@@ -352,7 +352,7 @@ final class PeerSite {
 
   private boolean isActive(String namespaceId) {
     return session.isStoredAt(namespaceId, site)
-        && session.context().authority().getAuthority(namespaceId) instanceof Authority.Active;
+        && session.getAuthority(namespaceId) instanceof Authority.Active;
   }
 
   private SiteWatermarks.Builder startMessage(boolean isPartial) {

@@ -3,6 +3,7 @@ package dev.anabranch.server.replication;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.server.namespace.DirectoryClient;
 import dev.anabranch.server.namespace.NamespaceAuthority;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 
@@ -17,6 +18,7 @@ public record ReplicationContext(
     Topology topology,
     GroupRouter router,
     NamespaceDirectory directory,
+    DirectoryClient directoryClient,
     NamespaceAuthority authority,
     ReplicationMetrics metrics,
     long logLimitBytes) {}

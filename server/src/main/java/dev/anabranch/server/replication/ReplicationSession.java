@@ -7,6 +7,7 @@ import dev.anabranch.cluster.runtime.ScheduledTask;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.namespace.Authority;
 import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.server.namespace.NamespaceSites;
 import java.time.Duration;
@@ -16,9 +17,18 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's leader session, with the operations that all parts of its replication share. */
-record ReplicationSession(LeaderSession leader, ReplicationContext context) {
+record ReplicationSession(
+    LeaderSession leader, ReplicationContext context, RestartGuard restartGuard) {
   String getLocalSite() {
     return context.topology().getLocalNode().site();
+  }
+
+  /** Returns the site's authority, which does not extend to a partition that a restart blocks. */
+  Authority getAuthority(String namespaceId) {
+    // The guard is read first, because another thread can advance the directory in between.
+    boolean isBlocked = restartGuard.isBlocked(namespaceId);
+    Authority authority = context.authority().getAuthority(namespaceId);
+    return isBlocked && authority instanceof Authority.Active ? Authority.UNCONFIRMED : authority;
   }
 
   boolean isLocalVersion(long failoverVersion) {

@@ -1,5 +1,6 @@
 package dev.anabranch.server.replication;
 
+import com.google.rpc.Code;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.replication.FetchSegmentRequest;
@@ -12,7 +13,8 @@ import java.util.concurrent.CompletableFuture;
  * Pulls the entries without which a partition cannot activate. It does not use the connections of
  * log shipping, whose backlog or failure would otherwise keep the namespace unavailable.
  */
-record SegmentFetcher(ReplicationSession session, OriginLogs logs, LogReceivers receivers) {
+record SegmentFetcher(
+    ReplicationSession session, OriginLogs logs, VersionFences fences, LogReceivers receivers) {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final int SEGMENT_BYTES = 256 << 10;
 
@@ -23,6 +25,7 @@ record SegmentFetcher(ReplicationSession session, OriginLogs logs, LogReceivers 
         FetchSegmentRequest.newBuilder()
             .setNamespaceId(namespaceId)
             .setFailoverVersion(version)
+            .setCallerSite(session.getLocalSite())
             .setFirstSequence(log == null ? 1 : log.getCommitted().getSequence() + 1)
             .build();
     return session
@@ -31,6 +34,10 @@ record SegmentFetcher(ReplicationSession session, OriginLogs logs, LogReceivers 
   }
 
   CompletableFuture<ShipRequest> readSegment(FetchSegmentRequest request) {
+    if (!fences.isAttached(request.getNamespaceId(), request.getCallerSite())) {
+      throw new ApiException(
+          Code.UNAVAILABLE, "Site " + request.getCallerSite() + " is not known to be attached.");
+    }
     OriginLog log = logs.findLog(request.getNamespaceId(), request.getFailoverVersion());
     if (log == null || request.getFirstSequence() > log.getCommitted().getSequence()) {
       throw createMissingEntryError(request);

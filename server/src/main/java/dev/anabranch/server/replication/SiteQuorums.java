@@ -1,6 +1,7 @@
 package dev.anabranch.server.replication;
 
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.namespace.SiteDetachment;
 import dev.anabranch.server.namespace.NamespaceSites;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -17,6 +18,9 @@ import java.util.stream.Stream;
  * <p>During a site change, a confirmation needs a quorum of the previous sites and one of the
  * target sites. An activation therefore needs only the previous sites, and the change can be
  * cancelled.
+ *
+ * <p>After a complete detachment, each other site has all that the detached site helped to confirm.
+ * One intact site then also counts for it.
  */
 final class SiteQuorums {
   private SiteQuorums() {}
@@ -60,6 +64,15 @@ final class SiteQuorums {
             .filter(site -> NamespaceSites.isMember(namespace, site))
             .filter(isIntact)
             .count();
+    SiteDetachment detachment = namespace.getDetachment();
+    boolean isDetachedSiteCounted =
+        fencedSites.contains(detachment.getSite()) && isIntact.test(detachment.getSite());
+    if (detachment.getComplete()
+        && !isDetachedSiteCounted
+        && intactCount > 0
+        && fencedSites.containsAll(NamespaceSites.listAttachedSites(namespace))) {
+      intactCount++;
+    }
     return intactCount + getMajorityCount(namespace) > getSiteCount(namespace)
         || fencedSites.containsAll(namespace.getSitesList());
   }

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Ends the recovery of a standby partition whose site has started with empty or restored disks.
+ * Ends the recovery of a standby partition after a restart, or after the loss of its site's disks.
  *
  * <p>An active site that has activated its version has every transition that is confirmed or can
  * still become so. The partition has therefore recovered once it stores what that site had at some
@@ -35,6 +35,7 @@ final class StandbyRecovery {
     NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
     if (namespace == null
         || namespace.getActiveSite().equals(session.getLocalSite())
+        || session.restartGuard().isBlocked(namespaceId)
         || !fences.isRecovering(namespaceId)
         || !recoveringNamespaceIds.add(namespaceId)) {
       return;

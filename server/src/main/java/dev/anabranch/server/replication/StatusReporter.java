@@ -10,6 +10,7 @@ record StatusReporter(
     ReplicationSession session,
     OriginLogs logs,
     PeerSites peers,
+    VersionFences fences,
     ConfirmationTracker confirmations,
     PartitionWriteGate gate) {
   PartitionStatus describeStatus(String namespaceId) {
@@ -20,6 +21,7 @@ record StatusReporter(
             .setConfirmationStalled(
                 gate.isWritable(namespaceId) && !gate.canConfirmWrites(namespaceId))
             .setAwaitsSnapshot(awaitsSnapshot(namespaceId))
+            .setRecovering(fences.isRecovering(namespaceId))
             .addAllAwaitedVersions(gate.listAwaitedVersions(namespaceId));
     for (LogStatus log : logs.describeLogs(namespaceId)) {
       long version = log.getWatermark().getFailoverVersion();
@@ -32,7 +34,7 @@ record StatusReporter(
   }
 
   private boolean awaitsSnapshot(String namespaceId) {
-    return !gate.hasCaughtUp(namespaceId)
+    return !gate.isReadable(namespaceId)
         || peers.listPeers(namespaceId).stream()
             .anyMatch(peer -> peer.isSnapshotExpected(namespaceId));
   }

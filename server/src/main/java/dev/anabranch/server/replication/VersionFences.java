@@ -1,5 +1,6 @@
 package dev.anabranch.server.replication;
 
+import dev.anabranch.server.namespace.NamespaceSites;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.ApiException;
@@ -10,7 +11,6 @@ import dev.anabranch.protocol.replication.VersionFence;
 import dev.anabranch.protocol.replication.VersionFenceRequest;
 import dev.anabranch.protocol.replication.VersionFenceResponse;
 import dev.anabranch.protocol.replication.Watermark;
-import dev.anabranch.server.namespace.NamespaceAuthority;
 import dev.anabranch.server.store.PartitionTable;
 import java.time.Duration;
 import java.util.HashMap;
@@ -24,7 +24,8 @@ import java.util.concurrent.CompletableFuture;
  * therefore learns of every accepted entry from the response to its fence.
  *
  * <p>A site that has lost its disks has lost its fences and accepted entries too. It is recovering,
- * and accepts nothing, until {@link #recordCatchUp}.
+ * and accepts nothing, until {@link #recordCatchUp}. So is a partition after a restart, whose disks
+ * can be old copies.
  */
 final class VersionFences {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
@@ -50,16 +51,24 @@ final class VersionFences {
   }
 
   boolean isRecovering(String namespaceId) {
+    return isRecoveringFromRestart(namespaceId) || isRecoveringFromDiskLoss(namespaceId);
+  }
+
+  /** Returns whether the partition is known to lack entries. After a restart, that is unknown. */
+  boolean isRecoveringFromDiskLoss(String namespaceId) {
     NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
     return namespace != null
         && getReplacementIncarnation(namespace) != 0
         && getReplacementIncarnation(namespace) != getFence(namespaceId).getRecoveredIncarnation();
   }
 
-  /** Returns whether an earlier leader knew of a site change that this node's directory lacks. */
+  /**
+   * Returns whether this node's record can predate a restart, or a site change that a leader knew.
+   */
   boolean isRecordStale(String namespaceId) {
-    return session.context().directory().getRevision()
-        < getFence(namespaceId).getMinNamespaceRevision();
+    return session.restartGuard().isBlocked(namespaceId)
+        || session.context().directory().getRevision()
+            < getFence(namespaceId).getMinNamespaceRevision();
   }
 
   /** Responds once no leader of this partition can use the sites from before the change. */
@@ -70,7 +79,7 @@ final class VersionFences {
     boolean hasEntries =
         required.isEmpty()
             || (isAccepting(namespaceId) && logs.hasCommitted(namespaceId, required));
-    if (!hasRevision || !hasEntries) {
+    if (!hasRevision || !hasEntries || isRecoveringFromRestart(namespaceId)) {
       throw new ApiException(
           Code.UNAVAILABLE,
           "Site %s has not caught up with namespace %s."
@@ -87,8 +96,15 @@ final class VersionFences {
     return session.leader().confirmLeadership().thenApply(_ -> response.build());
   }
 
+  /** Returns false if {@code site} is detached, or can be without this node's knowledge. */
+  boolean isAttached(String namespaceId, String site) {
+    boolean isStale = isRecordStale(namespaceId);
+    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
+    return !isStale && namespace != null && !NamespaceSites.isDetached(namespace, site);
+  }
+
   boolean isAccepting(String namespaceId) {
-    return isDiskStateKnown() && !isRecovering(namespaceId);
+    return isDiskStateKnown(namespaceId) && !isRecovering(namespaceId);
   }
 
   /** Returns the last entry of {@code log} up to {@code committedSequence} that is accepted. */
@@ -114,7 +130,8 @@ final class VersionFences {
   /** Responds once the fence and the reported positions are durable. */
   CompletableFuture<VersionFenceResponse> handleFenceRequest(VersionFenceRequest request) {
     String namespaceId = request.getNamespaceId();
-    if (!isDiskStateKnown() || !session.isStoredAt(namespaceId, session.getLocalSite())) {
+    if (!isDiskStateKnown(namespaceId)
+        || !session.isStoredAt(namespaceId, session.getLocalSite())) {
       throw new ApiException(
           Code.UNAVAILABLE,
           "Site %s has not verified its disks for namespace %s yet."
@@ -137,7 +154,17 @@ final class VersionFences {
         namespace.getId(),
         getFence(namespace.getId()).toBuilder()
             .setRecoveredIncarnation(getReplacementIncarnation(namespace))
+            .clearRestarted()
             .build());
+  }
+
+  /** Stages the start of a recovery. */
+  void recordRestart(String namespaceId) {
+    storeFence(namespaceId, getFence(namespaceId).toBuilder().setRestarted(true).build());
+  }
+
+  private boolean isRecoveringFromRestart(String namespaceId) {
+    return session.restartGuard().isBlocked(namespaceId) || getFence(namespaceId).getRestarted();
   }
 
   private void raiseFence(String namespaceId, long version) {
@@ -153,9 +180,9 @@ final class VersionFences {
     storeFence(namespaceId, fence.toBuilder().setFailoverVersion(version).build());
   }
 
-  private boolean isDiskStateKnown() {
-    NamespaceAuthority authority = session.context().authority();
-    return authority.hasHeldLease() && authority.isSiteRegistered();
+  private boolean isDiskStateKnown(String namespaceId) {
+    return session.context().authority().isSiteRegistered()
+        && !session.restartGuard().isBlocked(namespaceId);
   }
 
   private long getReplacementIncarnation(NamespaceRecord namespace) {

@@ -54,6 +54,8 @@ public enum PartitionTable {
   CHANGED_WORKFLOW(0x24),
   /** (namespace ID): how much of a snapshot transfer this site has stored. */
   SNAPSHOT_PROGRESS(0x25),
+  /** One row: how the partition resumed after the last restart of a majority of its replicas. */
+  RESTART(0x26),
   /** Tasks that wait for a poller. The matching package defines the keys. */
   TASK_BACKLOG(0x30),
   /** Messages to other workflows that are not yet confirmed. */

@@ -95,7 +95,7 @@ class LogReceiverTest {
         Reflection.newProxy(
             LeaderSession.class,
             (_, method, _) -> method.getName().equals("getLoop") ? loop : completedFuture(null));
-    return new ReplicationSession(leader, null);
+    return new ReplicationSession(leader, null, null);
   }
 
   private TransitionSink createSink() {

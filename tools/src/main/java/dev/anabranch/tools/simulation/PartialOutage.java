@@ -4,6 +4,7 @@ import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import dev.anabranch.tools.simulation.ledger.WorkflowTree;
@@ -47,7 +48,7 @@ final class PartialOutage {
   /** Call it when all other faults have just ended. It restarts the nodes before it returns. */
   void checkProgress(List<String> namespaces, ScenarioOptions options) {
     if (options.nodesPerSite() < 3 || random.nextBoolean()) {
-      loseSite();
+      loseSite(namespaces);
     } else {
       loseNodes();
     }
@@ -65,16 +66,36 @@ final class PartialOutage {
   /**
    * The site's replication stays cut, so that what it has shipped to one survivor needs a relay.
    */
-  private void loseSite() {
+  private void loseSite(List<String> namespaces) {
     SimulatedSite site = survivors.remove(random.nextInt(survivors.size()));
-    scenario
-        .getNetwork()
-        .cutRoutes(Route.matchSite(site.getName()).and(Route.matchClass(TrafficClass.REPLICATION)));
+    NetworkFault replicationCut =
+        scenario
+            .getNetwork()
+            .cutRoutes(
+                Route.matchSite(site.getName()).and(Route.matchClass(TrafficClass.REPLICATION)));
     awaitRecovery(List.of());
+    if (survivors.stream().anyMatch(survivor -> isCatchingUp(survivor, namespaces))) {
+      // A restarted site waits for a lost one by design: its disks could be old copies.
+      replicationCut.heal();
+      for (SimulatedSite survivor : survivors) {
+        survivor
+            .getClient()
+            .pollUntil(
+                "the catch-up of " + survivor.getName(),
+                () -> isCatchingUp(survivor, namespaces),
+                isCatchingUp -> !isCatchingUp);
+      }
+    }
     // A restart that an earlier fault has scheduled must not end the outage.
     site.isolate();
     site.cutPower();
     coverage.addCount("outage.site", 1);
+  }
+
+  private boolean isCatchingUp(SimulatedSite site, List<String> namespaces) {
+    return namespaces.stream()
+        .map(namespace -> scenario.createClient(site.getName(), namespace).describeNamespace())
+        .anyMatch(description -> description.getRecoveringPartitionCount() > 0);
   }
 
   /** One node of each site is lost, in some sites as the only casualty of a power cut. */

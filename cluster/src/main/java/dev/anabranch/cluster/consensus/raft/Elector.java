@@ -123,7 +123,7 @@ final class Elector {
       return;
     }
     if (response.getGranted()) {
-      ballot.addVote(voter, response.getRecoveryNonce());
+      ballot.addVote(voter, response.getRecoveryNonce(), response.getAttested());
     } else if (ballot == election) {
       int retryTicks = context.random().nextInt(1, MAX_RETRY_TICKS + 1);
       remainingTicks = Math.min(remainingTicks, retryTicks);
@@ -235,7 +235,8 @@ final class Elector {
         VoteResponse.newBuilder()
             .setBallotId(ballotId)
             .setGranted(isGranted)
-            .setRecoveryNonce(state.getRecoveryNonce());
+            .setRecoveryNonce(state.getRecoveryNonce())
+            .setAttested(state.isAttested());
     state.sendMessage(candidate, RaftMessage.newBuilder().setVoteResponse(response));
   }
 

@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.consensus.raft;
 
+import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.consensus.AppendResponse;
 import dev.anabranch.protocol.consensus.EntryId;
@@ -53,15 +54,19 @@ final class Leader {
     recentCommitIndex = state.getCommitIndex();
     olderCommitIndex = recentCommitIndex;
     updateMembers();
-    if (election.isUnanimous()) {
-      replicators.forEach(
-          (member, replicator) -> {
-            long recoveryNonce = election.getVotes().getOrDefault(member, 0L);
-            if (recoveryNonce != 0) {
-              replicator.grantAdmission(recoveryNonce);
-            }
-          });
+    boolean isFirstLeader = state.getLastEntry().getTerm() == 0;
+    if (!election.hasAllCommittedEntries() && !isFirstLeader) {
+      // It precedes the admissions, so a majority of admitted voters implies this entry.
+      appendEntry(
+          LogEntry.newBuilder().setWrites(ByteString.EMPTY).setRestartId(election.getId() | 1));
     }
+    replicators.forEach(
+        (member, replicator) -> {
+          long recoveryNonce = election.getVotes().getOrDefault(member, 0L);
+          if (recoveryNonce != 0 && election.admitsVoter(member)) {
+            replicator.grantAdmission(recoveryNonce);
+          }
+        });
   }
 
   long getTerm() {

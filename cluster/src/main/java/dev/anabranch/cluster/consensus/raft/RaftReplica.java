@@ -26,10 +26,12 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>It has caught up with a leader that the other voters confirm ({@link Admission}).
  *   <li>All voters have compared their logs in an election ({@link Ballot}).
- *   <li>The caller has evidence that the disk is current ({@link #finishRecovery}).
+ *   <li>The caller has evidence that the disk is current ({@link #finishRecovery}, {@link
+ *       #attestStorage}).
  * </ul>
  *
- * <p>The first two lose nothing as long as one replica of each majority has kept its data.
+ * <p>The first two lose nothing as long as one replica of each majority has kept its data. A leader
+ * that is elected by too few admitted voters to be sure of that logs a restart ID.
  */
 public final class RaftReplica implements ReplicatedLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
@@ -198,7 +200,7 @@ public final class RaftReplica implements ReplicatedLog {
 
   @Override
   public boolean isRecovering() {
-    return state.isRecovering();
+    return state.isRecovering() && !state.isAttested();
   }
 
   @Override
@@ -209,6 +211,11 @@ public final class RaftReplica implements ReplicatedLog {
   @Override
   public void finishRecovery() {
     state.finishRecovery();
+  }
+
+  @Override
+  public void attestStorage() {
+    state.markAttested();
   }
 
   private void handleAppend(NodeId source, AppendRequest request) {

@@ -13,6 +13,7 @@ final class RaftState {
   private @Nullable NodeId leader;
   private long recoveryNonce;
   private boolean isVoteSafe;
+  private boolean isAttested;
 
   RaftState(RaftContext context) {
     this.context = context;
@@ -68,6 +69,15 @@ final class RaftState {
 
   void finishRecovery() {
     recoveryNonce = 0;
+    isVoteSafe = true;
+  }
+
+  boolean isAttested() {
+    return isAttested;
+  }
+
+  void markAttested() {
+    isAttested = true;
     isVoteSafe = true;
   }
 

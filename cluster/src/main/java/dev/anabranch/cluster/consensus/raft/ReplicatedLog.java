@@ -78,4 +78,10 @@ public interface ReplicatedLog {
 
   /** Ends recovery, given evidence that the storage has everything that it ever acknowledged. */
   void finishRecovery();
+
+  /**
+   * Like {@link #finishRecovery}, for a group that needs a restart ID whenever such evidence can be
+   * wrong. The replica's votes count at once, and its acknowledgements only after an admission.
+   */
+  void attestStorage();
 }

@@ -99,7 +99,7 @@ final class Replicator {
     silentTicks = UNREACHABLE_TICKS;
   }
 
-  /** Admits a member without confirmation, because all voters have just compared their logs. */
+  /** Admits a member without confirmation, because its log was just compared in the election. */
   void grantAdmission(long recoveryNonce) {
     admission = new Admission(recoveryNonce, storage, true);
   }

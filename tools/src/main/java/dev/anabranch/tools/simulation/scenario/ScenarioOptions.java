@@ -95,6 +95,10 @@ public record ScenarioOptions(
     return withSettings(SettingsUpdate.newBuilder().setAutomaticFailover(isEnabled));
   }
 
+  int getReplicaCount() {
+    return nodesPerSite < 3 ? 1 : 3;
+  }
+
   /** Returns the configuration of {@code node}. It lists the initial nodes and {@code node}. */
   NodeConfig createConfig(NodeId node) {
     return createConfig(node, node.site(), 1);
@@ -121,7 +125,7 @@ public record ScenarioOptions(
     NodeConfigBuilder builder =
         new NodeConfigBuilder("simulation", node, Path.of("/unused"), siteList)
             .setValue("partitions", partitionCount)
-            .setValue("replicas", nodesPerSite < 3 ? 1 : 3);
+            .setValue("replicas", getReplicaCount());
     configValues.forEach(builder::setValue);
     return builder.build();
   }

@@ -114,13 +114,15 @@ public final class SimulatedSite {
     return nodes.stream().map(node -> node.getMachine().getDisk().copyImage()).toList();
   }
 
-  /** Restarts every node with {@code --restored}, on its image from {@link #copyDisks}. */
-  public void restoreDisks(List<VirtualDisk.Image> images) {
+  /**
+   * Restarts every node on its image from {@link #copyDisks}, with or without {@code --restored}.
+   */
+  public void restoreDisks(List<VirtualDisk.Image> images, boolean hasRestoredOption) {
     cutPower();
     for (int index = 0; index < nodes.size(); index++) {
       nodes.get(index).getMachine().getDisk().restoreImage(images.get(index));
     }
-    nodes.forEach(SimulatedNode::startRestored);
+    nodes.forEach(hasRestoredOption ? SimulatedNode::startRestored : SimulatedNode::start);
   }
 
   public void killNodes() {
@@ -164,7 +166,7 @@ public final class SimulatedSite {
         .filter(SimulatedNode::isReady)
         .forEach(readyNode -> nodesWithReplacedDisk.remove(readyNode.getNodeId()));
     nodesWithReplacedDisk.add(node);
-    if (2 * nodesWithReplacedDisk.size() > nodes.size()) {
+    if (2 * nodesWithReplacedDisk.size() > options.getReplicaCount()) {
       monitor.observeMajorityLoss(name);
     }
   }

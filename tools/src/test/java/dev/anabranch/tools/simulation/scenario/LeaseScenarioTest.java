@@ -234,7 +234,7 @@ final class LeaseScenarioTest {
   }
 
   @Test
-  void restartedLastSiteRefusesReadsAndWritesUntilASecondSiteReturns() {
+  void restartedLastSiteRefusesReadsAndWritesUntilTheOtherSitesReturn() {
     FailoverFixture fixture = new FailoverFixture(AUTOMATIC);
     List<HistoryEvent> history = fixture.east.getClient().getHistory(WORKFLOW_ID, "");
 
@@ -248,8 +248,12 @@ final class LeaseScenarioTest {
 
     assertThat(probe.getAcknowledgementNanos()).isEmpty();
     assertThatThrownBy(() -> fixture.east.getClient().getHistory(WORKFLOW_ID, ""))
-        .hasMessageContaining("has not yet verified its disks");
+        .hasMessageContaining("has not yet caught up");
     fixture.central.startNodes();
+    fixture.scenario.runFor(Duration.ofSeconds(30));
+    assertThatThrownBy(() -> fixture.east.getClient().getHistory(WORKFLOW_ID, ""))
+        .hasMessageContaining("has not yet caught up");
+    fixture.west.startNodes();
     assertThat(fixture.east.getClient().getHistory(WORKFLOW_ID, "")).isEqualTo(history);
     fixture.scenario.finish();
   }
@@ -281,7 +285,9 @@ final class LeaseScenarioTest {
     fixture.east.startNodes();
     fixture.east.getClient().awaitActive();
 
-    assertThat(fixture.getNamespace(fixture.west).getFailoversList()).isEmpty();
+    assertThat(fixture.getNamespace(fixture.west).getFailoversList())
+        .extracting(FailoverRecord::getTargetSite)
+        .containsOnly("east");
     fixture.scenario.finish();
   }
 

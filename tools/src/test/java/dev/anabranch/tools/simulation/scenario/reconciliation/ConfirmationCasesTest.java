@@ -15,7 +15,6 @@ import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioClient;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
-import io.temporal.api.enums.v1.EventType;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -78,7 +77,8 @@ class ConfirmationCasesTest extends ThreeSiteFixture {
     central.startNodes();
 
     isolation.heal();
-    awaitEvents(central, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED, 1);
+    var stranded = scenario.getLedger().getTree(WORKFLOW_ID).findTransition(strandedId);
+    scenario.waitUntil("the stranded tail at central", () -> stranded.isStoredAt("central"));
     scenario.runFor(SEVERAL_EXCHANGES);
 
     assertThat(isConfirmed(east, strandedId)).isFalse();

@@ -72,7 +72,7 @@ class LastSiteTest extends ThreeSiteFixture {
   }
 
   @Test
-  void declarationSurvivesARestartAndARepetition() {
+  void restartedSurvivorResumesAfterAnotherDeclaration() {
     startReplicated(AWAIT_RELEASE);
     killOtherSites(east);
     declareLost(east, true, "central", "west");
@@ -82,14 +82,16 @@ class LastSiteTest extends ThreeSiteFixture {
     east.cutPower();
     scenario.runFor(Duration.ofSeconds(1));
     east.startNodes();
-    east.getClient().awaitActive();
+    scenario.runFor(RESTORE_DURATION);
+    assertThat(east.getClient().describeNamespace().getWritablePartitionCount()).isZero();
     declareLost(east, true, "central", "west");
     east.startWorker();
     sendSignal(east, "release");
     east.getClient().awaitResult(WORKFLOW_ID);
 
     finishScenario();
-    assertThat(getNamespace(west).getFailoverVersion()).isEqualTo(version);
+    assertThat(getNamespace(west).getFailoverVersion()).isGreaterThan(version);
+    assertThat(getSignals(west)).hasSize(2);
   }
 
   @ParameterizedTest
@@ -101,7 +103,7 @@ class LastSiteTest extends ThreeSiteFixture {
     String copied = sendSignal(west, "copied");
     long declaredVersion = getNamespace(west).getFailoverVersion();
 
-    west.restoreDisks(west.copyDisks());
+    west.restoreDisks(west.copyDisks(), true);
     scenario.runFor(RESTORE_DURATION);
     assertThat(west.getClient().describeNamespace().getWritablePartitionCount()).isZero();
     if (isDeclaredAgain) {
@@ -116,8 +118,29 @@ class LastSiteTest extends ThreeSiteFixture {
     assertThat(getSignals(east)).containsExactly(copied, restored);
   }
 
-  @Test
-  void restoredCopyOfACommittedDeclarationPermitsNoWrite() {
+  @ParameterizedTest
+  @CsvSource({"true,false", "false,true"})
+  void twoDeclarationsOnOneCopyUseDifferentVersions(
+      boolean isDeclaredInCopy, boolean hasRestoredOption) {
+    startReplicated(AWAIT_RELEASE);
+    killOtherSites(west);
+    if (isDeclaredInCopy) {
+      declareLost(west, true, "east", "central");
+    }
+    List<VirtualDisk.Image> images = west.copyDisks();
+
+    long firstVersion = declareOnCopy(images, hasRestoredOption);
+    long secondVersion = declareOnCopy(images, hasRestoredOption);
+    assertThat(secondVersion).isGreaterThan(firstVersion);
+    String second = sendSignal(west, "second");
+
+    finishScenario();
+    assertThat(getSignals(east)).containsExactly(second);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoredCopyOfACommittedDeclarationPermitsNoWrite(boolean hasRestoredOption) {
     startReplicated(AWAIT_RELEASE);
     killOtherSites(west);
     declareLost(west, true, "east", "central");
@@ -127,7 +150,7 @@ class LastSiteTest extends ThreeSiteFixture {
     finishScenario();
 
     west.isolate();
-    west.restoreDisks(images);
+    west.restoreDisks(images, hasRestoredOption);
     scenario.runFor(RESTORE_DURATION);
 
     assertThat(west.getClient().describeNamespace().getWritablePartitionCount()).isZero();
@@ -180,7 +203,7 @@ class LastSiteTest extends ThreeSiteFixture {
     List<VirtualDisk.Image> images = west.copyDisks();
     scenario.runFor(LEASE_EXPIRY);
     west.isolate();
-    west.restoreDisks(images);
+    west.restoreDisks(images, true);
     scenario.runFor(RESTORE_DURATION);
     declareLost(west, true, "east", "central");
     String resumed = sendSignal(west, "resumed");
@@ -297,6 +320,14 @@ class LastSiteTest extends ThreeSiteFixture {
         .containsExactly("default");
     assertThat(west.getClient().describeNamespace().getWritablePartitionCount()).isZero();
     assertThat(getNamespace(west).getActiveSite()).isEqualTo("east");
+  }
+
+  private long declareOnCopy(List<VirtualDisk.Image> images, boolean hasRestoredOption) {
+    west.restoreDisks(images, hasRestoredOption);
+    scenario.runFor(RESTORE_DURATION);
+    declareLost(west, true, "east", "central");
+    west.getClient().awaitActive();
+    return getNamespace(west).getFailoverVersion();
   }
 
   private void killOtherSites(SimulatedSite survivor) {

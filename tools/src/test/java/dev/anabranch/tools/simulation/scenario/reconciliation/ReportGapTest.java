@@ -60,6 +60,7 @@ class ReportGapTest extends ThreeSiteFixture {
     central.getClient().failOverByForce();
     scenario.runFor(Duration.ofSeconds(10));
     east.killNodes();
+    awaitDetachment(central);
     central.killNodes();
     central.startNodes();
     central.getClient().awaitActive();

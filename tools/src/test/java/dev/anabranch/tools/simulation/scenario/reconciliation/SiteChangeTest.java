@@ -8,6 +8,7 @@ import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
 import dev.anabranch.protocol.namespace.Durability;
+import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.tools.simulation.client.RequestFactory;
@@ -88,8 +89,9 @@ class SiteChangeTest {
     assertThat(countSignals(east)).isEqualTo(1);
   }
 
-  @Test
-  void restoredCopyFromBeforeAPromotionPermitsNoWrite() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoredCopyFromBeforeAPromotionPermitsNoWrite(boolean hasRestoredOption) {
     createNamespace("east");
     SimulatedSite eastSite = scenario.getSite("east");
     List<VirtualDisk.Image> images = eastSite.copyDisks();
@@ -98,7 +100,7 @@ class SiteChangeTest {
     scenario.runFor(SEVERAL_EXCHANGES);
 
     NetworkFault isolation = eastSite.isolate();
-    eastSite.restoreDisks(images);
+    eastSite.restoreDisks(images, hasRestoredOption);
     scenario.runFor(SEVERAL_EXCHANGES);
 
     assertFailure(this::signalOnce, "cannot confirm");
@@ -127,7 +129,9 @@ class SiteChangeTest {
     scenario.runFor(SEVERAL_TRIMS);
     scenario.getSite("east").startNodes();
     east.awaitActive();
-    assertThat(getNamespace().getFailoversList()).isEmpty();
+    assertThat(getNamespace().getFailoversList())
+        .extracting(FailoverRecord::getTargetSite)
+        .containsOnly("east");
 
     changeSites("east");
     assertThat(getNamespace().getReplicated()).isFalse();

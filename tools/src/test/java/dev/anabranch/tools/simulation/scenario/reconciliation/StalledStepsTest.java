@@ -39,6 +39,7 @@ class StalledStepsTest extends PaymentFixture {
     assertThat(countStalledSteps(central)).isOne();
     assertThat(countStalledSteps(west)).isZero();
 
+    awaitDetachment(central);
     central.killNodes();
     central.startNodes();
     central.getClient().awaitActive();

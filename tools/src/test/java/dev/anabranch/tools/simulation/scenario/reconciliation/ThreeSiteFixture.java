@@ -22,6 +22,7 @@ import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.ledger.PartitionRows;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.enums.v1.EventType;
@@ -73,6 +74,16 @@ abstract class ThreeSiteFixture {
     awaitEvents(east, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 1);
     scenario.awaitReplication();
     return runId;
+  }
+
+  /** Waits until {@code observer} can restart without the site that is down. */
+  static void awaitDetachment(SimulatedSite observer) {
+    observer
+        .getClient()
+        .pollUntil(
+            "the detachment of a site",
+            observer.getClient()::describeNamespace,
+            description -> description.getNamespace().getDetachment().getComplete());
   }
 
   NetworkFault holdReplication(SimulatedSite source, SimulatedSite target) {
@@ -195,10 +206,12 @@ abstract class ThreeSiteFixture {
   }
 
   static List<ByteString> readRows(SimulatedSite site, PartitionTable table) {
+    return readRows(site.getNodes().getFirst(), table);
+  }
+
+  static List<ByteString> readRows(SimulatedNode node, PartitionTable table) {
     List<ByteString> values = new ArrayList<>();
-    site.getNodes()
-        .getFirst()
-        .getMachine()
+    node.getMachine()
         .getDisk()
         .getRows()
         .scan(

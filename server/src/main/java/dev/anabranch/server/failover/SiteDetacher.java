@@ -1,0 +1,96 @@
+package dev.anabranch.server.failover;
+
+import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.namespace.SiteDetachment;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Detaches a standby site whose lease has lapsed from its namespaces, and attaches it when it has
+ * one again. Runs on the global leader; see {@link SiteDetachment}.
+ */
+final class SiteDetacher {
+  private static final Duration MIN_LAPSE = Duration.ofSeconds(3);
+
+  /** With fewer sites, none would remain from which a restarted site can catch up. */
+  private static final int MIN_SITE_COUNT = 3;
+
+  /** Each detachment calls every partition of the remaining sites, which can be failing over. */
+  private static final int MAX_INCOMPLETE_COUNT = 8;
+
+  private final List<String> deploymentSites;
+  private final DirectoryWriter writer;
+  private final VoterMonitor monitor;
+  private final SiteChangeCoordinator siteChanges;
+  private Inputs lastInputs = new Inputs(0, List.of(), List.of());
+  private long incompleteCount;
+
+  SiteDetacher(
+      List<String> deploymentSites,
+      DirectoryWriter writer,
+      VoterMonitor monitor,
+      SiteChangeCoordinator siteChanges) {
+    this.deploymentSites = deploymentSites;
+    this.writer = writer;
+    this.monitor = monitor;
+    this.siteChanges = siteChanges;
+  }
+
+  /** Does no work per namespace unless a detachment is incomplete or the inputs have changed. */
+  void checkSites() {
+    Inputs inputs =
+        new Inputs(
+            writer.getStaged().getRevision(),
+            deploymentSites.stream().filter(site -> monitor.hasLapsed(site, MIN_LAPSE)).toList(),
+            deploymentSites.stream().filter(monitor::hasLease).toList());
+    if ((inputs.equals(lastInputs) && incompleteCount == 0)
+        || writer.getStaged().getFormatVersion() < FormatVersions.VERSION_2) {
+      return;
+    }
+    lastInputs = inputs;
+    List<NamespaceRecord> namespaces = writer.getStaged().listLiveNamespaces();
+    incompleteCount = namespaces.stream().filter(SiteDetacher::isDetachmentIncomplete).count();
+    for (NamespaceRecord namespace : namespaces) {
+      if (namespace.hasDetachment()) {
+        advanceDetachment(namespace, inputs.leasedSites());
+      } else if (incompleteCount < MAX_INCOMPLETE_COUNT && canDetach(namespace, inputs)) {
+        namespace.getSitesList().stream()
+            .filter(inputs.lapsedSites()::contains)
+            .findFirst()
+            .ifPresent(site -> startDetachment(namespace, site));
+      }
+    }
+  }
+
+  private static boolean isDetachmentIncomplete(NamespaceRecord namespace) {
+    return namespace.hasDetachment() && !namespace.getDetachment().getComplete();
+  }
+
+  private static boolean canDetach(NamespaceRecord namespace, Inputs inputs) {
+    return namespace.getSitesCount() >= MIN_SITE_COUNT
+        && !namespace.hasSiteChange()
+        && !namespace.hasPendingFailover()
+        && !inputs.lapsedSites().contains(namespace.getActiveSite());
+  }
+
+  private void startDetachment(NamespaceRecord namespace, String site) {
+    incompleteCount++;
+    SiteDetachment detachment = SiteDetachment.newBuilder().setSite(site).build();
+    writer.stageChange(
+        change -> change.putNamespace(namespace.toBuilder().setDetachment(detachment)));
+  }
+
+  private void advanceDetachment(NamespaceRecord namespace, List<String> leasedSites) {
+    String site = namespace.getDetachment().getSite();
+    if (leasedSites.contains(site)
+        || !namespace.getSitesList().contains(site)
+        || namespace.hasSiteChange()) {
+      writer.stageChange(change -> change.putNamespace(namespace.toBuilder().clearDetachment()));
+    } else if (isDetachmentIncomplete(namespace)) {
+      siteChanges.advanceDetachment(namespace);
+    }
+  }
+
+  private record Inputs(long revision, List<String> lapsedSites, List<String> leasedSites) {}
+}

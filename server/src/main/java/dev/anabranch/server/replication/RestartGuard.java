@@ -1,0 +1,69 @@
+package dev.anabranch.server.replication;
+
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.replication.RestartRecord;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.store.PartitionTable;
+
+/**
+ * Blocks the namespaces of a partition after a {@linkplain LeaderSession#getRestartId restart}. Its
+ * rows and its site's directory can be old copies, so any failover version that it knows can have
+ * further entries at other sites. {@link RestartRecovery} unblocks it.
+ */
+final class RestartGuard {
+  private final LeaderSession leader;
+  private final NamespaceDirectory directory;
+  private final long restartId;
+  private RestartRecord record;
+
+  RestartGuard(LeaderSession leader, ReplicationContext context, RestartRecord stored) {
+    this.leader = leader;
+    this.directory = context.directory();
+    // In a deployment of one site, no entry exists outside the partition's own disks.
+    this.restartId = context.topology().getSites().size() > 1 ? leader.getRestartId() : 0;
+    this.record = stored.getRestartId() == restartId ? stored : RestartRecord.getDefaultInstance();
+  }
+
+  static RestartRecord readStoredRecord(KeyValueReader reader) {
+    byte[] row = reader.get(PartitionTable.RESTART.startKey().build());
+    return row == null
+        ? RestartRecord.getDefaultInstance()
+        : MessageCodec.parseMessage(RestartRecord.parser(), row);
+  }
+
+  /**
+   * Returns whether the partition must not write, serve reads or count toward a quorum of sites.
+   */
+  boolean isBlocked(String namespaceId) {
+    if (isRenewed()) {
+      return directory.getRevision() < record.getRenewedRevision();
+    }
+    NamespaceRecord namespace = directory.findById(namespaceId);
+    return namespace == null || !isDeclaredSinceRestart(namespace);
+  }
+
+  /** Returns whether the directory has replaced this site's versions from before the restart. */
+  boolean isRenewed() {
+    return restartId == 0 || record.hasRenewedRevision();
+  }
+
+  boolean isDeclaredSinceRestart(NamespaceRecord namespace) {
+    return record.hasDeclaredVersion()
+        && record.getDeclaredVersion() == namespace.getDeclaredVersion();
+  }
+
+  void recordDeclaration(long declaredVersion) {
+    storeRecord(RestartRecord.newBuilder().setDeclaredVersion(declaredVersion));
+  }
+
+  void recordRenewal(long directoryRevision) {
+    storeRecord(RestartRecord.newBuilder().setRenewedRevision(directoryRevision));
+  }
+
+  private void storeRecord(RestartRecord.Builder newRecord) {
+    record = newRecord.setRestartId(restartId).build();
+    leader.put(PartitionTable.RESTART.startKey().build(), record.toByteArray());
+  }
+}
