@@ -46,3 +46,4 @@ isolation and a kill. It was 6 to 8 s before.
   Requiring a lease in each process would end the last site's reads at one node's restart, and a stored flag would be
   copied with the disks. Nodes therefore pass the flag to each other in their lease polls, in memory only.
   Still undetected: copies from the site's last lease round or later, and copies under a namespace that needs no lease.
+  [restarts.md](restarts.md) replaced the flag, and closed those cases.

@@ -140,3 +140,5 @@ node's log took 730 ms per sync, so its durable observation was four marks behin
 
 A copy then passes only within 800 ms of the last mark that any reachable witness received, and within 2 s of the local witness's stop.
 The case still waits for the dead node if no remote witness attests, as in a deployment of one site.
+
+Copies of a majority of the disks are the subject of [restarts.md](restarts.md).

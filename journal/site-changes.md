@@ -76,3 +76,5 @@ option, neither copy can be distinguished from a power cut.
 Two interleavings left a log whose version the directory never learned, after which no site wrote for the namespace. In one, a restored
 site made a declaration, and its new incarnation then discarded it; the site now commits the declaration first. In the other, a leaving
 site made one while the others completed its removal, which also lost its writes; a declaration now excludes that namespace.
+
+[restarts.md](restarts.md) later replaced the moved version and the role of `--restored` in this section.

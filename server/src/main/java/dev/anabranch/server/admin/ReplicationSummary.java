@@ -1,8 +1,5 @@
 package dev.anabranch.server.admin;
 
-import dev.anabranch.server.namespace.FailoverVersions;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.engine.state.Fields;
 import dev.anabranch.protocol.admin.LagWindow;
@@ -16,6 +13,7 @@ import dev.anabranch.protocol.replication.LogStatus;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.PeerLag;
 import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.server.namespace.FailoverVersions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,8 +21,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Sums the statuses of the partitions that answered into the lag and windows of a namespace. */
 record ReplicationSummary(
@@ -80,7 +80,8 @@ record ReplicationSummary(
   }
 
   /** A partition skips a version that its site renews first, and then has the next one's window. */
-  private static Optional<PartitionWindow> findWindow(NavigableMap<Long, PartitionWindow> windowsByVersion, long version) {
+  private static Optional<PartitionWindow> findWindow(
+      NavigableMap<Long, PartitionWindow> windowsByVersion, long version) {
     int siteIndex = FailoverVersions.getSiteIndex(version);
     return Optional.ofNullable(windowsByVersion.ceilingEntry(version))
         .filter(entry -> FailoverVersions.getSiteIndex(entry.getKey()) == siteIndex)

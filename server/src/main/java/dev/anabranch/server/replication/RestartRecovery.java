@@ -5,6 +5,7 @@ import dev.anabranch.protocol.namespace.DirectoryCommand;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.RenewVersionsCommand;
 import dev.anabranch.protocol.namespace.SurvivorDeclaration;
+import dev.anabranch.server.namespace.Authority;
 import dev.anabranch.server.namespace.DirectoryClient;
 import dev.anabranch.server.namespace.DirectorySnapshot;
 import dev.anabranch.server.namespace.NamespaceSites;
@@ -88,8 +89,18 @@ final class RestartRecovery {
     }
     String site = session.getLocalSite();
     List<NamespaceRecord> namespaces = listAffectedNamespaces(directory);
-    if (namespaces.stream().noneMatch(namespace -> namespace.getActiveSite().equals(site))) {
+    List<Authority> authorities =
+        namespaces.stream()
+            .filter(namespace -> namespace.getActiveSite().equals(site))
+            .map(namespace -> session.context().authority().getAuthority(namespace.getId()))
+            .toList();
+    if (authorities.isEmpty()) {
       finishRenewal(namespaces, directory);
+      return;
+    }
+    if (authorities.contains(Authority.UNCONFIRMED)) {
+      // Without a lease the site can be about to lose its namespaces, and would not use a version.
+      scheduleAttempt();
       return;
     }
     DirectoryCommand.Builder command =

@@ -1,6 +1,5 @@
 package dev.anabranch.server.replication;
 
-import dev.anabranch.server.namespace.NamespaceSites;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.ApiException;
@@ -11,6 +10,7 @@ import dev.anabranch.protocol.replication.VersionFence;
 import dev.anabranch.protocol.replication.VersionFenceRequest;
 import dev.anabranch.protocol.replication.VersionFenceResponse;
 import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.server.namespace.NamespaceSites;
 import dev.anabranch.server.store.PartitionTable;
 import java.time.Duration;
 import java.util.HashMap;
