@@ -38,6 +38,12 @@ function signalNodes(namePattern, signal) {
   );
 }
 
+function callCentral(method, data) {
+  return page.request.post(`${CONSOLE_URL}api/central/${method}`, {
+    data: { namespace: "default", ...data },
+  });
+}
+
 /** Returns the workflow IDs in the result. */
 async function searchWorkflows({ id = "", status = "", type = "", query = "" }) {
   await page.getByLabel("Workflow ID").fill(id);
@@ -239,16 +245,15 @@ test("shows what is at risk before it fails over", async () => {
 
   await page.getByText(/central lacks \d+ events from the last .* can roll back/).waitFor();
   await saveScreenshot("failover");
+  const { namespace } = await (await callCentral("DescribeNamespace", {})).json();
+  const request = page.waitForRequest(/FailoverNamespace/);
   await page.getByRole("button", { name: "Fail over", exact: true }).click();
   await page.getByRole("row", { name: /west → central forced completed/ }).waitFor();
+  assert.equal((await request).postDataJSON().expectedFailoverVersion, namespace.failoverVersion);
   await saveScreenshot("namespaces");
 });
 
 test("an open failover dialog follows another failover, and a stale request is refused", async () => {
-  const callCentral = (method, data) =>
-    page.request.post(`${CONSOLE_URL}api/central/${method}`, {
-      data: { namespace: "default", ...data },
-    });
   const { namespace } = await (await callCentral("DescribeNamespace", {})).json();
   await page.getByRole("button", { name: "Fail over…" }).click();
   await page.getByRole("heading", { name: "Fail over default from central" }).waitFor();

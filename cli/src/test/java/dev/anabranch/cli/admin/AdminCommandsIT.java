@@ -10,6 +10,13 @@ import dev.anabranch.tools.cluster.LocalCluster;
 import dev.anabranch.tools.cluster.Polling;
 import io.temporal.client.WorkflowOptions;
 import io.temporal.client.WorkflowStub;
+import com.google.common.io.Resources;
+import dev.anabranch.tools.cluster.ClusterStatus;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -143,6 +150,24 @@ class AdminCommandsIT {
             runAt("west", "workflow", "retry-steps", "-n", "freight", "--started-at", "east")
                 .requireOutput())
         .contains("Retried 0 steps");
+    assertAlertMetricIsOne("AnabranchLateSignals", "west");
+    assertAlertMetricIsOne("AnabranchInputsDropped", "west");
+  }
+
+  /** Checks the counter that the Prometheus rule {@code alertName} evaluates. */
+  private static void assertAlertMetricIsOne(String alertName, String siteName) throws IOException {
+    Matcher rule =
+        Pattern.compile("alert: " + alertName + "\\s+expr: .*?(anabranch_\\w+)")
+            .matcher(Files.readString(Path.of("../deploy/prometheus/alerts.yaml")));
+    assertThat(rule.find()).as("the rule %s exists", alertName).isTrue();
+    ClusterStatus.Site site =
+        cluster.getStatus().sites().stream().filter(each -> each.name().equals(siteName)).findFirst().orElseThrow();
+    URI metricsUri = URI.create("http://" + site.nodes().getFirst().httpAddress() + "/metrics");
+    assertThat(Resources.readLines(metricsUri.toURL(), StandardCharsets.UTF_8))
+        .filteredOn(line -> line.startsWith(rule.group(1)))
+        .singleElement()
+        .asString()
+        .endsWith(" 1.0");
   }
 
   private static WorkflowStub getWorkflow(SiteClient site, String workflowId) {

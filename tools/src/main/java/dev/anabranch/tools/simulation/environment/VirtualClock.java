@@ -18,6 +18,7 @@ public final class VirtualClock implements NodeClock {
   private long anchorElapsedNanos;
   private long driftPartsPerMillion;
   private long monotonicOriginNanos;
+  private long suspendedNanos;
   private long wallClockOriginMillis = START_TIME.toEpochMilli();
 
   VirtualClock(Scheduler scheduler) {
@@ -27,6 +28,11 @@ public final class VirtualClock implements NodeClock {
   @Override
   public long getMonotonicNanos() {
     return monotonicOriginNanos + getElapsedNanos();
+  }
+
+  @Override
+  public long getBootTimeNanos() {
+    return getMonotonicNanos() + suspendedNanos;
   }
 
   @Override
@@ -42,6 +48,11 @@ public final class VirtualClock implements NodeClock {
   /** Removes {@code duration} from the monotonic clock, as a suspension of that length does. */
   public void omitFromMonotonicClock(Duration duration) {
     monotonicOriginNanos -= duration.toNanos();
+  }
+
+  /** Adds {@code duration} to the boot-time clock, as a kernel does that knows of a suspension. */
+  public void addToBootTimeClock(Duration duration) {
+    suspendedNanos += duration.toNanos();
   }
 
   /** Steps the wall clock to the correct time. */

@@ -70,8 +70,9 @@ final class LeaseScenarioTest {
     fixture.scenario.finish();
   }
 
-  @Test
-  void siteSuspendedWithAStoppedMonotonicClockAcknowledgesNothingAfterResuming() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void siteSuspendedWithAStoppedMonotonicClockAcknowledgesNothingAfterResuming(boolean isWallClockStopped) {
     FailoverFixture fixture = new FailoverFixture(AUTOMATIC);
     var machine = fixture.east.getNodes().getFirst().getMachine();
     long suspensionNanos = machine.getClock().getMonotonicNanos();
@@ -79,10 +80,12 @@ final class LeaseScenarioTest {
     machine.pauseProcess();
     fixture.awaitSuccessor();
 
-    machine
-        .getClock()
-        .omitFromMonotonicClock(
-            Duration.ofNanos(machine.getClock().getMonotonicNanos() - suspensionNanos));
+    Duration suspension = Duration.ofNanos(machine.getClock().getMonotonicNanos() - suspensionNanos);
+    machine.getClock().omitFromMonotonicClock(suspension);
+    if (isWallClockStopped) {
+      machine.getClock().shiftWallClock(suspension.negated());
+      machine.getClock().addToBootTimeClock(suspension);
+    }
     machine.resumeProcess();
     SignalProbe probe = fixture.startProbe(fixture.east);
     fixture.scenario.runFor(Duration.ofSeconds(3));

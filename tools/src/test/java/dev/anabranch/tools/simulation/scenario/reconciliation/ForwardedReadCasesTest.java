@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.api.Test;
 
 /** A client of a site that forwards writes is not told that its own write is missing. */
@@ -27,8 +29,9 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
     super(OPTIONS.withSettings(SettingsUpdate.newBuilder().setForwardWrites(true)));
   }
 
-  @Test
-  void resultOfAnAcknowledgedStartIsFoundThroughoutAForcedFailover() {
+  @ParameterizedTest
+  @CsvSource({"west, true, false", "west, false, true", "central, true, true", "central, false, false"})
+  void resultOfAnAcknowledgedStartIsFoundThroughoutAForcedFailover(String targetSite, boolean hasRunId, boolean killsEast) {
     scenario.runFor(Duration.ofSeconds(1));
     east.startWorker();
     NetworkFault hold =
@@ -39,17 +42,20 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
     RequestFactory requests = scenario.getRequests();
     var request =
         requests
-            .createHistoryRequest(RequestFactory.createExecution(WORKFLOW_ID, runId))
+            .createHistoryRequest(RequestFactory.createExecution(WORKFLOW_ID, hasRunId ? runId : ""))
             .toBuilder()
             .setHistoryEventFilterType(HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT)
             .setWaitNewEvent(true)
             .build();
     ApiChannel channel = west.getClient().getChannel();
+    if (killsEast) {
+      east.killNodes();
+    }
 
     var failover =
         channel.callWithRetries(
             AdminServiceGrpc.getFailoverNamespaceMethod(),
-            requests.createFailover("west", /* isForced= */ true));
+            requests.createFailover(targetSite, /* isForced= */ true));
     List<CompletableFuture<GetWorkflowExecutionHistoryResponse>> results = new ArrayList<>();
     for (int readIndex = 0; readIndex < 100; readIndex++) {
       results.add(

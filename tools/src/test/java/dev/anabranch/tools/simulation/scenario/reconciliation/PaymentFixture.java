@@ -22,6 +22,7 @@ import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import java.time.Duration;
 import java.util.List;
 
@@ -31,6 +32,12 @@ abstract class PaymentFixture extends ThreeSiteFixture {
   static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(45);
 
   private int activityCount;
+
+  PaymentFixture() {}
+
+  PaymentFixture(ScenarioOptions options) {
+    super(options);
+  }
 
   /** Sends a signal, and schedules a charge for each input in the workflow task that follows. */
   void scheduleCharges(SimulatedSite site, String... inputs) {

@@ -102,6 +102,7 @@ class RepeatedStepsTest extends PaymentFixture {
   void stepThatCompletedInAnotherOrderIsRepeated() {
     east.holdReplication();
     runCharge(east, "x");
+    east.killNodes();
     central.getClient().failOverByForce();
     runCharge(central, "y");
     runCharge(central, "x");
