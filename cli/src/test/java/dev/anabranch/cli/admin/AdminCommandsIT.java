@@ -3,24 +3,24 @@ package dev.anabranch.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.Resources;
 import dev.anabranch.cli.CommandResult;
 import dev.anabranch.tools.client.SiteClient;
 import dev.anabranch.tools.cluster.ClusterOptions;
+import dev.anabranch.tools.cluster.ClusterStatus;
 import dev.anabranch.tools.cluster.LocalCluster;
 import dev.anabranch.tools.cluster.Polling;
 import io.temporal.client.WorkflowOptions;
 import io.temporal.client.WorkflowStub;
-import com.google.common.io.Resources;
-import dev.anabranch.tools.cluster.ClusterStatus;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -161,7 +161,10 @@ class AdminCommandsIT {
             .matcher(Files.readString(Path.of("../deploy/prometheus/alerts.yaml")));
     assertThat(rule.find()).as("the rule %s exists", alertName).isTrue();
     ClusterStatus.Site site =
-        cluster.getStatus().sites().stream().filter(each -> each.name().equals(siteName)).findFirst().orElseThrow();
+        cluster.getStatus().sites().stream()
+            .filter(each -> each.name().equals(siteName))
+            .findFirst()
+            .orElseThrow();
     URI metricsUri = URI.create("http://" + site.nodes().getFirst().httpAddress() + "/metrics");
     assertThat(Resources.readLines(metricsUri.toURL(), StandardCharsets.UTF_8))
         .filteredOn(line -> line.startsWith(rule.group(1)))

@@ -72,7 +72,8 @@ final class LeaseScenarioTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void siteSuspendedWithAStoppedMonotonicClockAcknowledgesNothingAfterResuming(boolean isWallClockStopped) {
+  void siteSuspendedWithAStoppedMonotonicClockAcknowledgesNothingAfterResuming(
+      boolean isWallClockStopped) {
     FailoverFixture fixture = new FailoverFixture(AUTOMATIC);
     var machine = fixture.east.getNodes().getFirst().getMachine();
     long suspensionNanos = machine.getClock().getMonotonicNanos();
@@ -80,7 +81,8 @@ final class LeaseScenarioTest {
     machine.pauseProcess();
     fixture.awaitSuccessor();
 
-    Duration suspension = Duration.ofNanos(machine.getClock().getMonotonicNanos() - suspensionNanos);
+    Duration suspension =
+        Duration.ofNanos(machine.getClock().getMonotonicNanos() - suspensionNanos);
     machine.getClock().omitFromMonotonicClock(suspension);
     if (isWallClockStopped) {
       machine.getClock().shiftWallClock(suspension.negated());

@@ -19,9 +19,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Test;
 
 /** A client of a site that forwards writes is not told that its own write is missing. */
 class ForwardedReadCasesTest extends ThreeSiteFixture {
@@ -30,8 +30,14 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"west, true, false", "west, false, true", "central, true, true", "central, false, false"})
-  void resultOfAnAcknowledgedStartIsFoundThroughoutAForcedFailover(String targetSite, boolean hasRunId, boolean killsEast) {
+  @CsvSource({
+    "west, true, false",
+    "west, false, true",
+    "central, true, true",
+    "central, false, false"
+  })
+  void resultOfAnAcknowledgedStartIsFoundThroughoutAForcedFailover(
+      String targetSite, boolean hasRunId, boolean killsEast) {
     scenario.runFor(Duration.ofSeconds(1));
     east.startWorker();
     NetworkFault hold =
@@ -42,7 +48,8 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
     RequestFactory requests = scenario.getRequests();
     var request =
         requests
-            .createHistoryRequest(RequestFactory.createExecution(WORKFLOW_ID, hasRunId ? runId : ""))
+            .createHistoryRequest(
+                RequestFactory.createExecution(WORKFLOW_ID, hasRunId ? runId : ""))
             .toBuilder()
             .setHistoryEventFilterType(HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT)
             .setWaitNewEvent(true)

@@ -30,9 +30,12 @@ class LagWindowTest extends PaymentFixture {
   @Test
   void stepFromBeforeAGracefulFailoverIsLostOnlyInsideAWindow() {
     startReplicated(AWAIT_RELEASE);
-    scenario.getNetwork().holdFrames(Route.matchReplication().and(Route.matchBothWays("east", "central").negate()));
+    scenario
+        .getNetwork()
+        .holdFrames(Route.matchReplication().and(Route.matchBothWays("east", "central").negate()));
     runCharge(east, "x");
-    Timestamp completionTime = getEvents(east, EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED).getFirst().getEventTime();
+    Timestamp completionTime =
+        getEvents(east, EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED).getFirst().getEventTime();
     scenario.runFor(Duration.ofSeconds(15));
     central.getClient().failOverGracefully();
     west.getClient().failOverByForce();
@@ -44,7 +47,9 @@ class LagWindowTest extends PaymentFixture {
         .isEqualTo(listRollbacks(west).stream().mapToLong(RollbackRecord::getEventCount).sum());
     assertThat(listStepOutcomes(west)).hasSize(expectedLostStepCount);
     if (expectedLostStepCount > 0) {
-      assertThat(Timestamps.toMillis(window.getStartTime())).isPositive().isLessThan(Timestamps.toMillis(completionTime));
+      assertThat(Timestamps.toMillis(window.getStartTime()))
+          .isPositive()
+          .isLessThan(Timestamps.toMillis(completionTime));
     }
   }
 }

@@ -9,6 +9,7 @@ import dev.anabranch.protocol.reconciliation.StepOutcome;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.ActivityType;
@@ -22,7 +23,6 @@ import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
-import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import java.time.Duration;
 import java.util.List;
 

@@ -3,8 +3,8 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.anabranch.protocol.ApiException;
 import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.Route;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
