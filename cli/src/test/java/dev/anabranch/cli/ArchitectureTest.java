@@ -84,6 +84,7 @@ class ArchitectureTest {
   @Test
   void serverPackagesHaveNoCycle() {
     slices().matching("dev.anabranch.server.(**)").should().beFreeOfCycles().check(CLASSES);
+    slices().matching("dev.anabranch.server.(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

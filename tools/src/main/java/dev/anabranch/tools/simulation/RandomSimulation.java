@@ -2,6 +2,7 @@ package dev.anabranch.tools.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.anabranch.server.store.HistoryExtents;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.environment.Scheduler;
 import dev.anabranch.tools.simulation.environment.SimulationFailure;
@@ -47,7 +48,7 @@ public final class RandomSimulation {
   private boolean usesWorkerVersioning;
 
   public RandomSimulation(long seed) {
-    this.environment = new VirtualEnvironment(seed);
+    this.environment = new VirtualEnvironment(seed, HistoryExtents.LAYOUT.prefixLength());
     this.scheduler = environment.getScheduler();
     this.random = scheduler.splitRandom();
   }

@@ -8,7 +8,6 @@ import dev.anabranch.cluster.storage.ExtentStore;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.storage.StorageCorruptionException;
-import dev.anabranch.server.store.HistoryExtents;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -20,21 +19,23 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /** The files and key-value rows of a machine, and their faults. */
 public final class VirtualDisk {
   public static final Duration DEFAULT_SYNC_LATENCY = Duration.ofMillis(1);
   private static final int MAX_UNFLUSHED_BATCH_COUNT = 2048;
 
-  /** Limits that the short histories of a simulation exceed. */
-  private static final ExtentLayout EXTENT_LAYOUT =
-      new ExtentLayout(HistoryExtents.LAYOUT.prefixLength(), 1 << 10, 6 << 10);
+  // Limits that the short histories of a simulation exceed.
+  private static final int MAX_EXTENT_ROW_BYTES = 1 << 10;
+  private static final int MAX_EXTENT_BYTES = 6 << 10;
 
   private static final int BUFFER_BYTES = 4 << 10;
 
   private final Scheduler scheduler;
   private final SplittableRandom random;
   private final Runnable cutPower;
+  private final ExtentLayout extentLayout;
 
   /** The flushed rows, followed by the rows after each later batch. */
   private final List<RowTree> rowVersions = new ArrayList<>(List.of(RowTree.EMPTY));
@@ -50,7 +51,9 @@ public final class VirtualDisk {
   private boolean isStoreCorrupt;
   private boolean isCorruptionReported;
 
-  VirtualDisk(Scheduler scheduler, Runnable cutPower) {
+  VirtualDisk(Scheduler scheduler, Runnable cutPower, ToIntFunction<byte[]> extentPrefixLength) {
+    this.extentLayout =
+        new ExtentLayout(extentPrefixLength, MAX_EXTENT_ROW_BYTES, MAX_EXTENT_BYTES);
     this.scheduler = scheduler;
     this.random = scheduler.splitRandom();
     this.cutPower = cutPower;
@@ -108,9 +111,7 @@ public final class VirtualDisk {
 
   /** Returns the current rows, for inspection by a test. Later writes do not change them. */
   public KeyValueReader getRows() {
-    return runningRows
-        .get()
-        .orElseGet(() -> new ExtentReader(rowVersions.getLast(), EXTENT_LAYOUT));
+    return runningRows.get().orElseGet(() -> new ExtentReader(rowVersions.getLast(), extentLayout));
   }
 
   /** Calls {@code listener} with the keys and values that each batch puts, once it is applied. */
@@ -149,7 +150,7 @@ public final class VirtualDisk {
   KeyValueStore openStore(VirtualProcess process) {
     BufferedStore store =
         new BufferedStore(
-            ExtentStore.open(new VirtualStore(this, process), EXTENT_LAYOUT), BUFFER_BYTES);
+            ExtentStore.open(new VirtualStore(this, process), extentLayout), BUFFER_BYTES);
     store.setDrainExecutor(process.createSerialExecutor("store-writer"));
     runningRows =
         () ->

@@ -1,6 +1,8 @@
 package dev.anabranch.tools.simulation.environment;
 
+import dev.anabranch.cluster.storage.ExtentLayout;
 import dev.anabranch.cluster.transport.NodeId;
+import java.util.function.ToIntFunction;
 
 /**
  * The entry point of the package: a scheduler, a network and machines.
@@ -18,9 +20,18 @@ public final class VirtualEnvironment {
   private final Scheduler scheduler;
   private final VirtualNetwork network;
 
+  /** Creates an environment whose stores have no extents. */
   public VirtualEnvironment(long seed) {
+    this(seed, _ -> 0);
+  }
+
+  /** {@code extentPrefixLength} is the {@link ExtentLayout#prefixLength} of every store. */
+  public VirtualEnvironment(long seed, ToIntFunction<byte[]> extentPrefixLength) {
     scheduler = new Scheduler(seed);
-    network = new VirtualNetwork(scheduler);
+    network =
+        new VirtualNetwork(
+            scheduler,
+            nodeId -> new VirtualMachine(nodeId, scheduler, getNetwork(), extentPrefixLength));
   }
 
   public Scheduler getScheduler() {

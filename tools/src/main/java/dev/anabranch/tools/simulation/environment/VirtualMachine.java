@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A clock, a disk and a network address, with at most one running process. */
@@ -29,13 +30,17 @@ public final class VirtualMachine {
   private boolean isPowered = true;
   private long throttledNanos;
 
-  VirtualMachine(NodeId nodeId, Scheduler scheduler, VirtualNetwork network) {
+  VirtualMachine(
+      NodeId nodeId,
+      Scheduler scheduler,
+      VirtualNetwork network,
+      ToIntFunction<byte[]> extentPrefixLength) {
     this.nodeId = nodeId;
     this.scheduler = scheduler;
     this.network = network;
     this.random = scheduler.splitRandom();
     this.clock = new VirtualClock(scheduler);
-    this.disk = new VirtualDisk(scheduler, this::cutPower);
+    this.disk = new VirtualDisk(scheduler, this::cutPower, extentPrefixLength);
   }
 
   public NodeId getNodeId() {

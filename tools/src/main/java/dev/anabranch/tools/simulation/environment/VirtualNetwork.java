@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ public final class VirtualNetwork {
   private static final int MAX_HELD_FRAME_COUNT = 100_000;
 
   private final Scheduler scheduler;
+  private final Function<NodeId, VirtualMachine> machineFactory;
   private final SplittableRandom random;
   private final Map<NodeId, Host> hosts = new LinkedHashMap<>();
   private final Map<List<String>, Duration> roundTrips = new HashMap<>();
@@ -36,7 +38,8 @@ public final class VirtualNetwork {
   private BiConsumer<Route, ByteString> frameListener = (_, _) -> {};
   private long frameCount;
 
-  VirtualNetwork(Scheduler scheduler) {
+  VirtualNetwork(Scheduler scheduler, Function<NodeId, VirtualMachine> machineFactory) {
+    this.machineFactory = machineFactory;
     this.scheduler = scheduler;
     this.random = scheduler.splitRandom();
   }
@@ -142,7 +145,7 @@ public final class VirtualNetwork {
   }
 
   private Host getHost(NodeId nodeId) {
-    return hosts.computeIfAbsent(nodeId, id -> new Host(new VirtualMachine(id, scheduler, this)));
+    return hosts.computeIfAbsent(nodeId, id -> new Host(machineFactory.apply(id)));
   }
 
   private NetworkFault addRule(Rule rule) {

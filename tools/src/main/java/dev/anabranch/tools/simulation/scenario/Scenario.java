@@ -7,6 +7,7 @@ import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.server.node.Node;
+import dev.anabranch.server.store.HistoryExtents;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.Scheduler;
 import dev.anabranch.tools.simulation.environment.SimulationFailure;
@@ -72,7 +73,8 @@ public final class Scenario {
 
   /** Returns when the namespace {@code default} accepts writes. No worker is running. */
   public static Scenario start(ScenarioOptions options) {
-    return start(options, new VirtualEnvironment(options.seed()));
+    return start(
+        options, new VirtualEnvironment(options.seed(), HistoryExtents.LAYOUT.prefixLength()));
   }
 
   /** Starts in an {@code environment} whose log or network the caller has configured. */

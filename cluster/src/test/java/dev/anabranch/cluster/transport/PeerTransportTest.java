@@ -1,4 +1,4 @@
-package dev.anabranch.tools.membership;
+package dev.anabranch.cluster.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,13 +6,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
-import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.cluster.transport.PeerMethod;
-import dev.anabranch.cluster.transport.PeerNetwork;
-import dev.anabranch.cluster.transport.PeerTransport;
-import dev.anabranch.cluster.transport.TrafficClass;
-import dev.anabranch.cluster.transport.Transport;
-import dev.anabranch.cluster.transport.UndeliveredRequests;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.tools.simulation.environment.Scheduler;
 import dev.anabranch.tools.simulation.environment.VirtualEnvironment;

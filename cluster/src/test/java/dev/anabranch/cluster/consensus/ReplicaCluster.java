@@ -1,14 +1,7 @@
-package dev.anabranch.tools.consensus;
+package dev.anabranch.cluster.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.anabranch.cluster.consensus.ConsensusOptions;
-import dev.anabranch.cluster.consensus.GroupId;
-import dev.anabranch.cluster.consensus.LeaderSession;
-import dev.anabranch.cluster.consensus.LocalReplicaHost;
-import dev.anabranch.cluster.consensus.ReplicaHost;
-import dev.anabranch.cluster.consensus.ReplicaListener;
-import dev.anabranch.cluster.consensus.ReplicaStatus;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerTransport;

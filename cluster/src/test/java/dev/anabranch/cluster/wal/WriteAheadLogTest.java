@@ -1,4 +1,4 @@
-package dev.anabranch.tools.consensus;
+package dev.anabranch.cluster.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,11 +7,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.anabranch.cluster.storage.DiskFile;
 import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.cluster.wal.CorruptLogException;
-import dev.anabranch.cluster.wal.LogPosition;
-import dev.anabranch.cluster.wal.LogScan;
-import dev.anabranch.cluster.wal.LogScanner;
-import dev.anabranch.cluster.wal.WriteAheadLog;
 import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
 import dev.anabranch.tools.simulation.environment.VirtualMachine;
 import dev.anabranch.tools.simulation.environment.VirtualProcess;

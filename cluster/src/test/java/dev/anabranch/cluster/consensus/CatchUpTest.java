@@ -1,11 +1,9 @@
-package dev.anabranch.tools.consensus;
+package dev.anabranch.cluster.consensus;
 
-import static dev.anabranch.tools.consensus.ReplicaCluster.SMALL_LOG;
+import static dev.anabranch.cluster.consensus.ReplicaCluster.SMALL_LOG;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.anabranch.cluster.consensus.ConsensusOptions;
-import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.tools.simulation.environment.Route;

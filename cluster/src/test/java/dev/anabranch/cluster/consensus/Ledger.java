@@ -1,8 +1,6 @@
-package dev.anabranch.tools.consensus;
+package dev.anabranch.cluster.consensus;
 
 import com.google.common.primitives.Longs;
-import dev.anabranch.cluster.consensus.GroupId;
-import dev.anabranch.cluster.consensus.ReplicaStatus;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.KeyValueWriter;
 import dev.anabranch.cluster.transport.NodeId;

@@ -1,11 +1,9 @@
-package dev.anabranch.tools.consensus;
+package dev.anabranch.cluster.consensus;
 
-import static dev.anabranch.tools.consensus.ReplicaCluster.SMALL_LOG;
+import static dev.anabranch.cluster.consensus.ReplicaCluster.SMALL_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.anabranch.cluster.consensus.ConsensusOptions;
-import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.StorageCorruptionException;

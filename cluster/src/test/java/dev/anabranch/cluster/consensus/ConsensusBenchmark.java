@@ -1,7 +1,5 @@
-package dev.anabranch.tools.consensus;
+package dev.anabranch.cluster.consensus;
 
-import dev.anabranch.cluster.consensus.ConsensusOptions;
-import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.tools.simulation.environment.SimulationFailure;
 import dev.anabranch.tools.simulation.environment.VirtualMachine;
@@ -14,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Prints the figures of journal/raft-library.md, in virtual time. It is not part of the build: run
- * it with {@code ./mvnw -pl tools -am test -Dtest=ConsensusBenchmark}.
+ * it with {@code ./mvnw -pl cluster -am test -Dtest=ConsensusBenchmark}.
  */
 class ConsensusBenchmark {
   private static final List<NodeId> NODES = ReplicaCluster.createNodeIds("east", 3);

@@ -1,15 +1,12 @@
-package dev.anabranch.tools.simulation.environment;
+package dev.anabranch.cluster.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.anabranch.cluster.storage.Disk;
-import dev.anabranch.cluster.storage.DiskFile;
-import dev.anabranch.cluster.storage.FileDisk;
-import dev.anabranch.cluster.storage.StorageCorruptionException;
-import dev.anabranch.cluster.storage.ValueFile;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
+import dev.anabranch.tools.simulation.environment.VirtualMachine;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -1,8 +1,7 @@
-package dev.anabranch.tools.consensus;
+package dev.anabranch.cluster.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.transport.NodeId;
 import java.util.ArrayList;
 import java.util.Collections;

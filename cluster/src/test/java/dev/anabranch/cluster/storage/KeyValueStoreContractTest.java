@@ -1,17 +1,12 @@
-package dev.anabranch.tools.simulation.environment;
+package dev.anabranch.cluster.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.anabranch.cluster.storage.BufferedStore;
-import dev.anabranch.cluster.storage.ExtentLayout;
-import dev.anabranch.cluster.storage.ExtentStore;
-import dev.anabranch.cluster.storage.KeyValueReader;
-import dev.anabranch.cluster.storage.KeyValueStore;
-import dev.anabranch.cluster.storage.KeyValueWriter;
-import dev.anabranch.cluster.storage.RocksStore;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
+import dev.anabranch.tools.simulation.environment.VirtualProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,8 +1,5 @@
-package dev.anabranch.tools.consensus;
+package dev.anabranch.cluster.consensus;
 
-import dev.anabranch.cluster.consensus.GroupId;
-import dev.anabranch.cluster.consensus.ReplicaHost;
-import dev.anabranch.cluster.consensus.ReplicaStatus;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.tools.simulation.environment.NetworkFault;

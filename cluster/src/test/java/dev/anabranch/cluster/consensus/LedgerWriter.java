@@ -1,7 +1,6 @@
-package dev.anabranch.tools.consensus;
+package dev.anabranch.cluster.consensus;
 
 import com.google.rpc.Code;
-import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.ApiException;

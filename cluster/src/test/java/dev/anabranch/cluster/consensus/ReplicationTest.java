@@ -1,10 +1,8 @@
-package dev.anabranch.tools.consensus;
+package dev.anabranch.cluster.consensus;
 
-import static dev.anabranch.tools.consensus.ReplicaCluster.SMALL_LOG;
+import static dev.anabranch.cluster.consensus.ReplicaCluster.SMALL_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.anabranch.cluster.consensus.ConsensusOptions;
-import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerNetwork;
 import dev.anabranch.tools.simulation.environment.Route;
