@@ -143,7 +143,7 @@ wiped node, killed workers, held replication, and graceful and forced failovers.
 | Guarantees 2 | A list has one open run per ID. A site's history changes only by a recorded branch switch |
 | Guarantees 3 | An acknowledged signal or update is applied once, or reported as late or dropped. Outside lag windows, answers match the final state |
 | Guarantees 4 | Each decision follows from the results on its own branch |
-| Brief | All sites end with identical histories, and every workflow finishes |
+| Convergence | All sites end with identical histories, and every workflow finishes |
 | Multi-site durability | An acknowledged result stays and is not repeated. All attempts share a run ID and an activity ID. A multi-site namespace loses nothing acknowledged |
 | Repeated steps | Each site lists every step that ran twice, and a `repeated` step did run twice |
 | Routing | Clients and workers follow failovers through one address, and a refused write has no effect |

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-
 class FuturesTest {
   private final Scheduler scheduler = new Scheduler(1);
   private final RuntimeException unexpectedFailure = new IllegalStateException("unexpected");
@@ -44,7 +43,7 @@ class FuturesTest {
 
   private void runTask(Runnable task) {
     scheduler.getLog().failOnErrors(_ -> false);
-scheduler.schedule(Duration.ZERO, task);
+    scheduler.schedule(Duration.ZERO, task);
     scheduler.runFor(Duration.ofSeconds(1));
   }
 

@@ -65,7 +65,7 @@ final class VoterMonitor {
 
   /** Returns whether {@code site} has no lease below {@code revision}, and never will have one. */
   boolean isRevoked(String site, long revision) {
-    // A reported floor stays true, so the age of a report does not matter.
+    // A reported lower bound stays true, so the age of a report does not matter.
     return hasQuorum(
         reportsByVoter.values().stream()
             .map(TimedReport::report)
