@@ -2,15 +2,14 @@ package dev.anabranch.server.security;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import dev.anabranch.cluster.runtime.PeriodicTasks;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,13 +34,15 @@ final class FileReloader implements Closeable {
   }
 
   /** Loads {@code material} now, and after each change. */
+  @SuppressWarnings("FutureReturnValueIgnored") // reloadIfChanged logs its failures.
   <T extends Reloadable> T watchFiles(T material) throws IOException {
     AtomicReference<String> digest = new AtomicReference<>(computeDigest(material));
     material.loadFiles();
-    PeriodicTasks.scheduleTask(
-        executor,
-        Duration.ofSeconds(POLL_INTERVAL_SECONDS),
-        () -> reloadIfChanged(material, digest));
+    executor.scheduleWithFixedDelay(
+        () -> reloadIfChanged(material, digest),
+        POLL_INTERVAL_SECONDS,
+        POLL_INTERVAL_SECONDS,
+        TimeUnit.SECONDS);
     return material;
   }
 

@@ -1,11 +1,11 @@
 package dev.anabranch.tools.check.scenario;
 
-import dev.anabranch.cluster.runtime.PeriodicTasks;
 import dev.anabranch.examples.shipment.ShipmentMain;
 import dev.anabranch.tools.bench.AdjustableLoad;
 import dev.anabranch.tools.check.CheckRun;
 import dev.anabranch.tools.check.workload.Deployment;
 import dev.anabranch.tools.client.Parallel;
+import dev.anabranch.tools.client.PeriodicTasks;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;

@@ -2,10 +2,10 @@ package dev.anabranch.tools.check.workload;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
-import dev.anabranch.cluster.runtime.PeriodicTasks;
 import dev.anabranch.protocol.admin.DescribeNamespaceRequest;
 import dev.anabranch.tools.check.record.SdkPayloads;
 import dev.anabranch.tools.check.workload.CheckedWorkflow.Parameters;
+import dev.anabranch.tools.client.PeriodicTasks;
 import dev.anabranch.tools.client.SiteClient;
 import dev.anabranch.tools.client.Zipf;
 import io.grpc.Status;

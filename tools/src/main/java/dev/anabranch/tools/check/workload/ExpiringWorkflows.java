@@ -2,7 +2,6 @@ package dev.anabranch.tools.check.workload;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.util.Durations;
-import dev.anabranch.cluster.runtime.PeriodicTasks;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.admin.DescribeNamespaceRequest;
 import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
@@ -15,6 +14,7 @@ import dev.anabranch.tools.check.record.RetentionRecord.RunView;
 import dev.anabranch.tools.check.workload.CheckedWorkflow.Parameters;
 import dev.anabranch.tools.client.DeploymentReports;
 import dev.anabranch.tools.client.Parallel;
+import dev.anabranch.tools.client.PeriodicTasks;
 import dev.anabranch.tools.client.SiteClient;
 import dev.anabranch.tools.client.Zipf;
 import dev.anabranch.tools.cluster.Polling;

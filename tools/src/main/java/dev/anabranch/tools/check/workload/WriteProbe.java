@@ -1,9 +1,9 @@
 package dev.anabranch.tools.check.workload;
 
 import com.google.protobuf.util.Durations;
-import dev.anabranch.cluster.runtime.PeriodicTasks;
 import dev.anabranch.tools.check.workload.CheckedWorkflow.Parameters;
 import dev.anabranch.tools.client.LatencySummary;
+import dev.anabranch.tools.client.PeriodicTasks;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.UUID;

@@ -1,4 +1,4 @@
-package dev.anabranch.cluster.runtime;
+package dev.anabranch.tools.client;
 
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Periodic tasks in real time, for code that runs outside a {@link NodeRuntime}. */
+/** Schedules the periodic calls of clients. */
 public final class PeriodicTasks {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeriodicTasks.class);
 
