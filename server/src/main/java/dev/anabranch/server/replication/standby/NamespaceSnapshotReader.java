@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads one page of a namespace's transitions in key order, in which parents precede children. The
  * transition at a purge boundary carries what remains of the transitions before it, on any branch.
+ *
+ * <p>A branch that forks before the boundary follows in a second pass over its workflow. In key
+ * order it could displace the winning branch at the receiver, which would record a rollback of
+ * transitions that it has never had.
  */
 final class NamespaceSnapshotReader {
   private static final int PAGE_SIZE = 2048;
@@ -36,16 +40,20 @@ final class NamespaceSnapshotReader {
   private static final int MAX_INPUT_BYTES = 16 << 20;
 
   private final KeyValueReader reader;
+  private final SnapshotCursor cursor;
   private final List<Transition> transitions = new ArrayList<>();
   private final List<String> workflowIds = new ArrayList<>();
   private final List<String> reclaimedWorkflowIds = new ArrayList<>();
   private WorkflowHead head = WorkflowHead.getDefaultInstance();
   private @Nullable SnapshotCursor nextCursor;
+  private TransitionId deferredId;
   private int rowCount;
   private long byteCount;
 
-  private NamespaceSnapshotReader(KeyValueReader reader) {
+  private NamespaceSnapshotReader(KeyValueReader reader, SnapshotCursor cursor) {
     this.reader = reader;
+    this.cursor = cursor;
+    this.deferredId = cursor.deferredId();
   }
 
   static CompletableFuture<NamespaceSnapshotPage> readPage(
@@ -62,12 +70,10 @@ final class NamespaceSnapshotReader {
                     .getSession()
                     .readBulk(
                         reader ->
-                            new NamespaceSnapshotReader(reader)
-                                .scanRows(namespaceId, cursor, isIncremental)));
+                            new NamespaceSnapshotReader(reader, cursor).scanRows(namespaceId, isIncremental)));
   }
 
-  private NamespaceSnapshotPage scanRows(
-      String namespaceId, SnapshotCursor cursor, boolean isIncremental) {
+  private NamespaceSnapshotPage scanRows(String namespaceId, boolean isIncremental) {
     WorkflowKey first = new WorkflowKey(namespaceId, cursor.workflowId());
     if (isIncremental) {
       KeyBuilder prefix = PartitionTable.CHANGED_WORKFLOW.startKey().addString(namespaceId);
@@ -76,7 +82,7 @@ final class NamespaceSnapshotReader {
       reader.scan(
           start.build(),
           prefix.buildPrefixEnd(),
-          (key, _) -> addChangedWorkflow(WorkflowKey.parseKey(key), cursor));
+          (key, _) -> addChangedWorkflow(WorkflowKey.parseKey(key)));
     } else {
       KeyBuilder prefix = PartitionTable.TRANSITION.startKey().addString(namespaceId);
       byte[] startKey =
@@ -85,7 +91,22 @@ final class NamespaceSnapshotReader {
               : WorkflowRows.getTransitionKey(first, cursor.transitionId());
       reader.scan(startKey, prefix.buildPrefixEnd(), this::addRow);
     }
+    if (nextCursor == null && hasDeferredRows()) {
+      nextCursor = new SnapshotCursor(getLastWorkflowId(), deferredId, TransitionIds.NONE, /* isSecondPass= */ true);
+    }
     return new NamespaceSnapshotPage(transitions, workflowIds, reclaimedWorkflowIds, nextCursor);
+  }
+
+  private boolean hasDeferredRows() {
+    return !TransitionIds.isNone(deferredId);
+  }
+
+  private String getLastWorkflowId() {
+    return workflowIds.isEmpty() ? cursor.workflowId() : workflowIds.getLast();
+  }
+
+  private boolean isSecondPass(WorkflowKey key) {
+    return cursor.isSecondPass() && key.workflowId().equals(cursor.workflowId());
   }
 
   private boolean isPageFull() {
@@ -93,7 +114,7 @@ final class NamespaceSnapshotReader {
   }
 
   /** Returns whether to continue. */
-  private boolean addChangedWorkflow(WorkflowKey key, SnapshotCursor cursor) {
+  private boolean addChangedWorkflow(WorkflowKey key) {
     if (isPageFull()) {
       nextCursor = new SnapshotCursor(key.workflowId(), TransitionIds.NONE);
       return false;
@@ -109,15 +130,18 @@ final class NamespaceSnapshotReader {
       reclaimedWorkflowIds.add(key.workflowId());
       rowCount++;
     }
-    return nextCursor == null;
+    return nextCursor == null && !hasDeferredRows();
   }
 
   /** Returns whether to continue. */
   private boolean addRow(byte[] rowKey, byte[] value) {
     WorkflowKey key = WorkflowKey.parseKey(rowKey);
+    if (hasDeferredRows() && !key.workflowId().equals(getLastWorkflowId())) {
+      return false;
+    }
     Transition transition = StoredRows.parseRow(Transition.parser(), value);
     if (isPageFull()) {
-      nextCursor = new SnapshotCursor(key.workflowId(), transition.getId());
+      nextCursor = new SnapshotCursor(key.workflowId(), transition.getId(), deferredId, isSecondPass(key));
       return false;
     }
     rowCount++;
@@ -134,7 +158,9 @@ final class NamespaceSnapshotReader {
     }
     int order = TransitionIds.ORDER.compare(transition.getId(), head.getPurgeBoundaryId());
     if (order > 0 && !head.getOtherBoundaryIdsList().contains(transition.getId())) {
-      if (!isPartlyPurged(transition.getId())) {
+      if (!isSecondPass(key) && forksBeforeBoundary(transition.getId())) {
+        deferredId = hasDeferredRows() ? deferredId : transition.getId();
+      } else if (!isPartlyPurged(transition.getId())) {
         transitions.add(transition);
       }
     } else if (order >= 0) {
@@ -145,6 +171,18 @@ final class NamespaceSnapshotReader {
           (head.hasGcWatermarkId() ? boundary.setGcWatermarkId(head.getGcWatermarkId()) : boundary)
               .build());
     }
+  }
+
+  /** Returns whether {@code id} is later than every boundary, on a losing branch without the main one. */
+  private boolean forksBeforeBoundary(TransitionId id) {
+    if (!head.hasPurgeBoundaryId()) {
+      return false;
+    }
+    HistoryTree tree = new HistoryTree(head.getSegmentsList());
+    return !tree.getWinningBranch().contains(id)
+        && tree.contains(id)
+        && !tree.getBranch(id).contains(head.getPurgeBoundaryId())
+        && !isPartlyPurged(id);
   }
 
   /** A losing boundary follows such a transition, and carries its ID. */

@@ -1,5 +1,9 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.protocol.reconciliation.RollbackKind;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -68,6 +72,42 @@ class PurgeCasesTest extends ThreeSiteFixture {
 
     assertNotFound(childRunId);
     assertNotFound(lostRunId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2_100})
+  void snapshotTransferDoesNotSwitchToABranchThatForksBeforeItsPurgeBoundary(int signalCount) {
+    String firstRunId = startReplicated(AWAIT_RELEASE);
+    west.killNodes();
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    scenario.awaitReplication(List.of("east", "central"));
+    NetworkFault hold = scenario.getNetwork().holdFrames(Route.matchReplication());
+    NetworkFault westCut =
+        scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchSite("west")));
+    west.startNodes();
+    String purgedRunId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    sendSignal(east, "purged");
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    scenario.runFor(Duration.ofSeconds(5));
+    central.getClient().failOverByForce();
+    central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    east.getClient().failOverByForce();
+    IntStream.range(0, signalCount).forEach(_ -> sendSignal(east, "winning"));
+    hold.heal();
+    scenario.awaitReplication(List.of("east", "central"));
+    deleteRun(east, firstRunId);
+    deleteRun(east, purgedRunId);
+    trimLogAndAwaitPurge(east);
+    awaitPurge(central);
+
+    westCut.heal();
+scenario.runFor(Duration.ofSeconds(20));
+finishScenario();
+
+assertThat(listRollbacks(west))
+        .extracting(RollbackRecord::getKind)
+        .containsOnly(RollbackKind.ROLLBACK_KIND_STRANDED_TAIL);
   }
 
   @Test
