@@ -14,7 +14,7 @@ record FailoverContext(
     GroupRouter router,
     Topology topology,
     DirectoryCache cache,
-    DirectoryClient directoryClient) {
+    DirectoryClient directoryClient, int maxFormatVersion) {
 
   String getLocalSite() {
     return topology.getLocalNode().site();

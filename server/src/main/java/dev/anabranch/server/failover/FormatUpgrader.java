@@ -40,11 +40,11 @@ final class FormatUpgrader {
     this.writer = writer;
   }
 
-  static void registerHandler(Transport transport) {
+  static void registerHandler(Transport transport, int maxFormatVersion) {
     FormatRange range =
         FormatRange.newBuilder()
             .setMinVersion(FormatVersions.OLDEST_SUPPORTED)
-            .setMaxVersion(FormatVersions.CURRENT)
+            .setMaxVersion(maxFormatVersion)
             .build();
     transport.register(GET_FORMAT_RANGE, (_, _) -> CompletableFuture.completedFuture(range));
   }

@@ -88,7 +88,7 @@ final class GlobalMetadataLeader implements GroupLeader {
           if (change.getBase().getRevision() == 0) {
             // Nodes become ready at the first revision, also if no namespace is configured.
             change.putSite(change.getBase().getSite(context.getLocalSite()));
-            change.raiseFormatVersion(FormatVersions.CURRENT);
+            change.raiseFormatVersion(context.maxFormatVersion());
           }
           initialNamespaces.forEach(namespace -> createInitialNamespace(change, namespace));
         });

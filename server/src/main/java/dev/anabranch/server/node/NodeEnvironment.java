@@ -10,6 +10,8 @@ import dev.anabranch.server.partition.PartitionOptions;
 /**
  * What a {@link Node} runs on, and the buffer sizes that suit it: real in a server process, virtual
  * in the simulator.
+ *
+ * @param maxFormatVersion the highest format version that the node offers to its deployment
  */
 public record NodeEnvironment(
     NodeRuntime runtime,
@@ -17,4 +19,4 @@ public record NodeEnvironment(
     KeyValueStore store,
     PeerNetwork network,
     ConsensusOptions consensusOptions,
-    PartitionOptions partitionOptions) {}
+    PartitionOptions partitionOptions, int maxFormatVersion) {}

@@ -1,5 +1,6 @@
 package dev.anabranch.server.node;
 
+import dev.anabranch.protocol.FormatVersions;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import dev.anabranch.cluster.consensus.ConsensusOptions;
@@ -104,7 +105,7 @@ public final class ServerProcess implements Closeable {
                 store,
                 network,
                 createConsensusOptions(config, options),
-                createPartitionOptions(config.resources())));
+                createPartitionOptions(config.resources()), FormatVersions.CURRENT));
     nodeFiles.register(node::close);
     node.getApi().addFilter(security.getCallFilter());
     grpcListener = startGrpcListener(security);

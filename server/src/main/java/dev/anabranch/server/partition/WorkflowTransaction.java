@@ -59,6 +59,13 @@ public final class WorkflowTransaction {
     return entry.getTree().getWinningBranch().contains(id);
   }
 
+  /** Returns whether every site stores a transition of this workflow at the current version. */
+  public boolean isCurrentVersionAtAllSites() {
+    return entry.getTree().getWinningBranch().ranges().stream()
+        .filter(range -> range.failoverVersion() == decision.getFailoverVersion())
+        .anyMatch(range -> gate.isStoredAtAllSites(getKey().namespaceId(), range.getFirstId()));
+  }
+
   /**
    * Completes each pending activity whose result a losing branch holds. The partition does this
    * before and after the handler. A handler that both schedules and starts activities must call it

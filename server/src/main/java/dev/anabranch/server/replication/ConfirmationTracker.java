@@ -1,5 +1,6 @@
 package dev.anabranch.server.replication;
 
+import dev.anabranch.protocol.FormatVersions;
 import com.google.rpc.Code;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.ApiException;
@@ -153,22 +154,25 @@ final class ConfirmationTracker {
 
   /** The limit matters for a version that a site of format version 1 activated without a fence. */
   private long getConfirmedSequence(OriginLog log) {
-    if (lacksDeclaredActivation(log)) {
+    if (lacksUnfencedActivation(log)) {
       return 0;
     }
     return logs.limitToLagWindows(
         log.getNamespaceId(), log.getVersion(), getReports(log).confirmedSequence);
   }
 
-  /** A declaration can roll back any earlier entry. Only its lag window tells which ones. */
-  private boolean lacksDeclaredActivation(OriginLog log) {
+  /** A declaration or a site of format version 1 can roll back any earlier entry. Only its lag window tells which ones. */
+  private boolean lacksUnfencedActivation(OriginLog log) {
     NamespaceRecord namespace = session.findLiveNamespace(log.getNamespaceId());
-    long declaredVersion = namespace == null ? 0 : namespace.getDeclaredVersion();
-    return log.getVersion() < declaredVersion
+    if (namespace == null) {
+      return false;
+    }
+    long unfencedVersion = session.context().directory().getFormatVersion() >= FormatVersions.VERSION_2 ? namespace.getDeclaredVersion() : namespace.getFailoverVersion();
+    return log.getVersion() < unfencedVersion
         && logs.listLogs(log.getNamespaceId()).stream()
             .noneMatch(
                 later ->
-                    later.getVersion() >= declaredVersion && later.getDescriptor().hasActivation());
+                    later.getVersion() >= unfencedVersion && later.getDescriptor().hasActivation());
   }
 
   private void updateConfirmedSequence(OriginLog log) {

@@ -1,5 +1,7 @@
 package dev.anabranch.server.workflow;
 
+import dev.anabranch.server.partition.WriteGate;
+import dev.anabranch.protocol.FormatVersions;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.rpc.Code;
@@ -115,8 +117,12 @@ final class BranchVerifier {
             session.getLoop());
   }
 
-  private static boolean isConfirmed(LeaderCall call, TransitionId id) {
-    return call.getPartition().getWriteGate().isConfirmed(call.getKey().namespaceId(), id);
+  /** A site of format version 1 activates without a fence, so it must have the transition itself. */
+  private boolean isConfirmed(LeaderCall call, TransitionId id) {
+    WriteGate gate = call.getPartition().getWriteGate();
+    String namespaceId = call.getKey().namespaceId();
+    return gate.isConfirmed(namespaceId, id)
+        && (directory.getFormatVersion() >= FormatVersions.VERSION_2 || gate.isStoredAtAllSites(namespaceId, id));
   }
 
   private static ApiException createUnconfirmedError(WorkflowKey key) {

@@ -281,10 +281,8 @@ final class TaskStarter {
     boolean isSticky = task.stickyQueue().equals(poller.getQueue().getName());
     CompletableFuture<StartedTask> evictionTask =
         isSticky ? null : cachePolicy.findEvictionTask(poller, update, decision.getRun());
-    return evictionTask != null
-        ? evictionTask
-        : wrapWorkflowTask(
-            claimId, startWorkflowTask(update, poller.getIdentity(), claimId, isSticky));
+    boolean omitsHistory = isSticky && !cachePolicy.requiresFullHistory(update);
+return evictionTask != null ? evictionTask : wrapWorkflowTask(claimId, startWorkflowTask(update, poller.getIdentity(), claimId, omitsHistory));
   }
 
   static CompletableFuture<StartedTask> wrapWorkflowTask(

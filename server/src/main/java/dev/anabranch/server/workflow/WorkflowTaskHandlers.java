@@ -98,8 +98,9 @@ final class WorkflowTaskHandlers {
         || !isNextTaskRoutedTo(update.getDecision(), request, versionId)) {
       return completedFuture(response.build());
     }
-    return call.getTaskStarter()
-        .startWorkflowTask(update, request.getIdentity(), call.getCallId(), /* isSticky= */ true)
+    // A worker that is running a local activity has the run, and fetches nothing.
+    boolean isSticky = request.getForceCreateNewWorkflowTask() || !call.getTaskStarter().getCachePolicy().requiresFullHistory(update);
+    return call.getTaskStarter().startWorkflowTask(update, request.getIdentity(), call.getCallId(), isSticky)
         .thenApply(task -> addWorkflowTask(response, task));
   }
 

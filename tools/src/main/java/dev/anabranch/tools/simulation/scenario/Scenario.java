@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import dev.anabranch.protocol.FormatVersions;
 import static java.util.Objects.requireNonNull;
 
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
@@ -79,10 +80,15 @@ public final class Scenario {
 
   /** Starts in an {@code environment} whose log or network the caller has configured. */
   public static Scenario start(ScenarioOptions options, VirtualEnvironment environment) {
+    return start(options, environment, FormatVersions.CURRENT);
+  }
+
+  /** The deployment keeps {@code formatVersion} until each {@link SimulatedSite#upgradeFormat}. */
+  public static Scenario start(ScenarioOptions options, VirtualEnvironment environment, int formatVersion) {
     environment.getScheduler().getLog().failOnErrors(_ -> false);
     Scenario scenario = new Scenario(options, environment);
     for (SimulatedSite site : scenario.getSites()) {
-      IntStream.range(0, options.nodesPerSite()).forEach(_ -> site.addNode());
+      IntStream.range(0, options.nodesPerSite()).forEach(_ -> site.addNode(formatVersion));
     }
     scenario.sampleReplicaStatuses();
     scenario.waitUntil(

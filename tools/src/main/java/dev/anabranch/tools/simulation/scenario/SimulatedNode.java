@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import dev.anabranch.protocol.FormatVersions;
 import static java.util.Objects.requireNonNull;
 
 import dev.anabranch.cluster.consensus.ConsensusOptions;
@@ -37,6 +38,7 @@ public final class SimulatedNode {
   private @Nullable Node node;
   private @Nullable ApiEndpoint endpoint;
   private boolean isDecommissioned;
+  private int maxFormatVersion = FormatVersions.CURRENT;
 
   SimulatedNode(
       VirtualMachine machine, NodeConfig config, ScenarioOptions options, SiteBalancer balancer) {
@@ -45,6 +47,11 @@ public final class SimulatedNode {
     this.consensus = options.consensus();
     this.partition = options.partition();
     this.balancer = balancer;
+  }
+
+  /** Applies to the processes that start from now on. */
+  void setMaxFormatVersion(int version) {
+    maxFormatVersion = version;
   }
 
   public NodeId getNodeId() {
@@ -182,8 +189,7 @@ public final class SimulatedNode {
                         process.getDisk(),
                         process.getStore(),
                         process.getPeerNetwork(),
-                        options,
-                        partition);
+                        options, partition, maxFormatVersion);
                 node = Node.start(config, environment);
                 endpoint = new ApiEndpoint(process, node.getApi());
                 balancer.addEndpoint(endpoint);

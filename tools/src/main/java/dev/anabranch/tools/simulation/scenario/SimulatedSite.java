@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.tools.simulation.client.SiteBalancer;
@@ -65,6 +66,10 @@ public final class SimulatedSite {
 
   /** Starts a node with an empty disk and the next name, such as {@code east-4}. */
   public SimulatedNode addNode() {
+    return addNode(FormatVersions.CURRENT);
+  }
+
+  SimulatedNode addNode(int maxFormatVersion) {
     VirtualMachine machine =
         environment.getMachine(new NodeId(name, name + "-" + (firstNodeNumber + nodes.size())));
     machine.getDisk().setPutListener(puts -> monitor.observePuts(name, puts));
@@ -76,8 +81,16 @@ public final class SimulatedSite {
             options,
             balancer);
     nodes.add(node);
+    node.setMaxFormatVersion(maxFormatVersion);
     node.start();
     return node;
+  }
+
+  /** Restarts all nodes, which then offer the current format version. */
+  public void upgradeFormat() {
+    killNodes();
+    nodes.forEach(node -> node.setMaxFormatVersion(FormatVersions.CURRENT));
+    startNodes();
   }
 
   /** Decommissions all nodes, and founds the site again on empty nodes with the next names. */

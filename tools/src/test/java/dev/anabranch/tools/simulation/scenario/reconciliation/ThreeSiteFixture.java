@@ -1,5 +1,7 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
+import dev.anabranch.protocol.FormatVersions;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,7 +56,11 @@ abstract class ThreeSiteFixture {
   }
 
   ThreeSiteFixture(ScenarioOptions options) {
-    scenario = Scenario.start(options);
+    this(options, FormatVersions.CURRENT);
+  }
+
+  ThreeSiteFixture(ScenarioOptions options, int formatVersion) {
+    scenario = Scenario.start(options, new VirtualEnvironment(options.seed()), formatVersion);
     east = scenario.getSite("east");
     central = scenario.getSite("central");
     west = scenario.getSite("west");
