@@ -29,6 +29,8 @@ public final class CallContext {
   private volatile @Nullable WireRequest wireRequest;
   private volatile @Nullable Runnable discardHandler;
   private volatile boolean isLongPoll;
+  private volatile boolean isServerCall;
+  private volatile Supplier<CompletableFuture<Void>> clientProbe = () -> CompletableFuture.completedFuture(null);
 
   private record WireRequest(Message request, ByteString bytes) {}
 
@@ -113,6 +115,25 @@ public final class CallContext {
 
   public boolean isCancelled() {
     return cancellation.isDone();
+  }
+
+  /** {@code probe} makes one round trip to the client, on the connection of this call. */
+  public void setClientProbe(Supplier<CompletableFuture<Void>> probe) {
+    clientProbe = probe;
+  }
+
+  /** Completes once {@link #isCancelled} reflects all that the client has done until now. */
+  public CompletableFuture<Void> probeClient() {
+    return clientProbe.get();
+  }
+
+  /** Records that a schedule or a batch operation makes the call. */
+  public void markServerCall() {
+    isServerCall = true;
+  }
+
+  boolean isServerCall() {
+    return isServerCall;
   }
 
   /** Runs {@code listener} on the cancelling thread, or at once if the call is cancelled. */

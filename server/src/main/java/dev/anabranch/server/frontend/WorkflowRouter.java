@@ -194,7 +194,7 @@ public final class WorkflowRouter {
               .setWorkflowId(key.workflowId())
               .setRequiresWritable(
                   method.kind() == CallKind.FORWARDED_READ && forwardsWrites(key, context))
-              .setCallId(matcher.createClaimId())
+              .setCallId(matcher.createClaimId()).setProbedRefusalId(0).setIsServerCall(context.isServerCall())
               .setMaxResponseBytes(method.kind().isRead() ? UNRESERVED_RESPONSE_BYTES : 0)
               .setRequest(request);
     }
@@ -229,12 +229,27 @@ public final class WorkflowRouter {
               handleFailure(claims, ApiException.fromFailure(failure));
             } else if (reply.getWithheldResponseBytes() > 0) {
               repeatWithMemory(reply.getWithheldResponseBytes());
-            } else if (isLocal) {
+            } else if (reply.getRefusalId() != 0) {
+claims.forEach(PollClaim::releasePoll);
+repeatIfClientWaits(reply.getRefusalId());
+} else if (isLocal) {
               handleLocalReply(claims, reply, attemptTime);
             } else {
               result.complete(reply);
             }
           });
+    }
+
+    /** A client that got the refusal had abandoned its earlier attempts before. */
+    private void repeatIfClientWaits(long refusalId) {
+      Futures.handleOutcome(context.probeClient(), (_, failure) -> {
+  if (failure == null && !context.isCancelled() && !context.getReplyTime().isZero()) {
+    envelope.setProbedRefusalId(refusalId);
+    Futures.logUnexpectedFailure(sendAttempt(List.of()));
+  } else {
+    result.completeExceptionally(new ApiException(Code.UNAVAILABLE, "Another attempt of this request was refused, and the client did not answer a probe."));
+  }
+});
     }
 
     private void repeatWithMemory(int responseBytes) {

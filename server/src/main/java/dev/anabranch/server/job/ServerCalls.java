@@ -59,6 +59,8 @@ public final class ServerCalls {
   /** The future completes on any thread. */
   public <Q extends Message, R extends Message> CompletableFuture<R> callMethod(
       MethodDescriptor<Q, R> method, Q request) {
-    return api.callAsServer(method, request, new CallContext(clock, CALL_TIMEOUT, HEADERS));
+    CallContext context = new CallContext(clock, CALL_TIMEOUT, HEADERS);
+context.markServerCall();
+return api.callAsServer(method, request, context);
   }
 }

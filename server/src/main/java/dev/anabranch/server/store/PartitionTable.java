@@ -20,6 +20,8 @@ public enum PartitionTable {
   TIMER_WATERMARK(0x08),
   /** (slot number): a workflow whose head row or timer row can be out of date. */
   UNSEALED_WORKFLOW(0x09),
+  /** (slot number): a refused request, of which an abandoned attempt can still arrive. */
+  REFUSAL(0x0c),
   /** (namespace ID, workflow ID): a workflow that needs a rebuild or has pending inputs. */
   RECONCILIATION(0x10),
   /** (namespace ID, workflow ID, origin transition ID, input ID): an input of a losing branch. */

@@ -1,5 +1,7 @@
 package dev.anabranch.server.workflow;
 
+import java.util.function.Supplier;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Message;
@@ -32,6 +34,7 @@ public final class LeaderCall {
   private @Nullable ConfirmationWait confirmationWait;
   private boolean canStartTasks = true;
   private @Nullable RunState sourceRun;
+  private @Nullable WriteAttempt writeAttempt;
 
   LeaderCall(WorkflowLeader leader, WorkflowCall call) {
     this.leader = leader;
@@ -71,14 +74,19 @@ public final class LeaderCall {
    */
   public <R> CompletableFuture<R> updateWorkflow(
       List<String> inputIds, Function<WorkflowTransaction, R> handler) {
+    Function<WorkflowTransaction, R> limitedHandler =
+        update -> {
+          R result = handler.apply(update);
+          StateSizeLimit.checkGrowth(update.getDecision());
+          return result;
+        };
     return getPartition()
         .updateWorkflow(
             key,
             inputIds,
             update -> {
               confirmationWait = update.getConfirmationWait();
-              R result = handler.apply(update);
-              StateSizeLimit.checkGrowth(update.getDecision());
+R result = writeAttempt == null ? limitedHandler.apply(update) : writeAttempt.runHandler(update, limitedHandler);
               if (canStartTasks && call.getPollersCount() > 0) {
                 startedTasks.addAll(getTaskStarter().startTasks(update, call.getPollersList()));
               }
@@ -97,6 +105,25 @@ public final class LeaderCall {
    */
   public void setSourceRun(RunState run) {
     sourceRun = run;
+  }
+
+  /** Runs {@code handler} as an attempt of the client's write {@code request}. */
+  <R> CompletableFuture<R> runWrite(Message request, Supplier<CompletableFuture<R>> handler) {
+    writeAttempt = new WriteAttempt(leader, call, key, request);
+    return leader.refusals().runAfterLoad(handler);
+  }
+
+  @Nullable TransitionId findRefusedTipId() {
+    return writeAttempt == null ? null : writeAttempt.findRefusedTipId();
+  }
+
+  CompletableFuture<WorkflowReply> handleFailure(Throwable failure) {
+    return writeAttempt == null ? CompletableFuture.failedFuture(failure) : writeAttempt.handleFailure(failure);
+  }
+
+  /** Returns whether a schedule or a batch operation makes the call. */
+  boolean isServerCall() {
+    return call.getIsServerCall();
   }
 
   @Nullable RunState findSourceRun() {

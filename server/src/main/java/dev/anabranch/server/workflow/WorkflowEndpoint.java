@@ -82,7 +82,7 @@ public final class WorkflowEndpoint {
                         CompletableFuture.failedFuture(
                             lagWindowErrors.addLagWindow(call, failure)));
           }
-          return response.thenCompose(call::buildReply);
+          return response.thenCompose(call::buildReply).exceptionallyCompose(call::handleFailure);
         });
   }
 
@@ -123,16 +123,16 @@ public final class WorkflowEndpoint {
       BiFunction<LeaderCall, Q, CompletableFuture<R>> handler) {
     Q request = method.parseRequest(envelope);
     WriteGate gate = call.getPartition().getWriteGate();
-    CompletableFuture<R> response =
-        envelope.getRequiresWritable()
+    Supplier<CompletableFuture<R>> operation = () -> envelope.getRequiresWritable()
             ? gate.awaitWritable(envelope.getNamespaceId())
                 .thenCompose(_ -> handler.apply(call, request))
             : handler.apply(call, request);
-    if (method.kind() == CallKind.CLIENT_WRITE) {
-      response =
-          response.exceptionallyCompose(
-              failure -> storedRequests.checkRefusal(call, request, failure));
-    }
+    CompletableFuture<R> response =
+        method.kind() == CallKind.CLIENT_WRITE
+            ? call.runWrite(request, operation)
+                .exceptionallyCompose(failure -> storedRequests.checkRefusal(call, request, failure))
+                .exceptionallyCompose(failure -> new StrandedRequest(call, request, lagWindowErrors).checkRefusal(failure))
+            : operation.get();
     return response.thenCompose(result -> branchVerifier.verifyResponse(call, result));
   }
 }

@@ -15,7 +15,7 @@ record WorkflowLeader(
     TaskBacklog backlog,
     MultiSiteDispatcher multiSiteDispatcher,
     TaskStarter taskStarter,
-    QueryRegistry queries)
+    QueryRegistry queries, RefusalTable refusals)
     implements GroupLeader {
 
   static WorkflowLeader attachTo(
@@ -38,7 +38,8 @@ record WorkflowLeader(
     TaskStarter taskStarter = new TaskStarter(partition, matcher, queries, cachePolicy, dispatcher);
     partition.addStateListener(backlog);
     partition.addDecisionHook(taskStarter::startTasksForLocalPolls);
-    return new WorkflowLeader(partition, matcher, backlog, dispatcher, taskStarter, queries);
+    RefusalTable refusals = new RefusalTable(partition.getSession(), runtime.getClock());
+return new WorkflowLeader(partition, matcher, backlog, dispatcher, taskStarter, queries, refusals);
   }
 
   @Override

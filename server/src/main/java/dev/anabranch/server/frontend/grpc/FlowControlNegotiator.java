@@ -1,5 +1,7 @@
 package dev.anabranch.server.frontend.grpc;
 
+import java.net.SocketAddress;
+import java.util.Map;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import io.grpc.netty.GrpcHttp2ConnectionHandler;
 import io.grpc.netty.InternalProtocolNegotiator.ProtocolNegotiator;
@@ -13,17 +15,19 @@ import io.netty.util.AsciiString;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each connection a {@link RequestFlowController}. grpc-java exposes the HTTP/2 handler of a
+ * Gives each connection a {@link RequestFlowController} and a {@link ConnectionProbe}. grpc-java exposes the HTTP/2 handler of a
  * connection only to a protocol negotiator.
  */
 final class FlowControlNegotiator implements ProtocolNegotiator {
   private final ProtocolNegotiator delegate;
   private final MemoryBudget nodeBudget;
   private final ChannelGroup connections;
+private final Map<SocketAddress, ConnectionProbe> probesByClient;
 
-  /** Each connection is added to {@code connections} at its first call. */
+  /** Each connection is added to {@code connections} and {@code probesByClient} at its first call. */
   FlowControlNegotiator(
-      @Nullable SslContext sslContext, MemoryBudget nodeBudget, ChannelGroup connections) {
+      @Nullable SslContext sslContext, MemoryBudget nodeBudget, ChannelGroup connections, Map<SocketAddress, ConnectionProbe> probesByClient) {
+this.probesByClient = probesByClient;
     this.connections = connections;
     this.nodeBudget = nodeBudget;
     this.delegate =
@@ -51,8 +55,7 @@ final class FlowControlNegotiator implements ProtocolNegotiator {
               public void onStreamActive(Http2Stream stream) {
                 if (!isAdded) {
                   isAdded = true;
-                  connections.add(
-                      handler.encoder().flowController().channelHandlerContext().channel());
+                  addConnection(handler);
                 }
               }
             });
@@ -62,5 +65,14 @@ final class FlowControlNegotiator implements ProtocolNegotiator {
   @Override
   public void close() {
     delegate.close();
+  }
+
+  private void addConnection(GrpcHttp2ConnectionHandler handler) {
+    var channel = handler.encoder().flowController().channelHandlerContext().channel();
+    connections.add(channel);
+    SocketAddress clientAddress = channel.remoteAddress();
+    ConnectionProbe probe = ConnectionProbe.installProbe(handler);
+    probesByClient.put(clientAddress, probe);
+    channel.closeFuture().addListener(_ -> probesByClient.remove(clientAddress, probe));
   }
 }

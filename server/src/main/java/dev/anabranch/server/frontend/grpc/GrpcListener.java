@@ -1,5 +1,8 @@
 package dev.anabranch.server.frontend.grpc;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import java.net.SocketAddress;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -50,7 +53,8 @@ public final class GrpcListener implements ClientListener, AutoCloseable {
 
   private final HealthStatusManager health = new HealthStatusManager();
   private final List<ServiceDescriptor> services = new ArrayList<>();
-  private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+  private final Map<SocketAddress, ConnectionProbe> probesByClient = new ConcurrentHashMap<>();
+private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private final OpenCalls openCalls = new OpenCalls();
   private final Server server;
   private final Set<String> activeServiceNames = new HashSet<>();
@@ -159,7 +163,7 @@ public final class GrpcListener implements ClientListener, AutoCloseable {
       InetSocketAddress address, EventLoopGroup eventLoops, @Nullable SslContext sslContext) {
     MemoryBudget receivingBudget = new MemoryBudget(ConnectionMemory.NODE_RECEIVING_BYTES);
     return NettyServerBuilder.forAddress(address)
-        .protocolNegotiator(new FlowControlNegotiator(sslContext, receivingBudget, connections))
+        .protocolNegotiator(new FlowControlNegotiator(sslContext, receivingBudget, connections, probesByClient))
         .flowControlWindow(RequestFlowController.STREAM_WINDOW_BYTES)
         .bossEventLoopGroup(eventLoops)
         .workerEventLoopGroup(eventLoops)
@@ -203,7 +207,7 @@ public final class GrpcListener implements ClientListener, AutoCloseable {
       descriptor.addMethod(frameMethod);
       definitions.add(
           ServerMethodDefinition.create(
-              frameMethod, new UnaryCallHandler<>(method, dispatcher, clock, openCalls)));
+              frameMethod, new UnaryCallHandler<>(method, dispatcher, clock, openCalls, probesByClient)));
     }
     ServerServiceDefinition.Builder definition =
         ServerServiceDefinition.builder(descriptor.build());

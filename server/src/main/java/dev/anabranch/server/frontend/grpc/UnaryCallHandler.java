@@ -1,5 +1,6 @@
 package dev.anabranch.server.frontend.grpc;
 
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -60,12 +61,14 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
   private final ApiDispatcher dispatcher;
   private final NodeClock clock;
   private final OpenCalls openCalls;
+private final Map<SocketAddress, ConnectionProbe> probesByClient;
 
   UnaryCallHandler(
       MethodDescriptor<Q, R> method,
       ApiDispatcher dispatcher,
       NodeClock clock,
-      OpenCalls openCalls) {
+      OpenCalls openCalls, Map<SocketAddress, ConnectionProbe> probesByClient) {
+this.probesByClient = probesByClient;
     this.openCalls = openCalls;
     this.method = method;
     this.dispatcher = dispatcher;
@@ -84,7 +87,15 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
     CallContext context =
         new CallContext(
             clock, getTimeout(), parseHeaders(metadata), clientAddress, memory.responses());
-    return new CallListener(call, context, memory);
+    context.setClientProbe(() -> probeClient(clientAddress));
+return new CallListener(call, context, memory);
+  }
+
+  private CompletableFuture<Void> probeClient(@Nullable SocketAddress clientAddress) {
+    ConnectionProbe probe = clientAddress == null ? null : probesByClient.get(clientAddress);
+    return probe == null
+        ? CompletableFuture.failedFuture(new ApiException(Code.UNAVAILABLE, "The client's connection has closed."))
+        : probe.probeClient();
   }
 
   private static Duration getTimeout() {

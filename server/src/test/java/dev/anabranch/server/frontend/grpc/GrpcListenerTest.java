@@ -124,6 +124,27 @@ class GrpcListenerTest {
   }
 
   @Test
+  void clientAcknowledgesProbesBeforeAndAfterItCancelsACall() throws Exception {
+    var openContext = new CompletableFuture<CallContext>();
+    dispatcher.register(
+        WorkflowServiceGrpc.getDescribeNamespaceMethod(),
+        (_, context) -> {
+          openContext.complete(context);
+          return new CompletableFuture<>();
+        });
+    var call = WorkflowServiceGrpc.newFutureStub(channel).describeNamespace(createRequest("freight"));
+    CallContext context = openContext.get();
+    CompletableFuture.allOf(context.probeClient(), context.probeClient(), context.probeClient()).get();
+    assertThat(context.isCancelled()).isFalse();
+
+    call.cancel(true);
+    // The client writes its next call after the cancellation.
+    getFailure(() -> stub.listWorkers(ListWorkersRequest.getDefaultInstance()));
+
+    assertThat(context.probeClient().thenApply(_ -> context.isCancelled()).get()).isTrue();
+  }
+
+  @Test
   void namesAnUnimplementedMethod() {
     Status status = getFailure(() -> stub.listWorkers(ListWorkersRequest.getDefaultInstance()));
 

@@ -198,6 +198,7 @@ public final class ApiChannel {
 
     private void serveCall(ApiEndpoint target) {
       context = new CallContext(target.getProcess().getClock(), timeout, headers);
+      context.setClientProbe(() -> probeClient(target));
       Futures.handleOutcome(
           target.getApi().call(method, request, context),
           (response, failure) -> {
@@ -205,6 +206,13 @@ public final class ApiChannel {
               runAfterLatency(() -> receiveResponse(response, failure));
             }
           });
+    }
+
+    /** The acknowledgement follows an earlier cancellation on the connection. */
+    private CompletableFuture<Void> probeClient(ApiEndpoint target) {
+      CompletableFuture<Void> acknowledgement = new CompletableFuture<>();
+      runAfterLatency(() -> target.getProcess().getNetworkExecutor().execute(() -> acknowledgement.complete(null)));
+      return acknowledgement;
     }
 
     private void receiveResponse(@Nullable R response, @Nullable Throwable failure) {

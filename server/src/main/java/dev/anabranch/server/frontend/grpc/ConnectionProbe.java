@@ -1,0 +1,95 @@
+package dev.anabranch.server.frontend.grpc;
+
+import java.util.concurrent.TimeUnit;
+import io.netty.channel.ChannelHandlerContext;
+import java.util.function.Function;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import dev.anabranch.protocol.ApiException;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import com.google.rpc.Code;
+import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
+
+/**
+ * Makes round trips to a client with HTTP/2 PING frames. The acknowledgement follows every
+ * cancellation that the client has sent before it. The state is confined to the connection's loop.
+ */
+final class ConnectionProbe extends Http2FrameListenerDecorator {
+  /** Differs from the payloads of grpc-java's own pings. */
+  private static final long PING_PAYLOAD = 0x70726f6265L;
+
+  private static final long TIMEOUT_SECONDS = 5;
+
+  private final Http2ConnectionHandler handler;
+  private final ChannelHandlerContext context;
+  private long pingCount;
+  private @Nullable CompletableFuture<Void> currentProbe;
+  private @Nullable CompletableFuture<Void> nextProbe;
+
+  private ConnectionProbe(Http2ConnectionHandler handler) {
+    super(handler.decoder().frameListener());
+    this.handler = handler;
+    this.context = handler.encoder().flowController().channelHandlerContext();
+  }
+
+  /** Call it on the loop of an established connection. */
+  static ConnectionProbe installProbe(Http2ConnectionHandler handler) {
+    ConnectionProbe probe = new ConnectionProbe(handler);
+    handler.decoder().frameListener(probe);
+    return probe;
+  }
+
+  /** Completes after a round trip that starts later than this call. Thread-safe. */
+  CompletableFuture<Void> probeClient() {
+    return CompletableFuture.supplyAsync(this::joinNextProbe, context.executor()).thenCompose(Function.identity());
+  }
+
+  @Override
+  public void onPingAckRead(ChannelHandlerContext readContext, long payload) throws Http2Exception {
+    if (payload == getPayload()) {
+      finishProbe(payload, /* isAcknowledged= */ true);
+    } else {
+      super.onPingAckRead(readContext, payload);
+    }
+  }
+
+  private long getPayload() {
+    return PING_PAYLOAD + pingCount;
+  }
+
+  private CompletableFuture<Void> joinNextProbe() {
+    CompletableFuture<Void> probe = nextProbe == null ? new CompletableFuture<>() : nextProbe;
+    nextProbe = probe;
+    if (currentProbe == null) {
+      startNextProbe();
+    }
+    return probe;
+  }
+
+  private void startNextProbe() {
+    currentProbe = nextProbe;
+    nextProbe = null;
+    if (currentProbe != null) {
+      pingCount++;
+      long payload = getPayload();
+      handler.encoder().writePing(context, /* ack= */ false, payload, context.newPromise());
+      handler.flush(context);
+      context.executor().schedule(() -> finishProbe(payload, /* isAcknowledged= */ false), TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
+  private void finishProbe(long payload, boolean isAcknowledged) {
+    CompletableFuture<Void> probe = currentProbe;
+    if (probe == null || payload != getPayload()) {
+      return;
+    }
+    startNextProbe();
+    if (isAcknowledged) {
+      probe.complete(null);
+    } else {
+      probe.completeExceptionally(
+          new ApiException(Code.UNAVAILABLE, "The client did not acknowledge a ping within %d s.".formatted(TIMEOUT_SECONDS)));
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package dev.anabranch.server.workflow;
+
+import java.util.ArrayList;
+import java.io.IOException;
+import dev.anabranch.engine.state.Fingerprints;
+import java.util.function.Supplier;
+import java.time.Duration;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.cluster.storage.StoredRows;
+import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.server.store.WorkflowKey;
+import com.google.common.hash.Hasher;
+import dev.anabranch.cluster.storage.KeyBuilder;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
+import dev.anabranch.cluster.consensus.LeaderSession;
+import com.google.protobuf.Message;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import dev.anabranch.protocol.ApiException;
+import com.google.protobuf.CodedOutputStream;
+import java.util.List;
+import java.util.HashMap;
+import org.jspecify.annotations.Nullable;
+import dev.anabranch.cluster.runtime.NodeClock;
+import java.io.UncheckedIOException;
+import dev.anabranch.protocol.frontend.RefusalSlot;
+
+/**
+ * The writes that a partition has refused, in a durable hash table of fixed size. An attempt that
+ * its client abandoned before the refusal can arrive after it, with a timeout that starts anew. A
+ * request that matches the table therefore takes effect only if its client is still waiting.
+ *
+ * <p>A false match costs one probe of the client. Confined to the partition's loop.
+ */
+final class RefusalTable {
+  private static final int SLOT_COUNT = 1024;
+
+  /** Linux retransmits for about this long before it closes a connection. */
+  private static final Duration MIN_RETENTION = Duration.ofMinutes(15);
+
+  private final LeaderSession session;
+  private final NodeClock clock;
+  private final Map<Integer, RefusalSlot> slotsByIndex = new HashMap<>();
+  private @Nullable CompletableFuture<Void> load;
+
+  RefusalTable(LeaderSession session, NodeClock clock) {
+    this.session = session;
+    this.clock = clock;
+  }
+
+  /** Returns whether {@code failure} tells a client that its request has had no effect. */
+  static boolean isRefusal(Throwable failure) {
+    return switch (ApiException.fromFailure(failure).getCode()) {
+      case NOT_FOUND, ALREADY_EXISTS, FAILED_PRECONDITION, INVALID_ARGUMENT -> true;
+      default -> false;
+    };
+  }
+
+  /** Runs {@code call}, which can use the other methods, once the stored rows have been read. */
+  <R> CompletableFuture<R> runAfterLoad(Supplier<CompletableFuture<R>> call) {
+    if (load == null || load.isCompletedExceptionally()) {
+      load = session.read(RefusalTable::readSlots).thenAccept(slots -> slots.forEach(this::cacheSlot));
+    }
+    return load.state() == CompletableFuture.State.SUCCESS ? call.get() : load.thenCompose(_ -> call.get());
+  }
+
+  /** Returns the ID of the last refusal that can be of {@code request}, or zero. */
+  long findRefusalId(WorkflowKey key, Message request) {
+    if (slotsByIndex.isEmpty()) {
+      return 0;
+    }
+    long requestHash = hashRequest(key, request);
+    RefusalSlot slot = getSlot(requestHash);
+    if (slot.getRequestHash() == requestHash) {
+      return slot.getRefusalId();
+    }
+    return clock.getWallClockMillis() < slot.getDisplacedExpiryMillis() ? slot.getDisplacedRefusalId() : 0;
+  }
+
+  /** Stages the row. The refusal must not leave before its commit. */
+  void recordRefusal(WorkflowKey key, Message request, String callId) {
+    long requestHash = hashRequest(key, request);
+    RefusalSlot previous = getSlot(requestHash);
+    Hasher idHasher = Fingerprints.createHasher().putLong(previous.getRefusalId());
+    RefusalSlot.Builder slot =
+        previous.toBuilder()
+            .setRequestHash(requestHash)
+            .setRefusalId(Fingerprints.putString(idHasher, callId).hash().asLong() | 1)
+            .setTimeMillis(clock.getWallClockMillis());
+    if (previous.getRequestHash() != requestHash) {
+      slot.setDisplacedRefusalId(previous.getRefusalId())
+          .setDisplacedExpiryMillis(previous.getTimeMillis() + MIN_RETENTION.toMillis());
+    }
+    cacheSlot(slot.build());
+    session.put(PartitionTable.REFUSAL.startKey().addInt(getIndex(requestHash)).build(), slot.build().toByteArray());
+  }
+
+  private RefusalSlot getSlot(long requestHash) {
+    return slotsByIndex.getOrDefault(getIndex(requestHash), RefusalSlot.getDefaultInstance());
+  }
+
+  private void cacheSlot(RefusalSlot slot) {
+    slotsByIndex.put(getIndex(slot.getRequestHash()), slot);
+  }
+
+  private static int getIndex(long requestHash) {
+    return Math.floorMod(requestHash, SLOT_COUNT);
+  }
+
+  private static List<RefusalSlot> readSlots(KeyValueReader reader) {
+    List<RefusalSlot> slots = new ArrayList<>();
+    KeyBuilder prefix = PartitionTable.REFUSAL.startKey();
+    reader.scan(
+        prefix.build(),
+        prefix.buildPrefixEnd(),
+        (_, value) -> slots.add(StoredRows.parseRow(RefusalSlot.parser(), value)));
+    return slots;
+  }
+
+  /** Returns a hash that all attempts of {@code request} share. */
+  private static long hashRequest(WorkflowKey key, Message request) {
+    Hasher hasher = Fingerprints.createHasher();
+    String requestId = getRequestId(request);
+    Fingerprints.putString(hasher, key.namespaceId());
+    Fingerprints.putString(hasher, key.workflowId());
+    Fingerprints.putString(hasher, requestId);
+    if (requestId.isEmpty()) {
+      putContent(hasher, request);
+    }
+    return hasher.hash().asLong();
+  }
+
+  private static String getRequestId(Message request) {
+    return switch (request) {
+      case UpdateWorkflowExecutionRequest update -> update.getRequest().getMeta().getUpdateId();
+      case ExecuteMultiOperationRequest operations -> getRequestId(operations.getOperations(1).getUpdateWorkflow());
+      default -> {
+        var field = request.getDescriptorForType().findFieldByName("request_id");
+        yield field == null ? "" : request.getField(field).toString();
+      }
+    };
+  }
+
+  /** The attempts of one request can differ in the order of their map entries. */
+  private static void putContent(Hasher hasher, Message request) {
+    byte[] bytes = new byte[request.getSerializedSize()];
+    CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+    output.useDeterministicSerialization();
+    try {
+      request.writeTo(output);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    hasher.putBytes(bytes);
+  }
+}

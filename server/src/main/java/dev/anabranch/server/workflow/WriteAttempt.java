@@ -1,0 +1,71 @@
+package dev.anabranch.server.workflow;
+
+import dev.anabranch.server.partition.WorkflowTransaction;
+import com.google.protobuf.Message;
+import java.util.function.Function;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.frontend.WorkflowReply;
+import dev.anabranch.server.store.WorkflowKey;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.frontend.WorkflowCall;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+/** Checks one attempt of a client's write against the {@link RefusalTable}, and records its refusal. */
+final class WriteAttempt {
+  private final WorkflowLeader leader;
+  private final WorkflowCall call;
+  private final WorkflowKey key;
+  private final Message request;
+  private boolean isAdmitted;
+  private long unprobedRefusalId;
+  private @Nullable TransitionId refusedTipId;
+
+  WriteAttempt(WorkflowLeader leader, WorkflowCall call, WorkflowKey key, Message request) {
+    this.leader = leader;
+    this.call = call;
+    this.key = key;
+    this.request = request;
+  }
+
+  /** Uses the table in the decision's loop task, because two attempts can be at the leader at once. */
+  <R> R runHandler(WorkflowTransaction update, Function<WorkflowTransaction, R> handler) {
+    R result;
+    try {
+      result = handler.apply(update);
+    } catch (ApiException error) {
+      if (RefusalTable.isRefusal(error)) {
+        refusedTipId = update.getDecision().getParentState().getTipId();
+        leader.refusals().recordRefusal(key, request, call.getCallId());
+      }
+      throw error;
+    }
+    if (!isAdmitted && call.hasProbedRefusalId()) {
+      long refusalId = leader.refusals().findRefusalId(key, request);
+      if (refusalId != 0 && refusalId != call.getProbedRefusalId()) {
+        unprobedRefusalId = refusalId;
+        throw new ApiException(Code.UNAVAILABLE, "Another attempt of this request has been refused.");
+      }
+    }
+    isAdmitted = true;
+    return result;
+  }
+
+  /** Returns the tip on which a decision refused the request, if one did. */
+  @Nullable TransitionId findRefusedTipId() {
+    return refusedTipId;
+  }
+
+  /** Asks the calling node for a probe, or fails with {@code failure} once a refusal is durable. */
+  CompletableFuture<WorkflowReply> handleFailure(Throwable failure) {
+    if (unprobedRefusalId != 0) {
+      return completedFuture(WorkflowReply.newBuilder().setRefusalId(unprobedRefusalId).build());
+    }
+    if (refusedTipId != null || !RefusalTable.isRefusal(failure)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    leader.refusals().recordRefusal(key, request, call.getCallId());
+    return leader.partition().getSession().awaitCommit().thenCompose(_ -> CompletableFuture.failedFuture(failure));
+  }
+}

@@ -1,0 +1,159 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.cluster.transport.NodeId;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.temporal.api.history.v1.HistoryEvent;
+import com.google.protobuf.Message;
+import org.junit.jupiter.api.Test;
+import com.google.rpc.Code;
+import io.temporal.api.common.v1.Payloads;
+import dev.anabranch.protocol.ApiException;
+import java.time.Duration;
+import java.util.List;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.grpc.MethodDescriptor;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getStartWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod;
+
+/** An attempt that its caller has abandoned reaches the leader after a later one was refused. */
+final class AbandonedAttemptScenarioTest {
+  private static final String WORKFLOW_ID = "shipment";
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(15);
+
+  private final Scenario scenario =
+      Scenario.start(
+          ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(3).withPartitionCount(1));
+  private final SimulatedSite site = scenario.getSite("east");
+  private final ScenarioClient client = site.getClient();
+  private final RequestFactory requests = scenario.getRequests();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusedStartDoesNotTakeEffectWhenANodeResumes(boolean isLeaderPaused) {
+    String runId = startWorkflow();
+    var start = requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
+    SimulatedNode pausedNode = abandonAttempts(isLeaderPaused, getStartWorkflowExecutionMethod(), start);
+    assertRefused(getStartWorkflowExecutionMethod(), start, Code.ALREADY_EXISTS);
+    client.terminateWorkflow(WORKFLOW_ID);
+
+    resumeNode(pausedNode);
+
+    assertThat(client.listRuns()).extracting(run -> run.getExecution().getRunId()).containsExactly(runId);
+  }
+
+  @Test
+  void refusedSignalTakesEffectOnlyIfItsCallerSendsItAgain() {
+    var signal = requests.createSignal(WORKFLOW_ID, "tracking");
+    SimulatedNode pausedNode = abandonAttempts(false, getSignalWorkflowExecutionMethod(), signal);
+    assertRefused(getSignalWorkflowExecutionMethod(), signal, Code.NOT_FOUND);
+    startWorkflow();
+
+    resumeNode(pausedNode);
+    assertThat(countSignals()).isZero();
+
+    client.callOnce(getSignalWorkflowExecutionMethod(), signal);
+    assertThat(countSignals()).isOne();
+  }
+
+  @Test
+  void refusalOutlivesItsLeader() {
+    var signal = requests.createSignal(WORKFLOW_ID, "tracking");
+    SimulatedNode leader = findNode(true);
+    SimulatedNode pausedNode = abandonAttempts(false, getSignalWorkflowExecutionMethod(), signal);
+    assertRefused(getSignalWorkflowExecutionMethod(), signal, Code.NOT_FOUND);
+    scenario.runFor(Duration.ofSeconds(5));
+var membership = requireNonNull(leader.findNode()).getMembership();
+scenario.getScheduler().awaitResult(membership.transferAllLeadership());
+scenario.waitUntil("another leader", () -> !findNode(true).equals(leader));
+    startWorkflow();
+
+    resumeNode(pausedNode);
+
+    assertThat(countSignals()).isZero();
+  }
+
+  @Test
+  void refusedTerminationDoesNotEndALaterRun() {
+    var termination = requests.createTerminate(WORKFLOW_ID);
+    SimulatedNode pausedNode = abandonAttempts(false, getTerminateWorkflowExecutionMethod(), termination);
+    assertRefused(getTerminateWorkflowExecutionMethod(), termination, Code.NOT_FOUND);
+    startWorkflow();
+
+    resumeNode(pausedNode);
+
+    assertThat(client.getHistory(WORKFLOW_ID, ""))
+        .noneMatch(HistoryEvent::hasWorkflowExecutionTerminatedEventAttributes);
+  }
+
+  @Test
+  void refusedSignalDoesNotTakeEffectWhenAForwardedAttemptArrives() {
+    var signal = requests.createSignal(WORKFLOW_ID, "tracking");
+    SimulatedNode leader = findNode(true);
+    SimulatedNode follower = findNode(false);
+    NetworkFault hold =
+        scenario.getNetwork().holdFrames(Route.matchOneWay(follower.getNodeId(), leader.getNodeId()));
+    abandonAttempt(follower, getSignalWorkflowExecutionMethod(), signal);
+    client.getChannel().moveToSite(leader.getDirectAddress());
+    assertRefused(getSignalWorkflowExecutionMethod(), signal, Code.NOT_FOUND);
+    startWorkflow();
+
+    hold.heal();
+    scenario.runFor(SETTLING_TIME);
+
+    assertThat(countSignals()).isZero();
+  }
+
+  /** Leaves two attempts in the socket of a paused node, and returns that node. */
+  private <Q extends Message> SimulatedNode abandonAttempts(
+      boolean isLeaderPaused, MethodDescriptor<Q, ? extends Message> method, Q request) {
+    SimulatedNode pausedNode = findNode(isLeaderPaused);
+    SimulatedNode otherNode = findNode(!isLeaderPaused);
+    pausedNode.getMachine().pauseProcess();
+    abandonAttempt(pausedNode, method, request);
+    abandonAttempt(pausedNode, method, request);
+    client.getChannel().moveToSite(otherNode.getDirectAddress());
+    return pausedNode;
+  }
+
+  private <Q extends Message> void abandonAttempt(
+      SimulatedNode node, MethodDescriptor<Q, ? extends Message> method, Q request) {
+    client.getChannel().moveToSite(node.getDirectAddress());
+    var attempt = client.getChannel().call(method, request, Duration.ofSeconds(1));
+    scenario.waitUntil("the timeout of the attempt", attempt::isCompletedExceptionally);
+  }
+
+  private <Q extends Message> void assertRefused(
+      MethodDescriptor<Q, ? extends Message> method, Q request, Code expectedCode) {
+    assertThatThrownBy(() -> client.call(method, request))
+        .isInstanceOfSatisfying(
+            ApiException.class, error -> assertThat(error.getCode()).isEqualTo(expectedCode));
+  }
+
+  private SimulatedNode findNode(boolean isLeader) {
+    NodeId leader = new PartitionLeaders(scenario, 1).findLeader(WORKFLOW_ID);
+    return site.getNodes().stream()
+        .filter(node -> node.getNodeId().equals(leader) == isLeader).reduce((_, later) -> later)
+        .orElseThrow();
+  }
+
+  private void resumeNode(SimulatedNode node) {
+    node.getMachine().resumeProcess();
+    scenario.runFor(SETTLING_TIME);
+  }
+
+  private String startWorkflow() {
+    return client.startWorkflow(WORKFLOW_ID);
+  }
+
+  private long countSignals() {
+    return client.getHistory(WORKFLOW_ID, "").stream()
+        .filter(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
+        .count();
+  }
+}

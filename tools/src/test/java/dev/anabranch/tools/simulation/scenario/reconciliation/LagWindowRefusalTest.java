@@ -1,0 +1,127 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import com.google.rpc.Code;
+import org.junit.jupiter.api.Test;
+import io.temporal.api.common.v1.Payloads;
+import dev.anabranch.protocol.ApiException;
+import java.time.Duration;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.temporal.api.enums.v1.EventType;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getStartWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod;
+
+/** What a new active site answers to the retry of a request that is stranded at the old one. */
+class LagWindowRefusalTest extends ThreeSiteFixture {
+  private final RequestFactory requests = scenario.getRequests();
+  private final SignalWorkflowExecutionRequest signal = requests.createSignal(WORKFLOW_ID, "tracking");
+
+  @Test
+  void signalToAStrandedStartIsNotFoundWithTheWindow() {
+    east.holdReplication();
+    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    east.getClient().sendSignal(signal);
+    west.getClient().failOverByForce();
+
+    ApiException error = retrySignal();
+
+    assertThat(error.getCode()).isEqualTo(Code.NOT_FOUND);
+    assertThat(error.getMessage())
+        .contains("window of the failover from east", "does not know", "can still take effect");
+    finishScenario();
+    assertThat(getSignals(west)).containsExactly(signal.getRequestId());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "0, true"})
+  void signalToARunThatClosedAfterTheFailoverIsNotRefused(int laterRunCount, boolean isDeleted) {
+    String runId = startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    east.getClient().sendSignal(signal);
+    west.getClient().failOverByForce();
+    west.getClient().terminateWorkflow(WORKFLOW_ID);
+    for (int index = 0; index < laterRunCount; index++) {
+      west.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+      west.getClient().terminateWorkflow(WORKFLOW_ID);
+    }
+    if (isDeleted) {
+      deleteRun(west, runId);
+    }
+
+    assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
+
+    west.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    finishScenario();
+    assertThat(getSignals(west)).containsExactly(signal.getRequestId());
+  }
+
+  @Test
+  void signalThatNoSiteStoredIsRefusedOnceTheWindowHasClosed() {
+    startReplicated(AWAIT_RELEASE);
+    east.isolate();
+    west.getClient().failOverByForce();
+    west.getClient().terminateWorkflow(WORKFLOW_ID);
+    assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
+
+    finishScenario();
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(retrySignal().getCode()).isEqualTo(Code.NOT_FOUND);
+  }
+
+  @Test
+  void signalToARunThatClosedBeforeTheFailoverIsNotFound() {
+    startReplicated(AWAIT_RELEASE);
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    scenario.awaitReplication();
+    east.isolate();
+    west.getClient().failOverByForce();
+
+    assertThat(retrySignal().getCode()).isEqualTo(Code.NOT_FOUND);
+  }
+
+  @Test
+  void terminationOfARunThatAStrandedSignalReopensIsNotRefused() {
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    east.getClient().sendSignal(signal);
+    var termination = requests.createTerminate(WORKFLOW_ID);
+    east.getClient().call(getTerminateWorkflowExecutionMethod(), termination);
+    west.getClient().failOverByForce();
+    west.startWorker();
+    sendSignal(west, "release");
+    west.getClient().awaitResult(WORKFLOW_ID);
+
+    ApiException error =
+        catchApiException(() -> west.getClient().callOnce(getTerminateWorkflowExecutionMethod(), termination));
+
+    finishScenario();
+    assertThat(getEvents(west, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED)).hasSize(1);
+    assertThat(error.getCode()).isEqualTo(Code.UNAVAILABLE);
+  }
+
+  @Test
+  void strandedStartDoesNotRunAfterItsRetryWasRefused() {
+    String runId = startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    var start = requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
+    east.getClient().call(getStartWorkflowExecutionMethod(), start);
+    west.getClient().failOverByForce();
+
+    ApiException error =
+        catchApiException(() -> west.getClient().callOnce(getStartWorkflowExecutionMethod(), start));
+
+    assertThat(error.getCode()).isEqualTo(Code.ALREADY_EXISTS);
+    finishScenario();
+    assertThat(getCurrentRunId(west)).isEqualTo(runId);
+  }
+
+  private ApiException retrySignal() {
+    return catchApiException(() -> west.getClient().callOnce(getSignalWorkflowExecutionMethod(), signal));
+  }
+}
