@@ -118,8 +118,7 @@ public final class ChildModes {
       sendReport(decision, command.getSender(), startId, mode);
     }
     if (isOpen && mode == CHILD_MODE_TERMINATED) {
-      TerminateHandler.terminateByServer(
-          decision, TERMINATION_REASON, RollbackTermination.ORPHAN.getIdentity());
+      terminateRun(decision);
     }
     if (isOpen && isSuspended && decision.hasStartedTask()) {
       // The task's commands would otherwise start children and send signals.
@@ -127,6 +126,11 @@ public final class ChildModes {
       WorkflowTaskScheduler.scheduleTask(decision);
     }
     return true;
+  }
+
+  /** Terminates the open run, which is an orphan or the descendant of one. */
+  public static void terminateRun(Decision decision) {
+    TerminateHandler.terminateByServer(decision, TERMINATION_REASON, RollbackTermination.ORPHAN.getIdentity());
   }
 
   /** Compares a child's reported mode with the one that the parent's branch requires. */

@@ -2,7 +2,7 @@ package dev.anabranch.engine.child;
 
 import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_SUSPENDED;
 import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_TERMINATED;
-import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON;
+import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
 
 import dev.anabranch.engine.run.CloseEvents;
@@ -40,10 +40,7 @@ public final class Orphans {
   /** Records the initiation of a child on a losing branch. */
   public static void recordOrphan(Decision decision, WorkflowInput initiation) {
     var attributes = initiation.getEvent().getStartChildWorkflowExecutionInitiatedEventAttributes();
-    if (!Suspensions.isSupported(decision)
-        && attributes.getParentClosePolicy() == PARENT_CLOSE_POLICY_ABANDON) {
-      return;
-    }
+    
     InputReceipt receipt = initiation.getReceipt();
     ChildOrphaned orphan =
         ChildOrphaned.newBuilder()
@@ -82,9 +79,7 @@ public final class Orphans {
 
   /** Terminates each orphan that would make the start of a child with {@code workflowId} fail. */
   static void releaseWorkflowId(Decision decision, String workflowId) {
-    if (Suspensions.isSupported(decision)) {
-      terminateOrphans(decision, orphan -> orphan.getWorkflowId().equals(workflowId));
-    }
+    terminateOrphans(decision, orphan -> orphan.getWorkflowId().equals(workflowId));
   }
 
   private static void terminateOrphan(Decision decision, ChildOrphaned orphan) {
@@ -93,7 +88,7 @@ public final class Orphans {
           decision, orphan.getWorkflowId(), orphan.getMessageId(), CHILD_MODE_TERMINATED);
     } else {
       ParentClosePolicies.closeChild(
-          decision, orphan.getMessageId(), orphan.getWorkflowId(), orphan.getParentClosePolicy());
+          decision, orphan.getMessageId(), orphan.getWorkflowId(), PARENT_CLOSE_POLICY_TERMINATE);
     }
   }
 
@@ -102,8 +97,12 @@ public final class Orphans {
       // A schedule's run is terminated when the next one replaces it, and completes on deletion.
       return Runs.isOpen(run) || run.getStatus() == WORKFLOW_EXECUTION_STATUS_TERMINATED;
     }
+    return canAdopt(run, orphan.getParentLineage());
+  }
+
+  /** Returns whether {@code run} or a successor can repeat a start that the run {@code parent} issued. */
+  public static boolean canAdopt(RunState run, Lineage parent) {
     Lineage current = run.getOrigin().getLineage();
-    Lineage parent = orphan.getParentLineage();
     if (!current.getOriginRunId().equals(parent.getOriginRunId())) {
       return false;
     }

@@ -37,8 +37,7 @@ public final class WorkflowApi {
             matcher,
             directory,
             runtime,
-            groupRouter,
-            topology.getLocalNode().site());
+            groupRouter, topology);
     router = new WorkflowRouter(runtime, topology, groupRouter, directory, authority, matcher);
     WorkerRegistry workers = new WorkerRegistry(runtime, topology, transport, directory);
     workers.registerHandlers(dispatcher);

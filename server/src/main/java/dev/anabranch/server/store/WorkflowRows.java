@@ -1,5 +1,7 @@
 package dev.anabranch.server.store;
 
+import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.engine.state.Runs;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.Parser;
@@ -150,6 +152,12 @@ public final class WorkflowRows {
   public @Nullable Transition findTransition(TransitionId id) {
     byte[] value = reader.get(getTransitionKey(key, id));
     return value == null ? null : StoredRows.parseRow(Transition.parser(), value);
+  }
+
+  /** Returns the input {@code inputId} of the transition {@code id}, unless that has been purged. */
+  public @Nullable WorkflowInput findInput(TransitionId id, String inputId) {
+    Transition transition = findTransition(id);
+    return transition == null ? null : Runs.findFirst(Transitions.getInputs(transition), input -> input.getReceipt().getInputId().equals(inputId));
   }
 
   /** Visits the stored transitions of {@code ranges}, until {@code visitor} returns false. */

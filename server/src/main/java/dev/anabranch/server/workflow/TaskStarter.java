@@ -1,5 +1,7 @@
 package dev.anabranch.server.workflow;
 
+import java.util.function.Function;
+import dev.anabranch.server.partition.WorkflowSnapshot;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.runtime.Futures;
@@ -53,6 +55,7 @@ final class TaskStarter {
   private final QueryRegistry queries;
   private final WorkerCachePolicy cachePolicy;
   private final MultiSiteDispatcher multiSiteDispatcher;
+private final AncestorGate ancestorGate;
   private final StickyMissPredictor missPredictor = new StickyMissPredictor();
 
   TaskStarter(
@@ -60,13 +63,18 @@ final class TaskStarter {
       Matcher matcher,
       QueryRegistry queries,
       WorkerCachePolicy cachePolicy,
-      MultiSiteDispatcher multiSiteDispatcher) {
+      MultiSiteDispatcher multiSiteDispatcher, AncestorGate ancestorGate) {
     this.partition = partition;
     this.matcher = matcher;
     this.queries = queries;
     this.cachePolicy = cachePolicy;
     this.multiSiteDispatcher = multiSiteDispatcher;
-  }
+this.ancestorGate = ancestorGate;
+}
+
+AncestorGate getAncestorGate() {
+return ancestorGate;
+}
 
   WorkerCachePolicy getCachePolicy() {
     return cachePolicy;
@@ -81,8 +89,7 @@ final class TaskStarter {
     WorkflowKey key = update.getKey();
     QueueKey exhaustedQueue = null;
     for (DispatchableTask task : listTasks(update)) {
-      if (multiSiteDispatcher.mustWait(update, task)) {
-        continue;
+      if (multiSiteDispatcher.mustWait(update, task) || ancestorGate.mustWait(update.getDecision())) { continue;
       }
       QueueKey queue = selectQueue(update, task);
       PollClaim claim = queue.equals(exhaustedQueue) ? null : reservePoll(update, task, queue);
@@ -120,6 +127,9 @@ final class TaskStarter {
   List<CompletableFuture<StartedTask>> startTasks(
       WorkflowTransaction update, List<Poller> pollers) {
     update.salvageSteps();
+if (ancestorGate.mustWait(update.getDecision())) {
+return List.of();
+}
     List<CompletableFuture<StartedTask>> startedTasks = new ArrayList<>();
     List<DispatchableTask> tasks = listTasks(update);
     // These tasks travel in the call's reply, which must not wait for a second site.
@@ -150,7 +160,23 @@ final class TaskStarter {
       multiSiteDispatcher.deferTask(QueueKey.fromProto(queue), hint);
       return completedFuture(StartedTasks.NONE);
     }
+    if (task != null && ancestorGate.mustWait(update.getDecision())) {
+      return update.getCommit().thenCompose(snapshot -> startWithPermit(snapshot, hint, poller));
+    }
     return task == null ? completedFuture(StartedTasks.NONE) : startTask(update, task, poller);
+  }
+
+  private CompletableFuture<StartedTask> startWithPermit(WorkflowSnapshot snapshot, TaskHint hint, Poller poller) {
+    return ancestorGate
+        .requestPermit(snapshot.key(), snapshot.state().getRun())
+        .thenCompose(
+            isPermitted -> {
+              if (!isPermitted) {
+                ancestorGate.deferTask(QueueKey.fromProto(poller.getQueue()), hint);
+                return completedFuture(StartedTasks.NONE);
+              }
+              return partition.updateWorkflow(snapshot.key(), update -> startHintedTask(update, hint, poller)).thenCompose(Function.identity());
+            });
   }
 
   /**

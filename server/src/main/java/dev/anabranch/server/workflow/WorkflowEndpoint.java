@@ -1,5 +1,6 @@
 package dev.anabranch.server.workflow;
 
+import dev.anabranch.cluster.membership.Topology;
 import com.google.protobuf.Message;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
@@ -39,25 +40,27 @@ public final class WorkflowEndpoint {
       NamespaceDirectory directory,
       NodeRuntime runtime,
       GroupRouter groupRouter,
-      String localSite) {
+      Topology topology) {
     branchVerifier = new BranchVerifier(groupRouter, directory);
-    storedRequests = new StoredRequests(localSite, directory);
+    storedRequests = new StoredRequests(topology.getLocalNode().site(), directory);
     lagWindowErrors = new LagWindowErrors(directory);
     WorkerCachePolicy cachePolicy = new WorkerCachePolicy(directory);
     AtomicInteger waitingPartitionCount = new AtomicInteger();
     runtime
         .getMeterRegistry()
         .gauge("anabranch.multisite.waiting.partitions", waitingPartitionCount);
-    endpoint =
+    var gateServices = new AncestorGate.NodeServices(topology, groupRouter, directory, runtime.getClock());
+endpoint =
         partitionHost.attachService(
             partition ->
                 WorkflowLeader.attachTo(
-                    partition, matcher, cachePolicy, directory, runtime, waitingPartitionCount));
+                    partition, matcher, cachePolicy, directory, runtime, waitingPartitionCount, gateServices));
     endpoint.register(MatchingMethods.START_TASK, MatchingHandlers::startTask);
     endpoint.register(MatchingMethods.FIND_TASK, MatchingHandlers::findTask);
     endpoint.register(MatchingMethods.RELEASE_TASK, MatchingHandlers::releaseTask);
     endpoint.register(BranchVerifier.VERIFY_BRANCH, BranchVerifier::verifyBranch);
-    ExecutionHandlers.registerHandlers(this);
+    endpoint.register(ChildCheck.METHOD, (leader, request) -> new ChildCheck(leader.partition(), request).checkChild());
+ExecutionHandlers.registerHandlers(this);
     WorkflowTaskHandlers.registerHandlers(this);
     ActivityHandlers.registerHandlers(this);
     register(WorkflowMethods.QUERY, (call, request) -> call.getQueries().runQuery(call, request));

@@ -24,7 +24,7 @@ record WorkflowLeader(
       WorkerCachePolicy cachePolicy,
       NamespaceDirectory directory,
       NodeRuntime runtime,
-      AtomicInteger waitingPartitionCount) {
+      AtomicInteger waitingPartitionCount, AncestorGate.NodeServices gateServices) {
     TaskBacklog backlog =
         new TaskBacklog(
             matcher,
@@ -35,7 +35,7 @@ record WorkflowLeader(
     QueryRegistry queries = new QueryRegistry(matcher, cachePolicy, directory, runtime.getClock());
     MultiSiteDispatcher dispatcher =
         new MultiSiteDispatcher(partition, backlog, waitingPartitionCount);
-    TaskStarter taskStarter = new TaskStarter(partition, matcher, queries, cachePolicy, dispatcher);
+    TaskStarter taskStarter = new TaskStarter(partition, matcher, queries, cachePolicy, dispatcher, new AncestorGate(partition, backlog, gateServices));
     partition.addStateListener(backlog);
     partition.addDecisionHook(taskStarter::startTasksForLocalPolls);
     RefusalTable refusals = new RefusalTable(partition.getSession(), runtime.getClock());

@@ -92,8 +92,10 @@ final class WorkflowTaskHandlers {
       }
     }
     boolean isSameRun = update.getDecision().getRun().getRunId().equals(token.getRunId());
-    if (!keepsRun
-        || !isSameRun
+    // A forced task continues a local activity, which a refusal would repeat.
+boolean mustWait = !request.getForceCreateNewWorkflowTask() && call.getTaskStarter().getAncestorGate().mustWait(update.getDecision());
+if (!keepsRun
+        || !isSameRun || mustWait
         || !request.getReturnNewWorkflowTask()
         || !isNextTaskRoutedTo(update.getDecision(), request, versionId)) {
       return completedFuture(response.build());
@@ -108,7 +110,7 @@ final class WorkflowTaskHandlers {
       LeaderCall call, Decision decision, long scheduledEventId, String versionId) {
     RunState run = decision.getRun();
     PendingActivity activity = Activities.findActivity(run, scheduledEventId);
-    if (activity == null) {
+    if (activity == null || call.getTaskStarter().getAncestorGate().mustWait(decision)) {
       return false;
     }
     String queueName = activity.getAttributes().getTaskQueue().getName();

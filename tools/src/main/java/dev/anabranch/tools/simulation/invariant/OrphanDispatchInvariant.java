@@ -38,10 +38,12 @@ final class OrphanDispatchInvariant implements Invariant {
 
   private void checkDispatch(StoredTransition dispatch) {
     String startId = "";
+boolean isSuspendable = true;
     Map<String, Boolean> suspensionsByStartId = new HashMap<>();
     for (TransitionRecord record : listRecords(dispatch)) {
       if (record.hasRunStarted()) {
         RunStarted origin = record.getRunStarted();
+isSuspendable = origin.getIsSuspendable() || !origin.getParentMessageId().equals(origin.getLineage().getOriginRunId());
         startId =
             origin.getParentMessageId().isEmpty()
                 ? origin.getRequestId()
@@ -58,7 +60,7 @@ final class OrphanDispatchInvariant implements Invariant {
     WorkflowTree parent = parentsByStartId.get(startId);
     StoredTransition parentTip = parent == null ? null : parent.findTip(dispatch.getOriginSite());
     verify(
-        parentTip == null || !hasStoppedChild(parentTip, startId),
+        parentTip == null || !hasStoppedChild(parentTip, startId, isSuspendable),
         "%s starts a task, although its start has lost as of %s",
         dispatch,
         parentTip);
@@ -67,7 +69,7 @@ final class OrphanDispatchInvariant implements Invariant {
   /**
    * Returns whether the branch has the loss of the start, no adoption and no unconfirmed command.
    */
-  private static boolean hasStoppedChild(StoredTransition parentTip, String startId) {
+  private static boolean hasStoppedChild(StoredTransition parentTip, String startId, boolean isSuspendable) {
     boolean isStopped = false;
     Set<String> unconfirmedIds = new HashSet<>();
     for (TransitionRecord record : listRecords(parentTip)) {
@@ -75,8 +77,11 @@ final class OrphanDispatchInvariant implements Invariant {
       if (message.hasChildModeCommand() && message.getChildMessageId().equals(startId)) {
         unconfirmedIds.add(message.getId());
         isStopped = false;
-      }
-      isStopped |= getStoppedStartId(record).equals(startId);
+} else if (!isSuspendable && message.getId().equals(startId)) {
+// Under format version 1, the repeated start alone adopts the child.
+isStopped = false;
+}
+isStopped |= getStoppedStartId(record).equals(startId);
       unconfirmedIds.remove(record.getMessageConfirmed().getMessageId());
     }
     return isStopped && unconfirmedIds.isEmpty();

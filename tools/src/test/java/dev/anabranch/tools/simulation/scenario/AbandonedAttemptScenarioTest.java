@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import static java.util.Objects.requireNonNull;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.cluster.transport.NodeId;
 import org.junit.jupiter.params.provider.ValueSource;

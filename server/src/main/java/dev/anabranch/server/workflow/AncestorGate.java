@@ -1,0 +1,123 @@
+package dev.anabranch.server.workflow;
+
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.matching.TaskBacklog;
+import dev.anabranch.cluster.runtime.NodeClock;
+import java.util.Map;
+import dev.anabranch.cluster.runtime.BoundedMap;
+import dev.anabranch.server.partition.Partition;
+import java.util.HashSet;
+import dev.anabranch.server.matching.QueueKey;
+import java.util.concurrent.CompletableFuture;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.protocol.matching.TaskHint;
+import dev.anabranch.cluster.membership.Topology;
+import java.time.Duration;
+import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.engine.child.Suspensions;
+import dev.anabranch.protocol.state.RunState;
+import java.util.Set;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.protocol.transition.ChildMode;
+import dev.anabranch.engine.child.ChildModes;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import dev.anabranch.protocol.frontend.CheckChildRequest;
+
+/**
+ * Suspends the orphans whose chains began under format version 1, which has no record for a
+ * suspension. Such a child asks its ancestors before it starts a task, if a failover can have rolled
+ * back one of their starts. Confined to the partition's loop.
+ */
+final class AncestorGate {
+  private static final Duration PERMIT_LIFETIME = Duration.ofMillis(200);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(2);
+  private static final int MAX_PERMIT_COUNT = 1024;
+  private static final int MAX_ANCESTOR_COUNT = 64;
+
+  private final Partition partition;
+  private final TaskBacklog backlog;
+  private final NodeServices node;
+  private final Map<String, Long> permitNanosByStartId = BoundedMap.createLruMap(MAX_PERMIT_COUNT);
+  private final Set<String> deferredNamespaceIds = new HashSet<>();
+
+  record NodeServices(Topology topology, GroupRouter router, NamespaceDirectory directory, NodeClock clock) {}
+
+  AncestorGate(Partition partition, TaskBacklog backlog, NodeServices node) {
+    this.partition = partition;
+    this.backlog = backlog;
+    this.node = node;
+  }
+
+  /** Returns whether the current run needs {@link #requestPermit} before it starts a task. */
+  boolean mustWait(Decision decision) {
+    RunState run = decision.getRun();
+    if (!ChildCheck.isRequired(run)) {
+      return false;
+    }
+    NamespaceRecord namespace = node.directory().findById(decision.getContext().namespaceId());
+    if (namespace == null
+        || WorkerCachePolicy.isLossless(namespace.getFailoversList(), run.getOrigin().getRootVersion(), decision.getFailoverVersion())) {
+      return false;
+    }
+    Long permitNanos = permitNanosByStartId.get(run.getOrigin().getParentMessageId());
+    return permitNanos == null || node.clock().getMonotonicNanos() - permitNanos > PERMIT_LIFETIME.toNanos();
+  }
+
+  /** Completes with whether {@code run} can start tasks. Terminates it if no run can adopt it. */
+  CompletableFuture<Boolean> requestPermit(WorkflowKey key, RunState run) {
+    CheckChildRequest request = ChildCheck.createRequest(key.namespaceId(), run);
+    return readMode(request, 1)
+        .handleAsync(
+            // An ancestor that does not answer can have lost the start.
+            (mode, failure) -> failure == null ? mode : ChildMode.CHILD_MODE_SUSPENDED,
+            partition.getSession().getLoop())
+        .thenCompose(mode -> applyMode(key, request.getStartId(), mode));
+  }
+
+  /** Withdraws a task that has no permit, so that the tasks behind it proceed, and offers it later. */
+  void deferTask(QueueKey queue, TaskHint hint) {
+    backlog.skipTask(queue, hint);
+    if (deferredNamespaceIds.add(queue.namespaceId())) {
+      partition.getSession().getLoop().schedule(RETRY_INTERVAL, () -> offerTasks(queue.namespaceId()));
+    }
+  }
+
+  private void offerTasks(String namespaceId) {
+    deferredNamespaceIds.remove(namespaceId);
+    backlog.reloadNamespace(namespaceId);
+  }
+
+  private CompletableFuture<ChildMode> readMode(CheckChildRequest request, int ancestorCount) {
+    Topology topology = node.topology();
+    GroupId group = ChildCheck.getParentKey(request).getGroupId(topology.getPartitionCount());
+    return node.router()
+        .callLeader(topology.getLocalNode().site(), group, ChildCheck.METHOD, request, RETRY_INTERVAL)
+        .thenCompose(
+            response ->
+                response.hasParentCheck() && ancestorCount < MAX_ANCESTOR_COUNT
+                    ? readMode(response.getParentCheck(), ancestorCount + 1)
+                    : completedFuture(response.getMode()));
+  }
+
+  private CompletableFuture<Boolean> applyMode(WorkflowKey key, String startId, ChildMode mode) {
+    if (mode == ChildMode.CHILD_MODE_RUNNING) {
+      permitNanosByStartId.put(startId, node.clock().getMonotonicNanos());
+      return completedFuture(true);
+    }
+    permitNanosByStartId.remove(startId);
+    if (mode != ChildMode.CHILD_MODE_TERMINATED) {
+      return completedFuture(false);
+    }
+    return partition.updateWorkflow(
+        key,
+        update -> {
+          Decision decision = update.getDecision();
+          if (decision.hasOpenRun() && ChildCheck.isRequired(decision.getRun()) && Suspensions.getStartId(decision.getRun()).equals(startId)) {
+            ChildModes.terminateRun(decision);
+          }
+          return false;
+        });
+  }
+}
