@@ -165,12 +165,12 @@ wiped node, killed workers, held replication, and graceful and forced failovers.
    In the first run a marked step completed twice in this way. Since 9470971, only namespaces with default durability and no marked type showed it.
 2. **A `repeated` row can include another step.** A lost step that ran once, with another input, makes it "repeated x3" instead of x2.
 3. **Three signals got `NOT_FOUND` in an open lag window, and were delivered later.** The likely cause is a first attempt that the
-   old site had stored. `docs/routing.md` now says so.
+   old site had stored. Fixed, except where the start is stranded too: see [refusals-after-retries.md](refusals-after-retries.md).
 4. **A parent can adopt a child that no longer exists.** After two failovers, the starts of two orphans had rolled back too. The
    parent adopted them and at once saw them as terminated, although their workflow IDs had no open run.
    **Fixed:** the parent [gets a new child](messages-between-workflows.md#orphans-that-cannot-be-adopted). `OrphanAdoptionScenarioTest` covers it.
 5. **A start got "already started", and took effect 3 s later,** when a paused node resumed. That node probably held an earlier attempt.
-   No document promises otherwise.
+   Fixed: see the same entry.
 
 In the second run the harness stopped its workers while one workflow was still working through a backlog, so that workflow did not
 finish. Its acknowledged inputs were each in its history once. Go workers fell far behind in that run, and the cause was not

@@ -62,3 +62,12 @@ the standby nor an order that prefers live steps has been built.
 That run also showed a returning site that stored 950 transitions/s at 24% CPU, and fell further behind. The origin read 128 KiB at a
 time, and each read waits for its saturated loop more than once. A read of the latest log now fills the free window, up to 1 MiB.
 The run was not repeated after that change.
+
+## The order of branches in a snapshot
+
+Seed 82640 of f591a15 failed `RollbackReportInvariant`. A snapshot sent one workflow in key order: the purge boundary and the winning branch
+at version 11, a losing branch at version 20 that forked before the boundary, and the winner's continuation at version 21. The receiver
+switched branches twice. Its first record omitted a transition that the sender had purged.
+
+Counting such transitions from the tree would still omit their steps and inputs, and the rollback never happened at any active site. The
+sender now defers such a branch to a second pass over the workflow, so that it arrives as a stranded tail.

@@ -31,3 +31,24 @@ write was 1.9 s, 0.8 s and 0.7 s during the three site upgrades, and 1.1 s in th
 with 0.1.0 servers. The expected values are the responses of 0.1.0 itself. A fork needs several
 sites, so the fixture has three. The first archive had 19 MB, because RocksDB unpacks its native
 library into the store's directory. Without it, the archive has 0.3 MB.
+
+## Wrong answers while the versions are mixed
+
+At first every fix that needed version 2 waited for the last site. Three no longer do (`UpgradeHistoryCasesTest`, `UpgradeOrphanScenarioTest`).
+
+| Fault | Fix at an upgraded site |
+| --- | --- |
+| A worker fetches the history of a sticky task at a 0.1.0 standby, which returns a losing branch | A run that predates a lossy failover gets full histories until every site stores a transition of it at the current version |
+| A 0.1.0 site activates without a fence, so what two sites store can lose | A standby also requires that every site stores the transition, and that it knows the last activation |
+| An orphan runs on | See below |
+
+| Option for orphans | Result |
+| --- | --- |
+| Hide the suspension in a record that 0.1.0 ignores | That site's heads and checkpoints differ from the fold after its upgrade |
+| Terminate the orphan at once | 0.1.0 derives the same message ID, so the winner adopts a terminated child |
+| Send the commands when the version rises | Orphans run until then, and version 1 has no record of abandoned descendants |
+| **The child asks its ancestors before it starts a task** | Chosen. It stores nothing, and covers losses that 0.1.0 recorded |
+
+Only the last was built. A chain that began under version 1 keeps asking after the upgrade, if it predates a lossy failover. That costs
+one call inside the site per ancestor and task, and an answer is valid for 200 ms. A descendant of a terminated orphan ends at its next task.
+Version 1 does not record a schedule's starts, so their orphans are not found.

@@ -31,3 +31,42 @@ now turns that `NOT_FOUND` into `UNAVAILABLE`.
 
 Acknowledging the call would need its ID in every result's transition: an equal result can come from another call. That was not built, so an SDK's own
 retry of a stored result still gets `NOT_FOUND`, which then says only that the task is no longer pending.
+
+## An attempt that arrives after the refusal
+
+In the second audit a start got "already started", and took effect 3 s later when a paused node resumed. `AbandonedAttemptScenarioTest`
+reproduces that, and the same for a signal, a termination and a frame that is held between two nodes.
+
+| Option | Result |
+| --- | --- |
+| Drop an attempt after its deadline | A gRPC timeout is relative. A request in the socket of a paused node starts a new one when it is read |
+| Drop a cancelled attempt | The cancellation follows the request in the same socket, so the node forwards the request first |
+| Refuse a refused request ID for good | A client that uses its own event IDs as request IDs gets `NOT_FOUND` for a workflow that exists |
+| Answer `UNAVAILABLE` once, which only a live client retries | The second of two abandoned attempts passes |
+| Probe the client on every write | A round trip on every write |
+| **Store each refusal, and probe the client of a request that matches one** | Chosen |
+
+Only the last was built. The probe is an HTTP/2 PING, whose acknowledgement follows any cancellation. The repeated call names the
+refusal that preceded its probe, so a later refusal needs another probe. The table has 1,024 rows per partition. A refusal that another
+displaces matches its whole slot for 15 minutes, so many refusals cost probes and not correctness. A refusal now writes one row.
+
+Not covered: an attempt that outlasts both its displacement and those 15 minutes, an attempt that reaches another site after a further
+failover, a call that a 0.1.0 node forwards, and a cancellation that is delayed before an HTTP/2 proxy, which answers the PING itself.
+
+## Refusals in an open lag window
+
+Three signals of that audit got `NOT_FOUND` and were delivered. Its record is not kept, so we enumerated the states of the new site
+(`LagWindowRefusalTest`). The audit reused 150 workflow IDs, so it can have hit the last two rows.
+
+| The new site | Was | Is |
+| --- | --- | --- |
+| Has the signal on a losing branch, or as a pending input | `UNAVAILABLE` | The same |
+| Knows of no run that was open at the failover, so the start must be stranded too | `NOT_FOUND` with the window | The same. The message says what the site does not know |
+| Has closed or deleted a run that was open at the failover | `NOT_FOUND`, then delivered to the next run | `UNAVAILABLE` |
+
+The last row has a cost. The site cannot tell a retry from a new signal, so all signals to such an ID get `UNAVAILABLE` until the old site
+returns or is retired. A time limit would miss an application's later retry. Schedules and batch operations still get `NOT_FOUND`.
+
+Two siblings failed too. A termination got `NOT_FOUND`, and ended the run that a stranded signal had reopened. A start got "already
+started", and its stranded run then extended the history. `UNAVAILABLE` for that would block "start, or else signal" on every idle
+workflow, so the refusal claims the version instead, and the stranded tail loses.
