@@ -1,5 +1,11 @@
 package dev.anabranch.server.reconciliation;
 
+import io.temporal.api.enums.v1.EventType;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import dev.anabranch.protocol.reconciliation.RolledBackInput;
+import dev.anabranch.server.store.WorkflowRows;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.runtime.Futures;
@@ -20,7 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Indexes, once per partition, the rollback records that release 0.1.0 stored without a risk row.
+ * Indexes, once per partition, the rollback records that release 0.1.0 stored without a risk row, and adds their lost children.
  */
 final class RiskBackfill {
   private static final int PAGE_SIZE = 256;
@@ -29,7 +35,7 @@ final class RiskBackfill {
   private final WorkflowStore store;
 
   /** {@code nextKey} is empty after the last page. */
-  private record Page(List<RepetitionRisk> risks, ByteString nextKey) {}
+  private record Page(Map<ByteString, RollbackRecord> recordsByKey, ByteString nextKey) {}
 
   RiskBackfill(WorkflowStore store) {
     this.store = store;
@@ -47,7 +53,7 @@ final class RiskBackfill {
   }
 
   private static Page readPage(KeyValueReader reader, byte[] startKey) {
-    List<RepetitionRisk> risks = new ArrayList<>();
+    Map<ByteString, RollbackRecord> recordsByKey = new LinkedHashMap<>();
     List<byte[]> rowKeys = new ArrayList<>();
     reader.scan(
         startKey,
@@ -55,14 +61,14 @@ final class RiskBackfill {
         (rowKey, value) -> {
           RollbackRecord record = StoredRows.parseRow(RollbackRecord.parser(), value);
           if (!record.hasAttemptCount()) {
-            risks.add(createRisk(rowKey, record));
+            WorkflowRows rows = new WorkflowRows(reader, getWorkflowKey(rowKey, record));
+recordsByKey.put(ByteString.copyFrom(rowKey), addLostChildren(rows, record));
           }
           rowKeys.add(rowKey);
           return rowKeys.size() < PAGE_SIZE;
         });
     boolean isLast = rowKeys.size() < PAGE_SIZE;
-    return new Page(
-        risks,
+    return new Page(recordsByKey,
         isLast
             ? ByteString.EMPTY
             : ByteString.copyFrom(KeyBuilder.getSuccessor(rowKeys.getLast())));
@@ -72,7 +78,7 @@ final class RiskBackfill {
     continueAfterRead(
         reader -> readPage(reader, startKey),
         page -> {
-          page.risks().forEach(risk -> risk.writeRow(store.getSession()));
+          page.recordsByKey().forEach((key, record) -> writeRows(key.toByteArray(), record));
           if (page.nextKey().isEmpty()) {
             store.getSession().put(getCompletionKey(), new byte[0]);
           } else {
@@ -92,13 +98,27 @@ final class RiskBackfill {
         });
   }
 
-  private static RepetitionRisk createRisk(byte[] rowKey, RollbackRecord record) {
+  private static RollbackRecord addLostChildren(WorkflowRows rows, RollbackRecord record) {
+RollbackRecord.Builder completed = record.toBuilder();
+for (RolledBackInput.Builder input : completed.getInputsBuilderList()) {
+if (input.getEventType() == EventType.EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED) {
+WorkflowInput initiation = rows.findInput(input.getOriginId(), input.getInputId());
+if (initiation != null) { input.setChild(RollbackLog.describeInput(initiation).getChild()); }
+}
+}
+return completed.build();
+}
+
+private void writeRows(byte[] rowKey, RollbackRecord record) {
+store.getSession().put(rowKey, record.toByteArray());
+long timeMillis = Timestamps.toMillis(record.getRecordTime());
+new RepetitionRisk(getWorkflowKey(rowKey, record), RepetitionRisk.Cause.ROLLBACK, timeMillis).writeRow(store.getSession());
+}
+
+private static WorkflowKey getWorkflowKey(byte[] rowKey, RollbackRecord record) {
     KeyParser parser = new KeyParser(rowKey);
     parser.readByte();
-    return new RepetitionRisk(
-        new WorkflowKey(parser.readString(), record.getWorkflowId()),
-        RepetitionRisk.Cause.ROLLBACK,
-        Timestamps.toMillis(record.getRecordTime()));
+    return new WorkflowKey(parser.readString(), record.getWorkflowId());
   }
 
   private static byte[] getCompletionKey() {

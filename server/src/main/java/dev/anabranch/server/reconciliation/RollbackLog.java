@@ -136,7 +136,7 @@ final class RollbackLog {
         .build();
   }
 
-  private static RolledBackInput describeInput(WorkflowInput input) {
+  static RolledBackInput describeInput(WorkflowInput input) {
     RolledBackInput.Builder description = RolledBackInput.newBuilder();
     if (input.getEvent().hasStartChildWorkflowExecutionInitiatedEventAttributes()) {
       var initiation = input.getEvent().getStartChildWorkflowExecutionInitiatedEventAttributes();

@@ -82,11 +82,7 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
 
   @Test
   void relayedRetryOfAStrandedSignalIsNotRefused() {
-    startReplicated(AWAIT_RELEASE);
-    east.holdReplication();
-    var signal = east.getClient().signalWorkflow(WORKFLOW_ID, "tracking");
-    west.getClient().failOverByForce();
-    west.getClient().terminateWorkflow(WORKFLOW_ID);
+    east.holdReplication(); east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE); var signal = east.getClient().signalWorkflow(WORKFLOW_ID, "tracking"); west.getClient().failOverByForce();
     scenario.runFor(Duration.ofSeconds(1));
 
     ApiException retryError =
