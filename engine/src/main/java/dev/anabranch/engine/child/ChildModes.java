@@ -130,7 +130,8 @@ public final class ChildModes {
 
   /** Terminates the open run, which is an orphan or the descendant of one. */
   public static void terminateRun(Decision decision) {
-    TerminateHandler.terminateByServer(decision, TERMINATION_REASON, RollbackTermination.ORPHAN.getIdentity());
+    TerminateHandler.terminateByServer(
+        decision, TERMINATION_REASON, RollbackTermination.ORPHAN.getIdentity());
   }
 
   /** Compares a child's reported mode with the one that the parent's branch requires. */

@@ -81,7 +81,8 @@ public final class ChildStartHandler {
         RunStarted.newBuilder()
             .setRunId(message.getId())
             .setParentMessageId(message.getId())
-            .setRootVersion(message.getChildStart().getRootVersion()).setIsSuspendable(Suspensions.isSupported(decision)),
+            .setRootVersion(message.getChildStart().getRootVersion())
+            .setIsSuspendable(Suspensions.isSupported(decision)),
         event,
         TransitionRecord.newBuilder().setInput(receipt));
     if (message.getChildStart().getAdoptsOrphan()) {

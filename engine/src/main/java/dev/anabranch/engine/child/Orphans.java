@@ -40,7 +40,7 @@ public final class Orphans {
   /** Records the initiation of a child on a losing branch. */
   public static void recordOrphan(Decision decision, WorkflowInput initiation) {
     var attributes = initiation.getEvent().getStartChildWorkflowExecutionInitiatedEventAttributes();
-    
+
     InputReceipt receipt = initiation.getReceipt();
     ChildOrphaned orphan =
         ChildOrphaned.newBuilder()
@@ -100,7 +100,10 @@ public final class Orphans {
     return canAdopt(run, orphan.getParentLineage());
   }
 
-  /** Returns whether {@code run} or a successor can repeat a start that the run {@code parent} issued. */
+  /**
+   * Returns whether {@code run} or a successor can repeat a start that the run {@code parent}
+   * issued.
+   */
   public static boolean canAdopt(RunState run, Lineage parent) {
     Lineage current = run.getOrigin().getLineage();
     if (!current.getOriginRunId().equals(parent.getOriginRunId())) {

@@ -388,9 +388,13 @@ class OrphansTest {
   void formatVersion1SendsATerminationInsteadOfACommand() {
     winner.setFormatVersion(FormatVersions.VERSION_1);
 
-winner.reinjectFrom(loser); winner.completeTask(completeRun("done"));
+    winner.reinjectFrom(loser);
+    winner.completeTask(completeRun("done"));
 
-assertThat(winner.getState().getOutboxList()).singleElement().matches(message -> message.getRequestEvent().hasWorkflowExecutionTerminatedEventAttributes());
+    assertThat(winner.getState().getOutboxList())
+        .singleElement()
+        .matches(
+            message -> message.getRequestEvent().hasWorkflowExecutionTerminatedEventAttributes());
   }
 
   private void assertSuspendedUntilParentDecides(TestBranch descendant, boolean isAdopted) {

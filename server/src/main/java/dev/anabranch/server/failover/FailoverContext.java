@@ -14,7 +14,8 @@ record FailoverContext(
     GroupRouter router,
     Topology topology,
     DirectoryCache cache,
-    DirectoryClient directoryClient, int maxFormatVersion) {
+    DirectoryClient directoryClient,
+    int maxFormatVersion) {
 
   String getLocalSite() {
     return topology.getLocalNode().site();

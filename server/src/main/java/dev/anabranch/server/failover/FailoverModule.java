@@ -25,12 +25,15 @@ public final class FailoverModule {
       Transport transport,
       GroupRouter router,
       Topology topology,
-      List<InitialNamespace> initialNamespaces, int maxFormatVersion) {
+      List<InitialNamespace> initialNamespaces,
+      int maxFormatVersion) {
     EventLoop controlLoop = runtime.getControlLoop();
     String localSite = topology.getLocalNode().site();
     DirectoryCache cache = new DirectoryCache(controlLoop);
     DirectoryClient directoryClient = new DirectoryClient(controlLoop, router, cache, localSite);
-    context = new FailoverContext(runtime, transport, router, topology, cache, directoryClient, maxFormatVersion);
+    context =
+        new FailoverContext(
+            runtime, transport, router, topology, cache, directoryClient, maxFormatVersion);
     authority = new LeaseAuthority(runtime, cache, localSite);
     GlobalMetadataLeader.hostService(context, initialNamespaces);
     SiteMetadataLeader.hostService(context);

@@ -6,7 +6,6 @@ import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.UnknownKinds;
 import dev.anabranch.protocol.namespace.CreateNamespaceCommand;
 import dev.anabranch.protocol.namespace.DirectoryCommand;

@@ -30,7 +30,8 @@ public final class CallContext {
   private volatile @Nullable Runnable discardHandler;
   private volatile boolean isLongPoll;
   private volatile boolean isServerCall;
-  private volatile Supplier<CompletableFuture<Void>> clientProbe = () -> CompletableFuture.completedFuture(null);
+  private volatile Supplier<CompletableFuture<Void>> clientProbe =
+      () -> CompletableFuture.completedFuture(null);
 
   private record WireRequest(Message request, ByteString bytes) {}
 

@@ -32,12 +32,7 @@ public final class WorkflowApi {
       ApiDispatcher dispatcher) {
     matcher = new Matcher(runtime, topology, transport, groupRouter, authority);
     endpoint =
-        new WorkflowEndpoint(
-            partitionHost,
-            matcher,
-            directory,
-            runtime,
-            groupRouter, topology);
+        new WorkflowEndpoint(partitionHost, matcher, directory, runtime, groupRouter, topology);
     router = new WorkflowRouter(runtime, topology, groupRouter, directory, authority, matcher);
     WorkerRegistry workers = new WorkerRegistry(runtime, topology, transport, directory);
     workers.registerHandlers(dispatcher);

@@ -194,7 +194,9 @@ public final class WorkflowRouter {
               .setWorkflowId(key.workflowId())
               .setRequiresWritable(
                   method.kind() == CallKind.FORWARDED_READ && forwardsWrites(key, context))
-              .setCallId(matcher.createClaimId()).setProbedRefusalId(0).setIsServerCall(context.isServerCall())
+              .setCallId(matcher.createClaimId())
+              .setProbedRefusalId(0)
+              .setIsServerCall(context.isServerCall())
               .setMaxResponseBytes(method.kind().isRead() ? UNRESERVED_RESPONSE_BYTES : 0)
               .setRequest(request);
     }
@@ -230,9 +232,9 @@ public final class WorkflowRouter {
             } else if (reply.getWithheldResponseBytes() > 0) {
               repeatWithMemory(reply.getWithheldResponseBytes());
             } else if (reply.getRefusalId() != 0) {
-claims.forEach(PollClaim::releasePoll);
-repeatIfClientWaits(reply.getRefusalId());
-} else if (isLocal) {
+              claims.forEach(PollClaim::releasePoll);
+              repeatIfClientWaits(reply.getRefusalId());
+            } else if (isLocal) {
               handleLocalReply(claims, reply, attemptTime);
             } else {
               result.complete(reply);
@@ -242,14 +244,19 @@ repeatIfClientWaits(reply.getRefusalId());
 
     /** A client that got the refusal had abandoned its earlier attempts before. */
     private void repeatIfClientWaits(long refusalId) {
-      Futures.handleOutcome(context.probeClient(), (_, failure) -> {
-  if (failure == null && !context.isCancelled() && !context.getReplyTime().isZero()) {
-    envelope.setProbedRefusalId(refusalId);
-    Futures.logUnexpectedFailure(sendAttempt(List.of()));
-  } else {
-    result.completeExceptionally(new ApiException(Code.UNAVAILABLE, "Another attempt of this request was refused, and the client did not answer a probe."));
-  }
-});
+      Futures.handleOutcome(
+          context.probeClient(),
+          (_, failure) -> {
+            if (failure == null && !context.isCancelled() && !context.getReplyTime().isZero()) {
+              envelope.setProbedRefusalId(refusalId);
+              Futures.logUnexpectedFailure(sendAttempt(List.of()));
+            } else {
+              result.completeExceptionally(
+                  new ApiException(
+                      Code.UNAVAILABLE,
+                      "Another attempt of this request was refused, and the client did not answer a probe."));
+            }
+          });
     }
 
     private void repeatWithMemory(int responseBytes) {

@@ -60,7 +60,7 @@ public final class ServerCalls {
   public <Q extends Message, R extends Message> CompletableFuture<R> callMethod(
       MethodDescriptor<Q, R> method, Q request) {
     CallContext context = new CallContext(clock, CALL_TIMEOUT, HEADERS);
-context.markServerCall();
-return api.callAsServer(method, request, context);
+    context.markServerCall();
+    return api.callAsServer(method, request, context);
   }
 }

@@ -80,7 +80,14 @@ public final class Node implements AutoCloseable {
     api = new ApiDispatcher(runtime.getMeterRegistry());
     GroupRouter router = membership.getRouter();
     Topology topology = membership.getTopology();
-    failover = new FailoverModule(runtime, transport, router, topology, config.namespaces(), environment.maxFormatVersion());
+    failover =
+        new FailoverModule(
+            runtime,
+            transport,
+            router,
+            topology,
+            config.namespaces(),
+            environment.maxFormatVersion());
     environment.network().requireFormatVersion(failover.getDirectory()::getFormatVersion);
     ReplicationContext replication =
         new ReplicationContext(

@@ -19,4 +19,5 @@ public record NodeEnvironment(
     KeyValueStore store,
     PeerNetwork network,
     ConsensusOptions consensusOptions,
-    PartitionOptions partitionOptions, int maxFormatVersion) {}
+    PartitionOptions partitionOptions,
+    int maxFormatVersion) {}

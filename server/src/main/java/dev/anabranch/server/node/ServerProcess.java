@@ -1,6 +1,5 @@
 package dev.anabranch.server.node;
 
-import dev.anabranch.protocol.FormatVersions;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import dev.anabranch.cluster.consensus.ConsensusOptions;
@@ -12,6 +11,7 @@ import dev.anabranch.cluster.storage.RocksStore;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.tcp.TcpOptions;
 import dev.anabranch.cluster.transport.tcp.TcpPeerNetwork;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.backup.BackupServiceGrpc;
 import dev.anabranch.protocol.node.NodeServiceGrpc;
@@ -105,7 +105,8 @@ public final class ServerProcess implements Closeable {
                 store,
                 network,
                 createConsensusOptions(config, options),
-                createPartitionOptions(config.resources()), FormatVersions.CURRENT));
+                createPartitionOptions(config.resources()),
+                FormatVersions.CURRENT));
     nodeFiles.register(node::close);
     node.getApi().addFilter(security.getCallFilter());
     grpcListener = startGrpcListener(security);

@@ -1,9 +1,9 @@
 package dev.anabranch.server.replication;
 
-import dev.anabranch.protocol.FormatVersions;
 import com.google.rpc.Code;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.LogConfirmation;
@@ -161,13 +161,19 @@ final class ConfirmationTracker {
         log.getNamespaceId(), log.getVersion(), getReports(log).confirmedSequence);
   }
 
-  /** A declaration or a site of format version 1 can roll back any earlier entry. Only its lag window tells which ones. */
+  /**
+   * A declaration or a site of format version 1 can roll back any earlier entry. Only its lag
+   * window tells which ones.
+   */
   private boolean lacksUnfencedActivation(OriginLog log) {
     NamespaceRecord namespace = session.findLiveNamespace(log.getNamespaceId());
     if (namespace == null) {
       return false;
     }
-    long unfencedVersion = session.context().directory().getFormatVersion() >= FormatVersions.VERSION_2 ? namespace.getDeclaredVersion() : namespace.getFailoverVersion();
+    long unfencedVersion =
+        session.context().directory().getFormatVersion() >= FormatVersions.VERSION_2
+            ? namespace.getDeclaredVersion()
+            : namespace.getFailoverVersion();
     return log.getVersion() < unfencedVersion
         && logs.listLogs(log.getNamespaceId()).stream()
             .noneMatch(

@@ -8,7 +8,8 @@ import dev.anabranch.protocol.identifiers.TransitionId;
  *
  * @param deferredId the first transition of the workflow that awaits a second pass, or {@code NONE}
  */
-public record SnapshotCursor(String workflowId, TransitionId transitionId, TransitionId deferredId, boolean isSecondPass) {
+public record SnapshotCursor(
+    String workflowId, TransitionId transitionId, TransitionId deferredId, boolean isSecondPass) {
   public SnapshotCursor(String workflowId, TransitionId transitionId) {
     this(workflowId, transitionId, TransitionIds.NONE, false);
   }

@@ -1,7 +1,5 @@
 package dev.anabranch.server.store;
 
-import dev.anabranch.engine.state.Transitions;
-import dev.anabranch.engine.state.Runs;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.Parser;
@@ -13,6 +11,8 @@ import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.history.TransitionRange;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.history.HistorySegment;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
@@ -154,10 +154,16 @@ public final class WorkflowRows {
     return value == null ? null : StoredRows.parseRow(Transition.parser(), value);
   }
 
-  /** Returns the input {@code inputId} of the transition {@code id}, unless that has been purged. */
+  /**
+   * Returns the input {@code inputId} of the transition {@code id}, unless that has been purged.
+   */
   public @Nullable WorkflowInput findInput(TransitionId id, String inputId) {
     Transition transition = findTransition(id);
-    return transition == null ? null : Runs.findFirst(Transitions.getInputs(transition), input -> input.getReceipt().getInputId().equals(inputId));
+    return transition == null
+        ? null
+        : Runs.findFirst(
+            Transitions.getInputs(transition),
+            input -> input.getReceipt().getInputId().equals(inputId));
   }
 
   /** Visits the stored transitions of {@code ranges}, until {@code visitor} returns false. */

@@ -162,7 +162,7 @@ public final class UpdateCalls {
     Duration timeout = context.getRemainingTime().multipliedBy(2);
     CallContext extended = new CallContext(clock, timeout, context.getHeaders());
     context.addCancellationListener(extended::cancelCall);
-extended.setClientProbe(context::probeClient);
+    extended.setClientProbe(context::probeClient);
     return extended;
   }
 

@@ -1,34 +1,35 @@
 package dev.anabranch.server.workflow;
 
-import dev.anabranch.protocol.namespace.NamespaceRecord;
-import dev.anabranch.server.matching.TaskBacklog;
-import dev.anabranch.cluster.runtime.NodeClock;
-import java.util.Map;
-import dev.anabranch.cluster.runtime.BoundedMap;
-import dev.anabranch.server.partition.Partition;
-import java.util.HashSet;
-import dev.anabranch.server.matching.QueueKey;
-import java.util.concurrent.CompletableFuture;
-import dev.anabranch.engine.state.Decision;
-import dev.anabranch.cluster.consensus.GroupId;
-import dev.anabranch.server.store.WorkflowKey;
-import dev.anabranch.protocol.matching.TaskHint;
-import dev.anabranch.cluster.membership.Topology;
-import java.time.Duration;
-import dev.anabranch.cluster.membership.GroupRouter;
-import dev.anabranch.engine.child.Suspensions;
-import dev.anabranch.protocol.state.RunState;
-import java.util.Set;
-import dev.anabranch.server.namespace.NamespaceDirectory;
-import dev.anabranch.protocol.transition.ChildMode;
-import dev.anabranch.engine.child.ChildModes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.membership.GroupRouter;
+import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.BoundedMap;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.engine.child.ChildModes;
+import dev.anabranch.engine.child.Suspensions;
+import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.frontend.CheckChildRequest;
+import dev.anabranch.protocol.matching.TaskHint;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.ChildMode;
+import dev.anabranch.server.matching.QueueKey;
+import dev.anabranch.server.matching.TaskBacklog;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.store.WorkflowKey;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Suspends the orphans whose chains began under format version 1, which has no record for a
- * suspension. Such a child asks its ancestors before it starts a task, if a failover can have rolled
- * back one of their starts. Confined to the partition's loop.
+ * suspension. Such a child asks its ancestors before it starts a task, if a failover can have
+ * rolled back one of their starts. Confined to the partition's loop.
  */
 final class AncestorGate {
   private static final Duration PERMIT_LIFETIME = Duration.ofMillis(200);
@@ -42,7 +43,8 @@ final class AncestorGate {
   private final Map<String, Long> permitNanosByStartId = BoundedMap.createLruMap(MAX_PERMIT_COUNT);
   private final Set<String> deferredNamespaceIds = new HashSet<>();
 
-  record NodeServices(Topology topology, GroupRouter router, NamespaceDirectory directory, NodeClock clock) {}
+  record NodeServices(
+      Topology topology, GroupRouter router, NamespaceDirectory directory, NodeClock clock) {}
 
   AncestorGate(Partition partition, TaskBacklog backlog, NodeServices node) {
     this.partition = partition;
@@ -58,11 +60,15 @@ final class AncestorGate {
     }
     NamespaceRecord namespace = node.directory().findById(decision.getContext().namespaceId());
     if (namespace == null
-        || WorkerCachePolicy.isLossless(namespace.getFailoversList(), run.getOrigin().getRootVersion(), decision.getFailoverVersion())) {
+        || WorkerCachePolicy.isLossless(
+            namespace.getFailoversList(),
+            run.getOrigin().getRootVersion(),
+            decision.getFailoverVersion())) {
       return false;
     }
     Long permitNanos = permitNanosByStartId.get(run.getOrigin().getParentMessageId());
-    return permitNanos == null || node.clock().getMonotonicNanos() - permitNanos > PERMIT_LIFETIME.toNanos();
+    return permitNanos == null
+        || node.clock().getMonotonicNanos() - permitNanos > PERMIT_LIFETIME.toNanos();
   }
 
   /** Completes with whether {@code run} can start tasks. Terminates it if no run can adopt it. */
@@ -76,11 +82,16 @@ final class AncestorGate {
         .thenCompose(mode -> applyMode(key, request.getStartId(), mode));
   }
 
-  /** Withdraws a task that has no permit, so that the tasks behind it proceed, and offers it later. */
+  /**
+   * Withdraws a task that has no permit, so that the tasks behind it proceed, and offers it later.
+   */
   void deferTask(QueueKey queue, TaskHint hint) {
     backlog.skipTask(queue, hint);
     if (deferredNamespaceIds.add(queue.namespaceId())) {
-      partition.getSession().getLoop().schedule(RETRY_INTERVAL, () -> offerTasks(queue.namespaceId()));
+      partition
+          .getSession()
+          .getLoop()
+          .schedule(RETRY_INTERVAL, () -> offerTasks(queue.namespaceId()));
     }
   }
 
@@ -93,7 +104,8 @@ final class AncestorGate {
     Topology topology = node.topology();
     GroupId group = ChildCheck.getParentKey(request).getGroupId(topology.getPartitionCount());
     return node.router()
-        .callLeader(topology.getLocalNode().site(), group, ChildCheck.METHOD, request, RETRY_INTERVAL)
+        .callLeader(
+            topology.getLocalNode().site(), group, ChildCheck.METHOD, request, RETRY_INTERVAL)
         .thenCompose(
             response ->
                 response.hasParentCheck() && ancestorCount < MAX_ANCESTOR_COUNT
@@ -114,7 +126,9 @@ final class AncestorGate {
         key,
         update -> {
           Decision decision = update.getDecision();
-          if (decision.hasOpenRun() && ChildCheck.isRequired(decision.getRun()) && Suspensions.getStartId(decision.getRun()).equals(startId)) {
+          if (decision.hasOpenRun()
+              && ChildCheck.isRequired(decision.getRun())
+              && Suspensions.getStartId(decision.getRun()).equals(startId)) {
             ChildModes.terminateRun(decision);
           }
           return false;

@@ -1,7 +1,5 @@
 package dev.anabranch.server.workflow;
 
-import dev.anabranch.server.partition.WriteGate;
-import dev.anabranch.protocol.FormatVersions;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.rpc.Code;
@@ -10,6 +8,7 @@ import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.frontend.RetryAtClient;
 import dev.anabranch.protocol.frontend.VerifyBranchRequest;
 import dev.anabranch.protocol.frontend.VerifyBranchResponse;
@@ -18,6 +17,7 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -117,12 +117,15 @@ final class BranchVerifier {
             session.getLoop());
   }
 
-  /** A site of format version 1 activates without a fence, so it must have the transition itself. */
+  /**
+   * A site of format version 1 activates without a fence, so it must have the transition itself.
+   */
   private boolean isConfirmed(LeaderCall call, TransitionId id) {
     WriteGate gate = call.getPartition().getWriteGate();
     String namespaceId = call.getKey().namespaceId();
     return gate.isConfirmed(namespaceId, id)
-        && (directory.getFormatVersion() >= FormatVersions.VERSION_2 || gate.isStoredAtAllSites(namespaceId, id));
+        && (directory.getFormatVersion() >= FormatVersions.VERSION_2
+            || gate.isStoredAtAllSites(namespaceId, id));
   }
 
   private static ApiException createUnconfirmedError(WorkflowKey key) {

@@ -1,34 +1,39 @@
 package dev.anabranch.server.workflow;
 
-import dev.anabranch.protocol.transition.WorkflowInput;
-import dev.anabranch.server.store.WorkflowRows;
-import com.google.rpc.Code;
-import dev.anabranch.protocol.partition.InputOccurrence;
-import dev.anabranch.server.partition.Partition;
-import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.server.partition.WorkflowSnapshot;
-import dev.anabranch.protocol.partition.WorkflowHead;
-import dev.anabranch.server.partition.InputLookup;
-import dev.anabranch.cluster.transport.PeerMethod;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import dev.anabranch.server.store.WorkflowKey;
-import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.engine.history.TransitionIds;
-import dev.anabranch.engine.child.Orphans;
-import dev.anabranch.protocol.transition.RunStarted;
-import dev.anabranch.cluster.transport.TrafficClass;
-import dev.anabranch.protocol.transition.ChildMode;
-import dev.anabranch.engine.state.InputIds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.rpc.Code;
+import dev.anabranch.cluster.transport.PeerMethod;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.engine.child.Orphans;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.CheckChildRequest;
 import dev.anabranch.protocol.frontend.CheckChildResponse;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.partition.WorkflowHead;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.ChildMode;
+import dev.anabranch.protocol.transition.RunStarted;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.partition.InputLookup;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowSnapshot;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Derives the mode of one child from its parent's history tree, at the parent's leader. */
 record ChildCheck(Partition partition, CheckChildRequest request) {
   static final PeerMethod<CheckChildRequest, CheckChildResponse> METHOD =
-      new PeerMethod<>("workflow.CheckChild", TrafficClass.DATA, CheckChildRequest.parser(), CheckChildResponse.parser());
+      new PeerMethod<>(
+          "workflow.CheckChild",
+          TrafficClass.DATA,
+          CheckChildRequest.parser(),
+          CheckChildResponse.parser());
 
   /** Returns whether {@code run} is a child of format version 1 that no operator has reset. */
   static boolean isRequired(RunState run) {
@@ -54,7 +59,11 @@ record ChildCheck(Partition partition, CheckChildRequest request) {
     WorkflowKey key = getParentKey(request);
     return partition
         .readWorkflow(key)
-        .thenCompose(parent -> partition.readRows(key, rows -> readMode(rows, parent)).thenCompose(mode -> buildResponse(parent, mode)));
+        .thenCompose(
+            parent ->
+                partition
+                    .readRows(key, rows -> readMode(rows, parent))
+                    .thenCompose(mode -> buildResponse(parent, mode)));
   }
 
   private ChildMode readMode(WorkflowRows rows, WorkflowSnapshot parent) {
@@ -65,7 +74,10 @@ record ChildCheck(Partition partition, CheckChildRequest request) {
       boolean isLost = occurrences.stream().anyMatch(each -> !isPurged(rows, each));
       return isLost ? ChildMode.CHILD_MODE_SUSPENDED : ChildMode.CHILD_MODE_RUNNING;
     }
-    WorkflowInput loss = winning.getReinjected() && !isPurged(rows, winning) ? rows.findInput(winning.getTransitionId(), inputId) : null;
+    WorkflowInput loss =
+        winning.getReinjected() && !isPurged(rows, winning)
+            ? rows.findInput(winning.getTransitionId(), inputId)
+            : null;
     if (loss == null || isAdopted(rows, parent, winning.getTransitionId())) {
       return ChildMode.CHILD_MODE_RUNNING;
     }
@@ -77,25 +89,30 @@ record ChildCheck(Partition partition, CheckChildRequest request) {
   /** The purged history can have had an adoption. */
   private static boolean isPurged(WorkflowRows rows, InputOccurrence occurrence) {
     WorkflowHead head = rows.findHead();
-    return head == null || TransitionIds.isAfter(head.getPurgeBoundaryId(), occurrence.getTransitionId());
+    return head == null
+        || TransitionIds.isAfter(head.getPurgeBoundaryId(), occurrence.getTransitionId());
   }
 
   private boolean isAdopted(WorkflowRows rows, WorkflowSnapshot parent, TransitionId lossId) {
     String startId = request.getStartId();
-    if (parent.state().getRun().getChildrenList().stream().anyMatch(child -> child.getMessageId().equals(startId))) {
+    if (parent.state().getRun().getChildrenList().stream()
+        .anyMatch(child -> child.getMessageId().equals(startId))) {
       return true;
     }
     boolean[] isFound = {false};
     rows.scanTransitions(
         parent.getBranch().getRangesFrom(lossId),
         transition -> {
-          isFound[0] = transition.getRecordsList().stream().anyMatch(record -> record.getMessageEnqueued().getId().equals(startId));
+          isFound[0] =
+              transition.getRecordsList().stream()
+                  .anyMatch(record -> record.getMessageEnqueued().getId().equals(startId));
           return !isFound[0];
         });
     return isFound[0];
   }
 
-  private CompletableFuture<CheckChildResponse> buildResponse(WorkflowSnapshot parent, ChildMode mode) {
+  private CompletableFuture<CheckChildResponse> buildResponse(
+      WorkflowSnapshot parent, ChildMode mode) {
     CheckChildResponse response = CheckChildResponse.newBuilder().setMode(mode).build();
     return switch (mode) {
       case CHILD_MODE_RUNNING -> addParentCheck(response);
@@ -117,8 +134,17 @@ record ChildCheck(Partition partition, CheckChildRequest request) {
   private CompletableFuture<CheckChildResponse> addParentCheck(CheckChildResponse response) {
     return partition
         .readRun(getParentKey(request), request.getParent().getRunId())
-        .thenApply(run -> isRequired(run) ? response.toBuilder().setParentCheck(createRequest(request.getNamespaceId(), run)).build() : response)
+        .thenApply(
+            run ->
+                isRequired(run)
+                    ? response.toBuilder()
+                        .setParentCheck(createRequest(request.getNamespaceId(), run))
+                        .build()
+                    : response)
         .exceptionallyCompose(
-            failure -> ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND ? completedFuture(response) : CompletableFuture.failedFuture(failure));
+            failure ->
+                ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
+                    ? completedFuture(response)
+                    : CompletableFuture.failedFuture(failure));
   }
 }

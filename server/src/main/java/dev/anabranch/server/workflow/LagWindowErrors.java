@@ -1,9 +1,9 @@
 package dev.anabranch.server.workflow;
 
-import dev.anabranch.protocol.frontend.RetryAtClient;
 import com.google.common.base.CharMatcher;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.frontend.RetryAtClient;
 import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.FailoverState;
@@ -29,20 +29,24 @@ final class LagWindowErrors {
         || !call.getPartition().getWriteGate().hasOpenLagWindow(namespaceId)) {
       return failure;
     }
-    return new ApiException(error.getStatus().toBuilder().setMessage(describeWindow(namespaceId, error)).build());
+    return new ApiException(
+        error.getStatus().toBuilder().setMessage(describeWindow(namespaceId, error)).build());
   }
 
-  /** Returns the error for a request that this site would refuse, and the earlier site can have stored. */
+  /**
+   * Returns the error for a request that this site would refuse, and the earlier site can have
+   * stored.
+   */
   ApiException createUnknownOutcomeError(String namespaceId, ApiException refusal) {
-    return new ApiException(Code.UNAVAILABLE, describeWindow(namespaceId, refusal), RetryAtClient.getDefaultInstance());
+    return new ApiException(
+        Code.UNAVAILABLE, describeWindow(namespaceId, refusal), RetryAtClient.getDefaultInstance());
   }
 
   private String describeWindow(String namespaceId, ApiException error) {
     return "%s. The replication-lag window of %s is open, so this site does not know all that the earlier site accepted. A start of this workflow ID can still arrive. This attempt had no effect, but one that the earlier site stored can still take effect: reuse the request ID if you send the request again."
-            .formatted(
-                CharMatcher.is('.').trimTrailingFrom(error.getStatus().getMessage()),
-                describeFailover(namespaceId));
-    
+        .formatted(
+            CharMatcher.is('.').trimTrailingFrom(error.getStatus().getMessage()),
+            describeFailover(namespaceId));
   }
 
   private String describeFailover(String namespaceId) {

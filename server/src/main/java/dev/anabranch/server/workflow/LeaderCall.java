@@ -1,7 +1,5 @@
 package dev.anabranch.server.workflow;
 
-import java.util.function.Supplier;
-import dev.anabranch.protocol.identifiers.TransitionId;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Message;
@@ -9,6 +7,7 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.matching.OverdueQueues;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One client call at the partition leader. Confined to the partition's loop. */
@@ -86,7 +86,10 @@ public final class LeaderCall {
             inputIds,
             update -> {
               confirmationWait = update.getConfirmationWait();
-R result = writeAttempt == null ? limitedHandler.apply(update) : writeAttempt.runHandler(update, limitedHandler);
+              R result =
+                  writeAttempt == null
+                      ? limitedHandler.apply(update)
+                      : writeAttempt.runHandler(update, limitedHandler);
               if (canStartTasks && call.getPollersCount() > 0) {
                 startedTasks.addAll(getTaskStarter().startTasks(update, call.getPollersList()));
               }
@@ -118,7 +121,9 @@ R result = writeAttempt == null ? limitedHandler.apply(update) : writeAttempt.ru
   }
 
   CompletableFuture<WorkflowReply> handleFailure(Throwable failure) {
-    return writeAttempt == null ? CompletableFuture.failedFuture(failure) : writeAttempt.handleFailure(failure);
+    return writeAttempt == null
+        ? CompletableFuture.failedFuture(failure)
+        : writeAttempt.handleFailure(failure);
   }
 
   /** Returns whether a schedule or a batch operation makes the call. */

@@ -239,7 +239,8 @@ final class PendingQuery {
     boolean hasHistory =
         !isSticky
             || QueryTasks.ignoresRefusals(poller)
-            || !gate.isStoredAtAllSites(key.namespaceId(), lastId) || cachePolicy.requiresFullHistory(update);
+            || !gate.isStoredAtAllSites(key.namespaceId(), lastId)
+            || cachePolicy.requiresFullHistory(update);
     QueryToken token = QueryTokens.createToken(key, id, taskRun, hasHistory);
     return update
         .getCommit()

@@ -1,30 +1,30 @@
 package dev.anabranch.server.workflow;
 
-import java.util.ArrayList;
-import java.io.IOException;
-import dev.anabranch.engine.state.Fingerprints;
-import java.util.function.Supplier;
-import java.time.Duration;
-import dev.anabranch.server.store.PartitionTable;
-import dev.anabranch.cluster.storage.StoredRows;
-import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
-import dev.anabranch.cluster.storage.KeyValueReader;
-import dev.anabranch.server.store.WorkflowKey;
 import com.google.common.hash.Hasher;
-import dev.anabranch.cluster.storage.KeyBuilder;
-import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
-import dev.anabranch.cluster.consensus.LeaderSession;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Message;
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.state.Fingerprints;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.frontend.RefusalSlot;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.server.store.WorkflowKey;
+import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import dev.anabranch.protocol.ApiException;
-import com.google.protobuf.CodedOutputStream;
-import java.util.List;
-import java.util.HashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import dev.anabranch.cluster.runtime.NodeClock;
-import java.io.UncheckedIOException;
-import dev.anabranch.protocol.frontend.RefusalSlot;
 
 /**
  * The writes that a partition has refused, in a durable hash table of fixed size. An attempt that
@@ -60,9 +60,12 @@ final class RefusalTable {
   /** Runs {@code call}, which can use the other methods, once the stored rows have been read. */
   <R> CompletableFuture<R> runAfterLoad(Supplier<CompletableFuture<R>> call) {
     if (load == null || load.isCompletedExceptionally()) {
-      load = session.read(RefusalTable::readSlots).thenAccept(slots -> slots.forEach(this::cacheSlot));
+      load =
+          session.read(RefusalTable::readSlots).thenAccept(slots -> slots.forEach(this::cacheSlot));
     }
-    return load.state() == CompletableFuture.State.SUCCESS ? call.get() : load.thenCompose(_ -> call.get());
+    return load.state() == CompletableFuture.State.SUCCESS
+        ? call.get()
+        : load.thenCompose(_ -> call.get());
   }
 
   /** Returns the ID of the last refusal that can be of {@code request}, or zero. */
@@ -75,7 +78,9 @@ final class RefusalTable {
     if (slot.getRequestHash() == requestHash) {
       return slot.getRefusalId();
     }
-    return clock.getWallClockMillis() < slot.getDisplacedExpiryMillis() ? slot.getDisplacedRefusalId() : 0;
+    return clock.getWallClockMillis() < slot.getDisplacedExpiryMillis()
+        ? slot.getDisplacedRefusalId()
+        : 0;
   }
 
   /** Stages the row. The refusal must not leave before its commit. */
@@ -93,7 +98,9 @@ final class RefusalTable {
           .setDisplacedExpiryMillis(previous.getTimeMillis() + MIN_RETENTION.toMillis());
     }
     cacheSlot(slot.build());
-    session.put(PartitionTable.REFUSAL.startKey().addInt(getIndex(requestHash)).build(), slot.build().toByteArray());
+    session.put(
+        PartitionTable.REFUSAL.startKey().addInt(getIndex(requestHash)).build(),
+        slot.build().toByteArray());
   }
 
   private RefusalSlot getSlot(long requestHash) {
@@ -134,7 +141,8 @@ final class RefusalTable {
   private static String getRequestId(Message request) {
     return switch (request) {
       case UpdateWorkflowExecutionRequest update -> update.getRequest().getMeta().getUpdateId();
-      case ExecuteMultiOperationRequest operations -> getRequestId(operations.getOperations(1).getUpdateWorkflow());
+      case ExecuteMultiOperationRequest operations ->
+          getRequestId(operations.getOperations(1).getUpdateWorkflow());
       default -> {
         var field = request.getDescriptorForType().findFieldByName("request_id");
         yield field == null ? "" : request.getField(field).toString();

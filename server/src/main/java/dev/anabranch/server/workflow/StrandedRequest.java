@@ -1,26 +1,28 @@
 package dev.anabranch.server.workflow;
 
-import dev.anabranch.protocol.partition.RunRecord;
-import dev.anabranch.protocol.state.WorkflowState;
-import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.Message;
+import com.google.rpc.Code;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.RunRecord;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowSnapshot;
+import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
-import dev.anabranch.server.store.WorkflowRows;
-import com.google.rpc.Code;
-import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
-import dev.anabranch.server.partition.WorkflowTransaction;
-import com.google.protobuf.Message;
-import dev.anabranch.engine.state.Runs;
-import java.util.concurrent.CompletableFuture;
-import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.state.RunState;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
-import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.server.partition.Partition;
+import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import java.util.List;
-import dev.anabranch.server.partition.WorkflowSnapshot;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * A write that this site refuses in an open lag window. Its first attempt can be in the tail of the
  * earlier site, and must not take effect after a definite refusal.
@@ -33,7 +35,9 @@ record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors)
     String namespaceId = call.getKey().namespaceId();
     boolean isRefusal = error.getCode() == Code.NOT_FOUND || error.getCode() == Code.ALREADY_EXISTS;
     // A schedule or a batch operation sends no second request, and must not wait for a lost site.
-    if (!isRefusal || call.isServerCall() || !partition.getWriteGate().hasOpenLagWindow(namespaceId)) {
+    if (!isRefusal
+        || call.isServerCall()
+        || !partition.getWriteGate().hasOpenLagWindow(namespaceId)) {
       return CompletableFuture.failedFuture(failure);
     }
     List<Long> awaitedVersions = partition.getWriteGate().listAwaitedVersions(namespaceId);
@@ -42,7 +46,8 @@ record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors)
         .thenCompose(
             snapshot ->
                 canBeReinjected(snapshot.state().getRun()) && !snapshot.tree().isEmpty()
-                    ? partition.readRows(call.getKey(), rows -> hadOpenRun(rows, snapshot, awaitedVersions))
+                    ? partition.readRows(
+                        call.getKey(), rows -> hadOpenRun(rows, snapshot, awaitedVersions))
                     : completedFuture(false))
         .thenCompose(
             isUnknown ->
@@ -51,24 +56,32 @@ record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors)
                     : completedFuture(!isUnknown))
         .thenCompose(
             isDefinite ->
-                CompletableFuture.failedFuture(isDefinite ? failure : errors.createUnknownOutcomeError(namespaceId, error)));
+                CompletableFuture.failedFuture(
+                    isDefinite ? failure : errors.createUnknownOutcomeError(namespaceId, error)));
   }
 
   /** A signal moves to any later run. Other inputs need their chain of runs to be open (R7). */
   private boolean canBeReinjected(RunState currentRun) {
     return switch (request) {
       case SignalWorkflowExecutionRequest _, SignalWithStartWorkflowExecutionRequest _ -> true;
-      case RequestCancelWorkflowExecutionRequest _, TerminateWorkflowExecutionRequest _, UpdateWorkflowExecutionRequest _ ->
+      case RequestCancelWorkflowExecutionRequest _,
+          TerminateWorkflowExecutionRequest _,
+          UpdateWorkflowExecutionRequest _ ->
           Runs.isOpen(currentRun) || currentRun.getReopenable();
       default -> false;
     };
   }
 
   /** Returns whether an earlier site is known to have had an open run where its stored log ends. */
-  private static boolean hadOpenRun(WorkflowRows rows, WorkflowSnapshot snapshot, List<Long> awaitedVersions) {
+  private static boolean hadOpenRun(
+      WorkflowRows rows, WorkflowSnapshot snapshot, List<Long> awaitedVersions) {
     for (long version : awaitedVersions) {
-      boolean existed = snapshot.tree().getSegments().stream().anyMatch(segment -> segment.getFailoverVersion() <= version);
-      if (existed && (wasCurrentRunOpen(snapshot.state(), version) || rows.hasRunRecord(record -> wasOpen(record, version)))) {
+      boolean existed =
+          snapshot.tree().getSegments().stream()
+              .anyMatch(segment -> segment.getFailoverVersion() <= version);
+      if (existed
+          && (wasCurrentRunOpen(snapshot.state(), version)
+              || rows.hasRunRecord(record -> wasOpen(record, version)))) {
         return true;
       }
     }
@@ -77,7 +90,9 @@ record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors)
 
   /** A deleted run has no close event, so it can have been open until its deletion. */
   private static boolean wasCurrentRunOpen(WorkflowState state, long version) {
-    return state.hasRun() ? wasOpen(state.getRun(), version) : state.getTipId().getFailoverVersion() > version;
+    return state.hasRun()
+        ? wasOpen(state.getRun(), version)
+        : state.getTipId().getFailoverVersion() > version;
   }
 
   private static boolean wasOpen(RunRecord record, long version) {
@@ -98,7 +113,8 @@ record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors)
   private boolean claimRefusingBranch(WorkflowTransaction update) {
     Decision decision = update.getDecision();
     TransitionId refusedTipId = call.findRefusedTipId();
-    if (refusedTipId == null || refusedTipId.getFailoverVersion() == decision.getFailoverVersion()) {
+    if (refusedTipId == null
+        || refusedTipId.getFailoverVersion() == decision.getFailoverVersion()) {
       return true;
     }
     boolean isUnchanged = refusedTipId.equals(decision.getParentState().getTipId());

@@ -1,7 +1,5 @@
 package dev.anabranch.server.workflow;
 
-import java.util.function.Function;
-import dev.anabranch.server.partition.WorkflowSnapshot;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.runtime.Futures;
@@ -28,6 +26,7 @@ import dev.anabranch.server.matching.QueueKey;
 import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.matching.TaskBacklog;
 import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.enums.v1.TaskQueueType;
@@ -40,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +55,7 @@ final class TaskStarter {
   private final QueryRegistry queries;
   private final WorkerCachePolicy cachePolicy;
   private final MultiSiteDispatcher multiSiteDispatcher;
-private final AncestorGate ancestorGate;
+  private final AncestorGate ancestorGate;
   private final StickyMissPredictor missPredictor = new StickyMissPredictor();
 
   TaskStarter(
@@ -63,18 +63,19 @@ private final AncestorGate ancestorGate;
       Matcher matcher,
       QueryRegistry queries,
       WorkerCachePolicy cachePolicy,
-      MultiSiteDispatcher multiSiteDispatcher, AncestorGate ancestorGate) {
+      MultiSiteDispatcher multiSiteDispatcher,
+      AncestorGate ancestorGate) {
     this.partition = partition;
     this.matcher = matcher;
     this.queries = queries;
     this.cachePolicy = cachePolicy;
     this.multiSiteDispatcher = multiSiteDispatcher;
-this.ancestorGate = ancestorGate;
-}
+    this.ancestorGate = ancestorGate;
+  }
 
-AncestorGate getAncestorGate() {
-return ancestorGate;
-}
+  AncestorGate getAncestorGate() {
+    return ancestorGate;
+  }
 
   WorkerCachePolicy getCachePolicy() {
     return cachePolicy;
@@ -89,7 +90,9 @@ return ancestorGate;
     WorkflowKey key = update.getKey();
     QueueKey exhaustedQueue = null;
     for (DispatchableTask task : listTasks(update)) {
-      if (multiSiteDispatcher.mustWait(update, task) || ancestorGate.mustWait(update.getDecision())) { continue;
+      if (multiSiteDispatcher.mustWait(update, task)
+          || ancestorGate.mustWait(update.getDecision())) {
+        continue;
       }
       QueueKey queue = selectQueue(update, task);
       PollClaim claim = queue.equals(exhaustedQueue) ? null : reservePoll(update, task, queue);
@@ -127,9 +130,9 @@ return ancestorGate;
   List<CompletableFuture<StartedTask>> startTasks(
       WorkflowTransaction update, List<Poller> pollers) {
     update.salvageSteps();
-if (ancestorGate.mustWait(update.getDecision())) {
-return List.of();
-}
+    if (ancestorGate.mustWait(update.getDecision())) {
+      return List.of();
+    }
     List<CompletableFuture<StartedTask>> startedTasks = new ArrayList<>();
     List<DispatchableTask> tasks = listTasks(update);
     // These tasks travel in the call's reply, which must not wait for a second site.
@@ -166,7 +169,8 @@ return List.of();
     return task == null ? completedFuture(StartedTasks.NONE) : startTask(update, task, poller);
   }
 
-  private CompletableFuture<StartedTask> startWithPermit(WorkflowSnapshot snapshot, TaskHint hint, Poller poller) {
+  private CompletableFuture<StartedTask> startWithPermit(
+      WorkflowSnapshot snapshot, TaskHint hint, Poller poller) {
     return ancestorGate
         .requestPermit(snapshot.key(), snapshot.state().getRun())
         .thenCompose(
@@ -175,7 +179,9 @@ return List.of();
                 ancestorGate.deferTask(QueueKey.fromProto(poller.getQueue()), hint);
                 return completedFuture(StartedTasks.NONE);
               }
-              return partition.updateWorkflow(snapshot.key(), update -> startHintedTask(update, hint, poller)).thenCompose(Function.identity());
+              return partition
+                  .updateWorkflow(snapshot.key(), update -> startHintedTask(update, hint, poller))
+                  .thenCompose(Function.identity());
             });
   }
 
@@ -308,7 +314,10 @@ return List.of();
     CompletableFuture<StartedTask> evictionTask =
         isSticky ? null : cachePolicy.findEvictionTask(poller, update, decision.getRun());
     boolean omitsHistory = isSticky && !cachePolicy.requiresFullHistory(update);
-return evictionTask != null ? evictionTask : wrapWorkflowTask(claimId, startWorkflowTask(update, poller.getIdentity(), claimId, omitsHistory));
+    return evictionTask != null
+        ? evictionTask
+        : wrapWorkflowTask(
+            claimId, startWorkflowTask(update, poller.getIdentity(), claimId, omitsHistory));
   }
 
   static CompletableFuture<StartedTask> wrapWorkflowTask(

@@ -1,8 +1,8 @@
 package dev.anabranch.server.workflow;
 
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.matching.Poller;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.namespace.FailoverKind;
@@ -76,7 +76,8 @@ final class WorkerCachePolicy {
     long taskVersion = token.getStartTransitionId().getFailoverVersion();
     return token.getHasPartialHistory()
         && taskVersion != decision.getFailoverVersion()
-        && (!isLossless(listFailovers(decision), taskVersion, decision.getFailoverVersion()) || canBeForkedAtOldSite(decision));
+        && (!isLossless(listFailovers(decision), taskVersion, decision.getFailoverVersion())
+            || canBeForkedAtOldSite(decision));
   }
 
   /**
@@ -93,7 +94,8 @@ final class WorkerCachePolicy {
       return false;
     }
     List<FailoverRecord> failovers = listFailovers(decision);
-    return !isLossless(failovers, getEarliestVersion(decision.getRun(), failovers), decision.getFailoverVersion());
+    return !isLossless(
+        failovers, getEarliestVersion(decision.getRun(), failovers), decision.getFailoverVersion());
   }
 
   private List<FailoverRecord> listFailovers(Decision decision) {

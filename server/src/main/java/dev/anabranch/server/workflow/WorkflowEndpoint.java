@@ -1,9 +1,9 @@
 package dev.anabranch.server.workflow;
 
-import dev.anabranch.cluster.membership.Topology;
 import com.google.protobuf.Message;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
+import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.engine.state.Errors;
@@ -49,18 +49,27 @@ public final class WorkflowEndpoint {
     runtime
         .getMeterRegistry()
         .gauge("anabranch.multisite.waiting.partitions", waitingPartitionCount);
-    var gateServices = new AncestorGate.NodeServices(topology, groupRouter, directory, runtime.getClock());
-endpoint =
+    var gateServices =
+        new AncestorGate.NodeServices(topology, groupRouter, directory, runtime.getClock());
+    endpoint =
         partitionHost.attachService(
             partition ->
                 WorkflowLeader.attachTo(
-                    partition, matcher, cachePolicy, directory, runtime, waitingPartitionCount, gateServices));
+                    partition,
+                    matcher,
+                    cachePolicy,
+                    directory,
+                    runtime,
+                    waitingPartitionCount,
+                    gateServices));
     endpoint.register(MatchingMethods.START_TASK, MatchingHandlers::startTask);
     endpoint.register(MatchingMethods.FIND_TASK, MatchingHandlers::findTask);
     endpoint.register(MatchingMethods.RELEASE_TASK, MatchingHandlers::releaseTask);
     endpoint.register(BranchVerifier.VERIFY_BRANCH, BranchVerifier::verifyBranch);
-    endpoint.register(ChildCheck.METHOD, (leader, request) -> new ChildCheck(leader.partition(), request).checkChild());
-ExecutionHandlers.registerHandlers(this);
+    endpoint.register(
+        ChildCheck.METHOD,
+        (leader, request) -> new ChildCheck(leader.partition(), request).checkChild());
+    ExecutionHandlers.registerHandlers(this);
     WorkflowTaskHandlers.registerHandlers(this);
     ActivityHandlers.registerHandlers(this);
     register(WorkflowMethods.QUERY, (call, request) -> call.getQueries().runQuery(call, request));
@@ -126,15 +135,20 @@ ExecutionHandlers.registerHandlers(this);
       BiFunction<LeaderCall, Q, CompletableFuture<R>> handler) {
     Q request = method.parseRequest(envelope);
     WriteGate gate = call.getPartition().getWriteGate();
-    Supplier<CompletableFuture<R>> operation = () -> envelope.getRequiresWritable()
-            ? gate.awaitWritable(envelope.getNamespaceId())
-                .thenCompose(_ -> handler.apply(call, request))
-            : handler.apply(call, request);
+    Supplier<CompletableFuture<R>> operation =
+        () ->
+            envelope.getRequiresWritable()
+                ? gate.awaitWritable(envelope.getNamespaceId())
+                    .thenCompose(_ -> handler.apply(call, request))
+                : handler.apply(call, request);
     CompletableFuture<R> response =
         method.kind() == CallKind.CLIENT_WRITE
             ? call.runWrite(request, operation)
-                .exceptionallyCompose(failure -> storedRequests.checkRefusal(call, request, failure))
-                .exceptionallyCompose(failure -> new StrandedRequest(call, request, lagWindowErrors).checkRefusal(failure))
+                .exceptionallyCompose(
+                    failure -> storedRequests.checkRefusal(call, request, failure))
+                .exceptionallyCompose(
+                    failure ->
+                        new StrandedRequest(call, request, lagWindowErrors).checkRefusal(failure))
             : operation.get();
     return response.thenCompose(result -> branchVerifier.verifyResponse(call, result));
   }

@@ -15,7 +15,8 @@ record WorkflowLeader(
     TaskBacklog backlog,
     MultiSiteDispatcher multiSiteDispatcher,
     TaskStarter taskStarter,
-    QueryRegistry queries, RefusalTable refusals)
+    QueryRegistry queries,
+    RefusalTable refusals)
     implements GroupLeader {
 
   static WorkflowLeader attachTo(
@@ -24,7 +25,8 @@ record WorkflowLeader(
       WorkerCachePolicy cachePolicy,
       NamespaceDirectory directory,
       NodeRuntime runtime,
-      AtomicInteger waitingPartitionCount, AncestorGate.NodeServices gateServices) {
+      AtomicInteger waitingPartitionCount,
+      AncestorGate.NodeServices gateServices) {
     TaskBacklog backlog =
         new TaskBacklog(
             matcher,
@@ -35,11 +37,19 @@ record WorkflowLeader(
     QueryRegistry queries = new QueryRegistry(matcher, cachePolicy, directory, runtime.getClock());
     MultiSiteDispatcher dispatcher =
         new MultiSiteDispatcher(partition, backlog, waitingPartitionCount);
-    TaskStarter taskStarter = new TaskStarter(partition, matcher, queries, cachePolicy, dispatcher, new AncestorGate(partition, backlog, gateServices));
+    TaskStarter taskStarter =
+        new TaskStarter(
+            partition,
+            matcher,
+            queries,
+            cachePolicy,
+            dispatcher,
+            new AncestorGate(partition, backlog, gateServices));
     partition.addStateListener(backlog);
     partition.addDecisionHook(taskStarter::startTasksForLocalPolls);
     RefusalTable refusals = new RefusalTable(partition.getSession(), runtime.getClock());
-return new WorkflowLeader(partition, matcher, backlog, dispatcher, taskStarter, queries, refusals);
+    return new WorkflowLeader(
+        partition, matcher, backlog, dispatcher, taskStarter, queries, refusals);
   }
 
   @Override

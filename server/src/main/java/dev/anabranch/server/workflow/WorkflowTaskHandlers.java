@@ -93,16 +93,22 @@ final class WorkflowTaskHandlers {
     }
     boolean isSameRun = update.getDecision().getRun().getRunId().equals(token.getRunId());
     // A forced task continues a local activity, which a refusal would repeat.
-boolean mustWait = !request.getForceCreateNewWorkflowTask() && call.getTaskStarter().getAncestorGate().mustWait(update.getDecision());
-if (!keepsRun
-        || !isSameRun || mustWait
+    boolean mustWait =
+        !request.getForceCreateNewWorkflowTask()
+            && call.getTaskStarter().getAncestorGate().mustWait(update.getDecision());
+    if (!keepsRun
+        || !isSameRun
+        || mustWait
         || !request.getReturnNewWorkflowTask()
         || !isNextTaskRoutedTo(update.getDecision(), request, versionId)) {
       return completedFuture(response.build());
     }
     // A worker that is running a local activity has the run, and fetches nothing.
-    boolean isSticky = request.getForceCreateNewWorkflowTask() || !call.getTaskStarter().getCachePolicy().requiresFullHistory(update);
-    return call.getTaskStarter().startWorkflowTask(update, request.getIdentity(), call.getCallId(), isSticky)
+    boolean isSticky =
+        request.getForceCreateNewWorkflowTask()
+            || !call.getTaskStarter().getCachePolicy().requiresFullHistory(update);
+    return call.getTaskStarter()
+        .startWorkflowTask(update, request.getIdentity(), call.getCallId(), isSticky)
         .thenApply(task -> addWorkflowTask(response, task));
   }
 

@@ -1,18 +1,22 @@
 package dev.anabranch.server.workflow;
 
-import dev.anabranch.server.partition.WorkflowTransaction;
-import com.google.protobuf.Message;
-import java.util.function.Function;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
-import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.frontend.WorkflowReply;
-import dev.anabranch.server.store.WorkflowKey;
-import com.google.rpc.Code;
-import dev.anabranch.protocol.frontend.WorkflowCall;
-import dev.anabranch.protocol.identifiers.TransitionId;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-/** Checks one attempt of a client's write against the {@link RefusalTable}, and records its refusal. */
+
+import com.google.protobuf.Message;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.frontend.WorkflowCall;
+import dev.anabranch.protocol.frontend.WorkflowReply;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.store.WorkflowKey;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks one attempt of a client's write against the {@link RefusalTable}, and records its refusal.
+ */
 final class WriteAttempt {
   private final WorkflowLeader leader;
   private final WorkflowCall call;
@@ -29,7 +33,9 @@ final class WriteAttempt {
     this.request = request;
   }
 
-  /** Uses the table in the decision's loop task, because two attempts can be at the leader at once. */
+  /**
+   * Uses the table in the decision's loop task, because two attempts can be at the leader at once.
+   */
   <R> R runHandler(WorkflowTransaction update, Function<WorkflowTransaction, R> handler) {
     R result;
     try {
@@ -45,7 +51,8 @@ final class WriteAttempt {
       long refusalId = leader.refusals().findRefusalId(key, request);
       if (refusalId != 0 && refusalId != call.getProbedRefusalId()) {
         unprobedRefusalId = refusalId;
-        throw new ApiException(Code.UNAVAILABLE, "Another attempt of this request has been refused.");
+        throw new ApiException(
+            Code.UNAVAILABLE, "Another attempt of this request has been refused.");
       }
     }
     isAdmitted = true;
@@ -66,6 +73,10 @@ final class WriteAttempt {
       return CompletableFuture.failedFuture(failure);
     }
     leader.refusals().recordRefusal(key, request, call.getCallId());
-    return leader.partition().getSession().awaitCommit().thenCompose(_ -> CompletableFuture.failedFuture(failure));
+    return leader
+        .partition()
+        .getSession()
+        .awaitCommit()
+        .thenCompose(_ -> CompletableFuture.failedFuture(failure));
   }
 }

@@ -1,15 +1,15 @@
 package dev.anabranch.server.frontend.grpc;
 
-import java.util.concurrent.TimeUnit;
-import io.netty.channel.ChannelHandlerContext;
-import java.util.function.Function;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
-import dev.anabranch.protocol.ApiException;
-import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes round trips to a client with HTTP/2 PING frames. The acknowledgement follows every
@@ -42,7 +42,8 @@ final class ConnectionProbe extends Http2FrameListenerDecorator {
 
   /** Completes after a round trip that starts later than this call. Thread-safe. */
   CompletableFuture<Void> probeClient() {
-    return CompletableFuture.supplyAsync(this::joinNextProbe, context.executor()).thenCompose(Function.identity());
+    return CompletableFuture.supplyAsync(this::joinNextProbe, context.executor())
+        .thenCompose(Function.identity());
   }
 
   @Override
@@ -75,7 +76,12 @@ final class ConnectionProbe extends Http2FrameListenerDecorator {
       long payload = getPayload();
       handler.encoder().writePing(context, /* ack= */ false, payload, context.newPromise());
       handler.flush(context);
-      context.executor().schedule(() -> finishProbe(payload, /* isAcknowledged= */ false), TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      context
+          .executor()
+          .schedule(
+              () -> finishProbe(payload, /* isAcknowledged= */ false),
+              TIMEOUT_SECONDS,
+              TimeUnit.SECONDS);
     }
   }
 
@@ -89,7 +95,9 @@ final class ConnectionProbe extends Http2FrameListenerDecorator {
       probe.complete(null);
     } else {
       probe.completeExceptionally(
-          new ApiException(Code.UNAVAILABLE, "The client did not acknowledge a ping within %d s.".formatted(TIMEOUT_SECONDS)));
+          new ApiException(
+              Code.UNAVAILABLE,
+              "The client did not acknowledge a ping within %d s.".formatted(TIMEOUT_SECONDS)));
     }
   }
 }

@@ -1,7 +1,5 @@
 package dev.anabranch.server.frontend.grpc;
 
-import java.net.SocketAddress;
-import java.util.Map;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import io.grpc.netty.GrpcHttp2ConnectionHandler;
 import io.grpc.netty.InternalProtocolNegotiator.ProtocolNegotiator;
@@ -12,22 +10,29 @@ import io.netty.handler.codec.http2.Http2ConnectionAdapter;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.AsciiString;
+import java.net.SocketAddress;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each connection a {@link RequestFlowController} and a {@link ConnectionProbe}. grpc-java exposes the HTTP/2 handler of a
- * connection only to a protocol negotiator.
+ * Gives each connection a {@link RequestFlowController} and a {@link ConnectionProbe}. grpc-java
+ * exposes the HTTP/2 handler of a connection only to a protocol negotiator.
  */
 final class FlowControlNegotiator implements ProtocolNegotiator {
   private final ProtocolNegotiator delegate;
   private final MemoryBudget nodeBudget;
   private final ChannelGroup connections;
-private final Map<SocketAddress, ConnectionProbe> probesByClient;
+  private final Map<SocketAddress, ConnectionProbe> probesByClient;
 
-  /** Each connection is added to {@code connections} and {@code probesByClient} at its first call. */
+  /**
+   * Each connection is added to {@code connections} and {@code probesByClient} at its first call.
+   */
   FlowControlNegotiator(
-      @Nullable SslContext sslContext, MemoryBudget nodeBudget, ChannelGroup connections, Map<SocketAddress, ConnectionProbe> probesByClient) {
-this.probesByClient = probesByClient;
+      @Nullable SslContext sslContext,
+      MemoryBudget nodeBudget,
+      ChannelGroup connections,
+      Map<SocketAddress, ConnectionProbe> probesByClient) {
+    this.probesByClient = probesByClient;
     this.connections = connections;
     this.nodeBudget = nodeBudget;
     this.delegate =

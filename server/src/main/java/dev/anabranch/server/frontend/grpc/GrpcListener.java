@@ -1,8 +1,5 @@
 package dev.anabranch.server.frontend.grpc;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import java.net.SocketAddress;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -36,10 +33,13 @@ import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Serves an {@link ApiDispatcher} over gRPC, with health checks and reflection. */
@@ -54,7 +54,7 @@ public final class GrpcListener implements ClientListener, AutoCloseable {
   private final HealthStatusManager health = new HealthStatusManager();
   private final List<ServiceDescriptor> services = new ArrayList<>();
   private final Map<SocketAddress, ConnectionProbe> probesByClient = new ConcurrentHashMap<>();
-private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+  private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private final OpenCalls openCalls = new OpenCalls();
   private final Server server;
   private final Set<String> activeServiceNames = new HashSet<>();
@@ -163,7 +163,8 @@ private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventE
       InetSocketAddress address, EventLoopGroup eventLoops, @Nullable SslContext sslContext) {
     MemoryBudget receivingBudget = new MemoryBudget(ConnectionMemory.NODE_RECEIVING_BYTES);
     return NettyServerBuilder.forAddress(address)
-        .protocolNegotiator(new FlowControlNegotiator(sslContext, receivingBudget, connections, probesByClient))
+        .protocolNegotiator(
+            new FlowControlNegotiator(sslContext, receivingBudget, connections, probesByClient))
         .flowControlWindow(RequestFlowController.STREAM_WINDOW_BYTES)
         .bossEventLoopGroup(eventLoops)
         .workerEventLoopGroup(eventLoops)
@@ -207,7 +208,8 @@ private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventE
       descriptor.addMethod(frameMethod);
       definitions.add(
           ServerMethodDefinition.create(
-              frameMethod, new UnaryCallHandler<>(method, dispatcher, clock, openCalls, probesByClient)));
+              frameMethod,
+              new UnaryCallHandler<>(method, dispatcher, clock, openCalls, probesByClient)));
     }
     ServerServiceDefinition.Builder definition =
         ServerServiceDefinition.builder(descriptor.build());

@@ -1,6 +1,5 @@
 package dev.anabranch.server.frontend.grpc;
 
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -24,6 +23,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.Status;
 import java.net.SocketAddress;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -61,14 +61,15 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
   private final ApiDispatcher dispatcher;
   private final NodeClock clock;
   private final OpenCalls openCalls;
-private final Map<SocketAddress, ConnectionProbe> probesByClient;
+  private final Map<SocketAddress, ConnectionProbe> probesByClient;
 
   UnaryCallHandler(
       MethodDescriptor<Q, R> method,
       ApiDispatcher dispatcher,
       NodeClock clock,
-      OpenCalls openCalls, Map<SocketAddress, ConnectionProbe> probesByClient) {
-this.probesByClient = probesByClient;
+      OpenCalls openCalls,
+      Map<SocketAddress, ConnectionProbe> probesByClient) {
+    this.probesByClient = probesByClient;
     this.openCalls = openCalls;
     this.method = method;
     this.dispatcher = dispatcher;
@@ -88,13 +89,14 @@ this.probesByClient = probesByClient;
         new CallContext(
             clock, getTimeout(), parseHeaders(metadata), clientAddress, memory.responses());
     context.setClientProbe(() -> probeClient(clientAddress));
-return new CallListener(call, context, memory);
+    return new CallListener(call, context, memory);
   }
 
   private CompletableFuture<Void> probeClient(@Nullable SocketAddress clientAddress) {
     ConnectionProbe probe = clientAddress == null ? null : probesByClient.get(clientAddress);
     return probe == null
-        ? CompletableFuture.failedFuture(new ApiException(Code.UNAVAILABLE, "The client's connection has closed."))
+        ? CompletableFuture.failedFuture(
+            new ApiException(Code.UNAVAILABLE, "The client's connection has closed."))
         : probe.probeClient();
   }
 

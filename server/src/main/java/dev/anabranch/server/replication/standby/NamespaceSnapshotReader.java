@@ -70,7 +70,8 @@ final class NamespaceSnapshotReader {
                     .getSession()
                     .readBulk(
                         reader ->
-                            new NamespaceSnapshotReader(reader, cursor).scanRows(namespaceId, isIncremental)));
+                            new NamespaceSnapshotReader(reader, cursor)
+                                .scanRows(namespaceId, isIncremental)));
   }
 
   private NamespaceSnapshotPage scanRows(String namespaceId, boolean isIncremental) {
@@ -92,7 +93,9 @@ final class NamespaceSnapshotReader {
       reader.scan(startKey, prefix.buildPrefixEnd(), this::addRow);
     }
     if (nextCursor == null && hasDeferredRows()) {
-      nextCursor = new SnapshotCursor(getLastWorkflowId(), deferredId, TransitionIds.NONE, /* isSecondPass= */ true);
+      nextCursor =
+          new SnapshotCursor(
+              getLastWorkflowId(), deferredId, TransitionIds.NONE, /* isSecondPass= */ true);
     }
     return new NamespaceSnapshotPage(transitions, workflowIds, reclaimedWorkflowIds, nextCursor);
   }
@@ -141,7 +144,8 @@ final class NamespaceSnapshotReader {
     }
     Transition transition = StoredRows.parseRow(Transition.parser(), value);
     if (isPageFull()) {
-      nextCursor = new SnapshotCursor(key.workflowId(), transition.getId(), deferredId, isSecondPass(key));
+      nextCursor =
+          new SnapshotCursor(key.workflowId(), transition.getId(), deferredId, isSecondPass(key));
       return false;
     }
     rowCount++;
@@ -173,7 +177,10 @@ final class NamespaceSnapshotReader {
     }
   }
 
-  /** Returns whether {@code id} is later than every boundary, on a losing branch without the main one. */
+  /**
+   * Returns whether {@code id} is later than every boundary, on a losing branch without the main
+   * one.
+   */
   private boolean forksBeforeBoundary(TransitionId id) {
     if (!head.hasPurgeBoundaryId()) {
       return false;

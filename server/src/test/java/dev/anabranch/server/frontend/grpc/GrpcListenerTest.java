@@ -132,9 +132,11 @@ class GrpcListenerTest {
           openContext.complete(context);
           return new CompletableFuture<>();
         });
-    var call = WorkflowServiceGrpc.newFutureStub(channel).describeNamespace(createRequest("freight"));
+    var call =
+        WorkflowServiceGrpc.newFutureStub(channel).describeNamespace(createRequest("freight"));
     CallContext context = openContext.get();
-    CompletableFuture.allOf(context.probeClient(), context.probeClient(), context.probeClient()).get();
+    CompletableFuture.allOf(context.probeClient(), context.probeClient(), context.probeClient())
+        .get();
     assertThat(context.isCancelled()).isFalse();
 
     call.cancel(true);

@@ -211,7 +211,12 @@ public final class ApiChannel {
     /** The acknowledgement follows an earlier cancellation on the connection. */
     private CompletableFuture<Void> probeClient(ApiEndpoint target) {
       CompletableFuture<Void> acknowledgement = new CompletableFuture<>();
-      runAfterLatency(() -> target.getProcess().getNetworkExecutor().execute(() -> acknowledgement.complete(null)));
+      runAfterLatency(
+          () ->
+              target
+                  .getProcess()
+                  .getNetworkExecutor()
+                  .execute(() -> acknowledgement.complete(null)));
       return acknowledgement;
     }
 

@@ -38,12 +38,14 @@ final class OrphanDispatchInvariant implements Invariant {
 
   private void checkDispatch(StoredTransition dispatch) {
     String startId = "";
-boolean isSuspendable = true;
+    boolean isSuspendable = true;
     Map<String, Boolean> suspensionsByStartId = new HashMap<>();
     for (TransitionRecord record : listRecords(dispatch)) {
       if (record.hasRunStarted()) {
         RunStarted origin = record.getRunStarted();
-isSuspendable = origin.getIsSuspendable() || !origin.getParentMessageId().equals(origin.getLineage().getOriginRunId());
+        isSuspendable =
+            origin.getIsSuspendable()
+                || !origin.getParentMessageId().equals(origin.getLineage().getOriginRunId());
         startId =
             origin.getParentMessageId().isEmpty()
                 ? origin.getRequestId()
@@ -69,7 +71,8 @@ isSuspendable = origin.getIsSuspendable() || !origin.getParentMessageId().equals
   /**
    * Returns whether the branch has the loss of the start, no adoption and no unconfirmed command.
    */
-  private static boolean hasStoppedChild(StoredTransition parentTip, String startId, boolean isSuspendable) {
+  private static boolean hasStoppedChild(
+      StoredTransition parentTip, String startId, boolean isSuspendable) {
     boolean isStopped = false;
     Set<String> unconfirmedIds = new HashSet<>();
     for (TransitionRecord record : listRecords(parentTip)) {
@@ -77,11 +80,11 @@ isSuspendable = origin.getIsSuspendable() || !origin.getParentMessageId().equals
       if (message.hasChildModeCommand() && message.getChildMessageId().equals(startId)) {
         unconfirmedIds.add(message.getId());
         isStopped = false;
-} else if (!isSuspendable && message.getId().equals(startId)) {
-// Under format version 1, the repeated start alone adopts the child.
-isStopped = false;
-}
-isStopped |= getStoppedStartId(record).equals(startId);
+      } else if (!isSuspendable && message.getId().equals(startId)) {
+        // Under format version 1, the repeated start alone adopts the child.
+        isStopped = false;
+      }
+      isStopped |= getStoppedStartId(record).equals(startId);
       unconfirmedIds.remove(record.getMessageConfirmed().getMessageId());
     }
     return isStopped && unconfirmedIds.isEmpty();

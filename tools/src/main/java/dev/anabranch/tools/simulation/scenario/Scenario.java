@@ -1,8 +1,8 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import dev.anabranch.protocol.FormatVersions;
 import static java.util.Objects.requireNonNull;
 
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
@@ -84,7 +84,8 @@ public final class Scenario {
   }
 
   /** The deployment keeps {@code formatVersion} until each {@link SimulatedSite#upgradeFormat}. */
-  public static Scenario start(ScenarioOptions options, VirtualEnvironment environment, int formatVersion) {
+  public static Scenario start(
+      ScenarioOptions options, VirtualEnvironment environment, int formatVersion) {
     environment.getScheduler().getLog().failOnErrors(_ -> false);
     Scenario scenario = new Scenario(options, environment);
     for (SimulatedSite site : scenario.getSites()) {

@@ -1,6 +1,5 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import dev.anabranch.protocol.FormatVersions;
 import static java.util.Objects.requireNonNull;
 
 import dev.anabranch.cluster.consensus.ConsensusOptions;
@@ -8,6 +7,7 @@ import dev.anabranch.cluster.consensus.InitialState;
 import dev.anabranch.cluster.consensus.ReplicaStatus;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.node.Node;
 import dev.anabranch.server.node.NodeEnvironment;
@@ -189,7 +189,9 @@ public final class SimulatedNode {
                         process.getDisk(),
                         process.getStore(),
                         process.getPeerNetwork(),
-                        options, partition, maxFormatVersion);
+                        options,
+                        partition,
+                        maxFormatVersion);
                 node = Node.start(config, environment);
                 endpoint = new ApiEndpoint(process, node.getApi());
                 balancer.addEndpoint(endpoint);

@@ -1,7 +1,7 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.tools.simulation.client.SiteBalancer;
 import dev.anabranch.tools.simulation.environment.NetworkFault;

@@ -1,26 +1,27 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import static java.util.Objects.requireNonNull;
-import dev.anabranch.tools.simulation.client.RequestFactory;
-import dev.anabranch.cluster.transport.NodeId;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.temporal.api.history.v1.HistoryEvent;
-import com.google.protobuf.Message;
-import org.junit.jupiter.api.Test;
-import com.google.rpc.Code;
-import io.temporal.api.common.v1.Payloads;
-import dev.anabranch.protocol.ApiException;
-import java.time.Duration;
-import java.util.List;
-import dev.anabranch.tools.simulation.environment.NetworkFault;
-import dev.anabranch.tools.simulation.environment.Route;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.grpc.MethodDescriptor;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getStartWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.Message;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
+import io.grpc.MethodDescriptor;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An attempt that its caller has abandoned reaches the leader after a later one was refused. */
 final class AbandonedAttemptScenarioTest {
@@ -29,7 +30,10 @@ final class AbandonedAttemptScenarioTest {
 
   private final Scenario scenario =
       Scenario.start(
-          ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(3).withPartitionCount(1));
+          ScenarioOptions.DEFAULT
+              .withSites(List.of("east"))
+              .withNodesPerSite(3)
+              .withPartitionCount(1));
   private final SimulatedSite site = scenario.getSite("east");
   private final ScenarioClient client = site.getClient();
   private final RequestFactory requests = scenario.getRequests();
@@ -39,13 +43,16 @@ final class AbandonedAttemptScenarioTest {
   void refusedStartDoesNotTakeEffectWhenANodeResumes(boolean isLeaderPaused) {
     String runId = startWorkflow();
     var start = requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
-    SimulatedNode pausedNode = abandonAttempts(isLeaderPaused, getStartWorkflowExecutionMethod(), start);
+    SimulatedNode pausedNode =
+        abandonAttempts(isLeaderPaused, getStartWorkflowExecutionMethod(), start);
     assertRefused(getStartWorkflowExecutionMethod(), start, Code.ALREADY_EXISTS);
     client.terminateWorkflow(WORKFLOW_ID);
 
     resumeNode(pausedNode);
 
-    assertThat(client.listRuns()).extracting(run -> run.getExecution().getRunId()).containsExactly(runId);
+    assertThat(client.listRuns())
+        .extracting(run -> run.getExecution().getRunId())
+        .containsExactly(runId);
   }
 
   @Test
@@ -69,9 +76,9 @@ final class AbandonedAttemptScenarioTest {
     SimulatedNode pausedNode = abandonAttempts(false, getSignalWorkflowExecutionMethod(), signal);
     assertRefused(getSignalWorkflowExecutionMethod(), signal, Code.NOT_FOUND);
     scenario.runFor(Duration.ofSeconds(5));
-var membership = requireNonNull(leader.findNode()).getMembership();
-scenario.getScheduler().awaitResult(membership.transferAllLeadership());
-scenario.waitUntil("another leader", () -> !findNode(true).equals(leader));
+    var membership = requireNonNull(leader.findNode()).getMembership();
+    scenario.getScheduler().awaitResult(membership.transferAllLeadership());
+    scenario.waitUntil("another leader", () -> !findNode(true).equals(leader));
     startWorkflow();
 
     resumeNode(pausedNode);
@@ -82,7 +89,8 @@ scenario.waitUntil("another leader", () -> !findNode(true).equals(leader));
   @Test
   void refusedTerminationDoesNotEndALaterRun() {
     var termination = requests.createTerminate(WORKFLOW_ID);
-    SimulatedNode pausedNode = abandonAttempts(false, getTerminateWorkflowExecutionMethod(), termination);
+    SimulatedNode pausedNode =
+        abandonAttempts(false, getTerminateWorkflowExecutionMethod(), termination);
     assertRefused(getTerminateWorkflowExecutionMethod(), termination, Code.NOT_FOUND);
     startWorkflow();
 
@@ -98,7 +106,9 @@ scenario.waitUntil("another leader", () -> !findNode(true).equals(leader));
     SimulatedNode leader = findNode(true);
     SimulatedNode follower = findNode(false);
     NetworkFault hold =
-        scenario.getNetwork().holdFrames(Route.matchOneWay(follower.getNodeId(), leader.getNodeId()));
+        scenario
+            .getNetwork()
+            .holdFrames(Route.matchOneWay(follower.getNodeId(), leader.getNodeId()));
     abandonAttempt(follower, getSignalWorkflowExecutionMethod(), signal);
     client.getChannel().moveToSite(leader.getDirectAddress());
     assertRefused(getSignalWorkflowExecutionMethod(), signal, Code.NOT_FOUND);
@@ -139,7 +149,8 @@ scenario.waitUntil("another leader", () -> !findNode(true).equals(leader));
   private SimulatedNode findNode(boolean isLeader) {
     NodeId leader = new PartitionLeaders(scenario, 1).findLeader(WORKFLOW_ID);
     return site.getNodes().stream()
-        .filter(node -> node.getNodeId().equals(leader) == isLeader).reduce((_, later) -> later)
+        .filter(node -> node.getNodeId().equals(leader) == isLeader)
+        .reduce((_, later) -> later)
         .orElseThrow();
   }
 

@@ -1,22 +1,23 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.anabranch.protocol.reconciliation.RollbackRecord;
-import java.time.Duration;
-import io.temporal.api.enums.v1.WorkflowExecutionStatus;
-import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
-import java.util.List;
-import dev.anabranch.tools.simulation.environment.NetworkFault;
-import dev.anabranch.protocol.FormatVersions;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.BeforeEach;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.anabranch.tools.simulation.scenario.ManualTasks.assertNoTask;
 import static dev.anabranch.tools.simulation.scenario.ManualTasks.completeTask;
 import static dev.anabranch.tools.simulation.scenario.ManualTasks.createChildStart;
 import static dev.anabranch.tools.simulation.scenario.ManualTasks.createCompletion;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.reconciliation.RollbackRecord;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
+import io.temporal.api.enums.v1.WorkflowExecutionStatus;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A child and its abandoned child start under format version 1, and the child's start loses. */
 final class UpgradeOrphanScenarioTest {
@@ -75,7 +76,8 @@ final class UpgradeOrphanScenarioTest {
 
   private void upgradeSites() {
     scenario.getSites().forEach(SimulatedSite::upgradeFormat);
-    west.pollUntil("format version 2", this::getFormatVersion, version -> version == FormatVersions.VERSION_2);
+    west.pollUntil(
+        "format version 2", this::getFormatVersion, version -> version == FormatVersions.VERSION_2);
     west.awaitActive();
   }
 

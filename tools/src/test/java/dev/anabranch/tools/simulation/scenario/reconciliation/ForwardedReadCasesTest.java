@@ -82,7 +82,10 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
 
   @Test
   void relayedRetryOfAStrandedSignalIsNotRefused() {
-    east.holdReplication(); east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE); var signal = east.getClient().signalWorkflow(WORKFLOW_ID, "tracking"); west.getClient().failOverByForce();
+    east.holdReplication();
+    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    var signal = east.getClient().signalWorkflow(WORKFLOW_ID, "tracking");
+    west.getClient().failOverByForce();
     scenario.runFor(Duration.ofSeconds(1));
 
     ApiException retryError =

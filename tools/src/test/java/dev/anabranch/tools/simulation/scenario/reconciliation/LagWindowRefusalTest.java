@@ -1,24 +1,26 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import dev.anabranch.tools.simulation.client.RequestFactory;
-import com.google.rpc.Code;
-import org.junit.jupiter.api.Test;
-import io.temporal.api.common.v1.Payloads;
-import dev.anabranch.protocol.ApiException;
-import java.time.Duration;
-import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.temporal.api.enums.v1.EventType;
-import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getSignalWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getStartWorkflowExecutionMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a new active site answers to the retry of a request that is stranded at the old one. */
 class LagWindowRefusalTest extends ThreeSiteFixture {
   private final RequestFactory requests = scenario.getRequests();
-  private final SignalWorkflowExecutionRequest signal = requests.createSignal(WORKFLOW_ID, "tracking");
+  private final SignalWorkflowExecutionRequest signal =
+      requests.createSignal(WORKFLOW_ID, "tracking");
 
   @Test
   void signalToAStrandedStartIsNotFoundWithTheWindow() {
@@ -97,7 +99,8 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
     west.getClient().awaitResult(WORKFLOW_ID);
 
     ApiException error =
-        catchApiException(() -> west.getClient().callOnce(getTerminateWorkflowExecutionMethod(), termination));
+        catchApiException(
+            () -> west.getClient().callOnce(getTerminateWorkflowExecutionMethod(), termination));
 
     finishScenario();
     assertThat(getEvents(west, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED)).hasSize(1);
@@ -114,7 +117,8 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
     west.getClient().failOverByForce();
 
     ApiException error =
-        catchApiException(() -> west.getClient().callOnce(getStartWorkflowExecutionMethod(), start));
+        catchApiException(
+            () -> west.getClient().callOnce(getStartWorkflowExecutionMethod(), start));
 
     assertThat(error.getCode()).isEqualTo(Code.ALREADY_EXISTS);
     finishScenario();
@@ -122,6 +126,7 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
   }
 
   private ApiException retrySignal() {
-    return catchApiException(() -> west.getClient().callOnce(getSignalWorkflowExecutionMethod(), signal));
+    return catchApiException(
+        () -> west.getClient().callOnce(getSignalWorkflowExecutionMethod(), signal));
   }
 }

@@ -1,14 +1,12 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.anabranch.protocol.reconciliation.RollbackRecord;
-import dev.anabranch.protocol.reconciliation.RollbackKind;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.reconciliation.RollbackKind;
+import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.tools.simulation.environment.BackgroundTaskHold;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
@@ -21,6 +19,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A purged run stays deleted, whatever arrives later from a site that was behind the log. */
 class PurgeCasesTest extends ThreeSiteFixture {
@@ -78,13 +78,11 @@ class PurgeCasesTest extends ThreeSiteFixture {
   @ValueSource(ints = {1, 2_100})
   void snapshotTransferDoesNotSwitchToABranchThatForksBeforeItsPurgeBoundary(int signalCount) {
     String firstRunId = startReplicated(AWAIT_RELEASE);
-    west.killNodes();
     east.getClient().terminateWorkflow(WORKFLOW_ID);
-    scenario.awaitReplication(List.of("east", "central"));
+    scenario.awaitReplication();
     NetworkFault hold = scenario.getNetwork().holdFrames(Route.matchReplication());
     NetworkFault westCut =
         scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchSite("west")));
-    west.startNodes();
     String purgedRunId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     sendSignal(east, "purged");
     east.getClient().terminateWorkflow(WORKFLOW_ID);
@@ -102,10 +100,10 @@ class PurgeCasesTest extends ThreeSiteFixture {
     awaitPurge(central);
 
     westCut.heal();
-scenario.runFor(Duration.ofSeconds(20));
-finishScenario();
+    scenario.runFor(Duration.ofSeconds(20));
+    finishScenario();
 
-assertThat(listRollbacks(west))
+    assertThat(listRollbacks(west))
         .extracting(RollbackRecord::getKind)
         .containsOnly(RollbackKind.ROLLBACK_KIND_STRANDED_TAIL);
   }

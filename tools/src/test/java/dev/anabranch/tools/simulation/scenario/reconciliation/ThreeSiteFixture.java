@@ -1,7 +1,5 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
-import dev.anabranch.protocol.FormatVersions;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.ListRollbacksRequest;
 import dev.anabranch.protocol.admin.ListRollbacksResponse;
@@ -21,6 +20,7 @@ import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
 import dev.anabranch.tools.simulation.ledger.PartitionRows;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;

@@ -1,26 +1,29 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import dev.anabranch.tools.simulation.client.RequestFactory;
-import dev.anabranch.tools.simulation.environment.Route;
-import com.google.rpc.Code;
-import org.junit.jupiter.api.Test;
-import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
-import dev.anabranch.protocol.ApiException;
-import java.time.Duration;
-import io.temporal.api.enums.v1.TaskQueueKind;
-import dev.anabranch.tools.simulation.scenario.SimulatedSite;
-import dev.anabranch.tools.simulation.environment.NetworkFault;
-import dev.anabranch.tools.simulation.scenario.Scenario;
-import io.temporal.api.enums.v1.EventType;
-import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
-import dev.anabranch.protocol.FormatVersions;
-import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
-import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import static org.assertj.core.api.Assertions.assertThat;
-import com.google.protobuf.util.Durations;
-import io.temporal.api.taskqueue.v1.TaskQueue;
 
-/** While the format version is 1, another site can serve any branch and activate without a fence. */
+import com.google.protobuf.util.Durations;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.enums.v1.TaskQueueKind;
+import io.temporal.api.taskqueue.v1.TaskQueue;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/**
+ * While the format version is 1, another site can serve any branch and activate without a fence.
+ */
 class UpgradeHistoryCasesTest extends ThreeSiteFixture {
   private static final TaskQueue STICKY_QUEUE =
       TaskQueue.newBuilder()
@@ -60,7 +63,8 @@ class UpgradeHistoryCasesTest extends ThreeSiteFixture {
     PollWorkflowTaskQueueResponse task = startStickyTask(west);
     central.getClient().failOverGracefully();
 
-    assertThat(catchApiException(() -> completeTask(central, task))).hasMessageContaining("sticky task");
+    assertThat(catchApiException(() -> completeTask(central, task)))
+        .hasMessageContaining("sticky task");
   }
 
   @Test
@@ -71,11 +75,17 @@ class UpgradeHistoryCasesTest extends ThreeSiteFixture {
     String runId = east.getClient().startWorkflow("recent");
     scenario.runFor(Duration.ofSeconds(5));
     central.isolate();
-    var request = scenario.getRequests().createHistoryRequest(RequestFactory.createExecution("recent", runId));
+    var request =
+        scenario
+            .getRequests()
+            .createHistoryRequest(RequestFactory.createExecution("recent", runId));
 
     ApiException error =
         catchApiException(
-            () -> central.getClient().callOnce(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), request));
+            () ->
+                central
+                    .getClient()
+                    .callOnce(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), request));
 
     assertThat(error.getCode()).isEqualTo(Code.UNAVAILABLE);
     assertThat(getEvents(central, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED)).hasSize(1);
@@ -83,8 +93,12 @@ class UpgradeHistoryCasesTest extends ThreeSiteFixture {
 
   private static PollWorkflowTaskQueueResponse startStickyTask(SimulatedSite site) {
     sendSignal(site, "tracking");
-    var poll = PollWorkflowTaskQueueRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setTaskQueue(STICKY_QUEUE);
-    return site.getClient().callOnce(WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(), poll.build());
+    var poll =
+        PollWorkflowTaskQueueRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskQueue(STICKY_QUEUE);
+    return site.getClient()
+        .callOnce(WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod(), poll.build());
   }
 
   private static void completeTask(SimulatedSite site, PollWorkflowTaskQueueResponse task) {
@@ -96,6 +110,7 @@ class UpgradeHistoryCasesTest extends ThreeSiteFixture {
         .getStickyAttributesBuilder()
         .setWorkerTaskQueue(STICKY_QUEUE)
         .setScheduleToStartTimeout(Durations.fromSeconds(10));
-    site.getClient().callOnce(WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(), completion.build());
+    site.getClient()
+        .callOnce(WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(), completion.build());
   }
 }
