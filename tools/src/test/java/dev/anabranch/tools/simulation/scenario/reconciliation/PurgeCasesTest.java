@@ -78,11 +78,11 @@ class PurgeCasesTest extends ThreeSiteFixture {
   @ValueSource(ints = {1, 2_100})
   void snapshotTransferDoesNotSwitchToABranchThatForksBeforeItsPurgeBoundary(int signalCount) {
     String firstRunId = startReplicated(AWAIT_RELEASE);
-    east.getClient().terminateWorkflow(WORKFLOW_ID);
-    scenario.awaitReplication();
-    NetworkFault hold = scenario.getNetwork().holdFrames(Route.matchReplication());
     NetworkFault westCut =
         scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchSite("west")));
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    scenario.awaitReplication(List.of("east", "central"));
+    NetworkFault hold = scenario.getNetwork().holdFrames(Route.matchReplication());
     String purgedRunId = east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     sendSignal(east, "purged");
     east.getClient().terminateWorkflow(WORKFLOW_ID);
