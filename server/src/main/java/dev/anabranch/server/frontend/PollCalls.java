@@ -159,6 +159,7 @@ final class PollCalls {
     return poll.getResult()
         .thenApply(
             task -> {
+              poll.discardResult();
               if (task.getKind() == TaskKind.TASK_KIND_ACTIVITY
                   || task.getKind() == TaskKind.TASK_KIND_WORKFLOW) {
                 context.setDiscardHandler(

@@ -5,11 +5,13 @@ import java.util.concurrent.CompletableFuture;
 
 /** A long poll that waits on this node. */
 public final class Poll {
+  private static final CompletableFuture<StartedTask> NO_TASK = CompletableFuture.completedFuture(StartedTasks.NONE);
+
   private final PollQueue queue;
   private final PollRequest request;
   private final long startNanos;
   private final long expiryNanos;
-  private final CompletableFuture<StartedTask> result = new CompletableFuture<>();
+  private volatile CompletableFuture<StartedTask> result = new CompletableFuture<>();
 
   Poll(PollQueue queue, PollRequest request, long nowNanos) {
     this.queue = queue;
@@ -21,6 +23,11 @@ public final class Poll {
   /** Completes on any thread, with no task if the poll expires or is cancelled. It never fails. */
   public CompletableFuture<StartedTask> getResult() {
     return result;
+  }
+
+  /** Frees the result of an ended poll, to which a {@link PollClaim} can refer for a minute. */
+  public void discardResult() {
+    result = NO_TASK;
   }
 
   /** Returns how many pollers the worker should add, or remove if negative. For an ended poll. */

@@ -86,6 +86,11 @@ final class HeadWriter {
     sealInheritedWorkflows(List.copyOf(slots.getInheritedKeys()));
   }
 
+  void close() {
+    pendingHeads.clear();
+    changedHeads.clear();
+  }
+
   /** Notes a transition that a load can fold onto the stored head. */
   void trackTransition(WorkflowEntry entry) {
     PendingHead head = addChange(entry);

@@ -313,8 +313,9 @@ public final class HistoryReader {
                 .acquirePermit(
                     Math.ceilDiv(scan.getMaxEventCount(), EVENTS_PER_COST_UNIT), MAX_PAGE_DELAY)
             : completedFuture(null);
-    return permit.thenCompose(
+    CompletableFuture<HistoryScan> read = permit.thenCompose(
         _ -> readRows(snapshot.key(), rows -> scan.readEvents(rows, snapshot.getBranch())));
+    return store.getCache().chargeState(snapshot, read);
   }
 
   private <T> CompletableFuture<T> readRows(WorkflowKey key, Function<WorkflowRows, T> query) {

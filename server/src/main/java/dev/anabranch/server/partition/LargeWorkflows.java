@@ -1,5 +1,7 @@
 package dev.anabranch.server.partition;
 
+import java.util.IdentityHashMap;
+import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.MemoryBudget;
@@ -37,9 +39,12 @@ final class LargeWorkflows {
   private final WorkflowCache cache;
   private final MemoryBudget loadBudget;
   private final ReadLimiter limiter;
+  private final IdentityHashMap<WorkflowState, StateCharge> stateCharges = new IdentityHashMap<>();
   private @Nullable Reservation excessReservation;
   private @Nullable CompletableFuture<Void> forcedEviction;
   private boolean isEvictionScheduled;
+
+  private record StateCharge(Reservation reservation, int readCount) {}
 
   LargeWorkflows(LeaderSession session, PartitionContext context, WorkflowCache cache) {
     this.session = session;
@@ -91,6 +96,31 @@ final class LargeWorkflows {
       isEvictionScheduled = true;
       session.getLoop().schedule(EVICTION_DELAY, this::runScheduledEviction);
     }
+  }
+
+  /**
+   * Charges {@code state} until {@code read} completes. A queued read keeps its state in memory
+   * after an eviction, so further loads must not outrun such reads.
+   */
+  <T> CompletableFuture<T> chargeState(WorkflowState state, CompletableFuture<T> read) {
+    if (state.getSerializedSize() <= MAX_UNRESERVED_LOAD_BYTES) {
+      return read;
+    }
+    stateCharges.compute(
+        state,
+        (_, charge) ->
+            charge == null
+                ? new StateCharge(loadBudget.chargeBytes(2L * state.getSerializedSize()), 1)
+                : new StateCharge(charge.reservation(), charge.readCount() + 1));
+    return read.whenComplete((_, _) -> stateCharges.computeIfPresent(state, (_, charge) -> removeRead(charge)));
+  }
+
+  private static @Nullable StateCharge removeRead(StateCharge charge) {
+    if (charge.readCount() > 1) {
+      return new StateCharge(charge.reservation(), charge.readCount() - 1);
+    }
+    charge.reservation().releaseBytes();
+    return null;
   }
 
   /** Returns the eviction of an excess that has no reservation, while that is in progress. */

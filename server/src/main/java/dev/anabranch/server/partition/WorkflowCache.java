@@ -87,8 +87,16 @@ public final class WorkflowCache {
     this.largeWorkflows = new LargeWorkflows(session, context, this);
   }
 
+  /** Drops the entries, because the session's timers refer to this cache until they are due. */
   void close() {
+    entries.clear();
+    chargedBytes = 0;
     largeWorkflows.close();
+  }
+
+  /** See {@link LargeWorkflows#chargeState}. */
+  <T> CompletableFuture<T> chargeState(WorkflowSnapshot snapshot, CompletableFuture<T> read) {
+    return largeWorkflows.chargeState(snapshot.state(), read);
   }
 
   /** {@code handler} receives the unsealed workflows that keep the cache far above its limit. */

@@ -78,6 +78,7 @@ public final class WorkflowStore implements Partition {
     pacer.close();
     loadQueue.close();
     cache.close();
+    headWriter.close();
     historyReader.close();
     reportLimiter.close();
   }

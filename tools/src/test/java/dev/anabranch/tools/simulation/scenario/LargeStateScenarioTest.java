@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -90,6 +91,30 @@ final class LargeStateScenarioTest {
 
     assertThat(scenario.getScheduler().awaitResult(readMemo("large"))).isEqualTo(memo);
     assertThat(getLoadCount() - initialLoadCount).isPositive();
+  }
+
+  @Test
+  void largeLoadsWaitWhileHistoryReadsHoldTheirStates() {
+    Payload padding = TextPayloads.encodeText("x".repeat(2_000_000)).getPayloads(0);
+    startWorkflow("large", Memo.newBuilder().putFields("padding", padding).build());
+    var request = scenario.getRequests().createHistoryRequest(RequestFactory.createExecution("large", ""));
+    var method = WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod();
+    scenario.runFor(Duration.ofSeconds(5));
+    List<BackgroundTaskHold> holds = new ArrayList<>();
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+
+    for (int index = 0; index < 30; index++) {
+      holds.add(site.getNodes().getFirst().getMachine().holdBackgroundTask("HistoryReader$ForwardRead"));
+      reads.add(client.getChannel().call(method, request, ApiChannel.CALL_TIMEOUT));
+      scenario.runFor(Duration.ofMillis(30));
+    }
+
+    assertThat(holds.stream().filter(BackgroundTaskHold::hasTask).count()).isBetween(20L, 25L);
+    for (BackgroundTaskHold hold : holds) {
+      scenario.getScheduler().runUntil("a history read", hold::hasTask);
+      hold.releaseTask();
+    }
+    reads.forEach(read -> assertThat(scenario.getScheduler().awaitResult(read)).isNotNull());
   }
 
   @Test
