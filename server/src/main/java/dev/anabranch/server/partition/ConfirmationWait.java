@@ -68,12 +68,14 @@ public final class ConfirmationWait {
                 return outcome;
               }
               long startNanos = clock.getMonotonicNanos();
-              return gate.awaitConfirmed(decision.getContext().namespaceId(), id, TIMEOUT)
+              // The wait must not refer to the decision, which would keep its state in memory.
+              String namespaceId = decision.getContext().namespaceId();
+              return gate.awaitConfirmed(namespaceId, id, TIMEOUT)
                   .thenCompose(
                       _ -> {
                         elapsedNanos = clock.getMonotonicNanos() - startNanos;
                         gate.requireLease(
-                            decision.getContext().namespaceId(), id.getFailoverVersion());
+                            namespaceId, id.getFailoverVersion());
                         return outcome;
                       });
             });

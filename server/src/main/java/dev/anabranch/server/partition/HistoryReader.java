@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.engine.history.Branch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
@@ -144,6 +145,7 @@ public final class HistoryReader {
     int pageSize = getPageSize(request.getMaximumPageSize());
     return store
         .readWorkflow(key)
+        .thenApply(snapshot -> snapshot.removePayloadsOfOtherRun(token.getRunId()))
         .thenCompose(
             snapshot ->
                 resolveRun(snapshot, token)
@@ -263,12 +265,13 @@ public final class HistoryReader {
     HistoryScan scan =
         new HistoryScan(
             run, startId, token.getNextEventId(), lastEventId, pageSize, MAX_PAGE_BYTES);
+    WorkflowSnapshot snapshotIds = snapshot.removePayloads();
     return runScan(snapshot, scan, token.getNextEventId() > UNPACED_EVENT_COUNT && !followsRun)
         .thenApply(
             _ -> {
               if (!scan.hasMore() && !followsRun) {
                 if (isCurrentRun && token.getNextEventId() == 1 && !token.hasPositionId()) {
-                  store.getCache().recordHistoryRead(snapshot, scan.getEvents());
+                  store.getCache().recordHistoryRead(snapshotIds, scan.getEvents());
                 }
                 return new HistoryPage(
                     scan.buildHistory(token.getTransientEventsList()), ByteString.EMPTY);
@@ -313,8 +316,10 @@ public final class HistoryReader {
                 .acquirePermit(
                     Math.ceilDiv(scan.getMaxEventCount(), EVENTS_PER_COST_UNIT), MAX_PAGE_DELAY)
             : completedFuture(null);
+    WorkflowKey key = snapshot.key();
+    Branch branch = snapshot.getBranch();
     CompletableFuture<HistoryScan> read = permit.thenCompose(
-        _ -> readRows(snapshot.key(), rows -> scan.readEvents(rows, snapshot.getBranch())));
+        _ -> readRows(key, rows -> scan.readEvents(rows, branch)));
     return store.getCache().chargeState(snapshot, read);
   }
 
@@ -380,8 +385,9 @@ public final class HistoryReader {
     }
 
     CompletableFuture<HistoryPage> readPage(
-        WorkflowSnapshot snapshot, Consumer<RunState> runListener) {
-      bindRun(snapshot);
+        WorkflowSnapshot fullSnapshot, Consumer<RunState> runListener) {
+      bindRun(fullSnapshot);
+      WorkflowSnapshot snapshot = fullSnapshot.removePayloadsOfOtherRun(token.getRunId());
       return resolveRun(snapshot, token)
           .thenCompose(
               record -> {

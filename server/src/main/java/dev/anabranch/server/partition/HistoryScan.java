@@ -37,7 +37,8 @@ final class HistoryScan {
       long lastEventId,
       int maxEventCount,
       long maxByteCount) {
-    this.run = run;
+    // A scan can wait in a queue, and must not keep the run's payloads in memory.
+    this.run = RunState.newBuilder().setRunId(run.getRunId()).setFirstTransitionId(run.getFirstTransitionId()).build();
     this.startId = startId;
     this.nextEventId = firstEventId;
     this.lastEventId = Math.max(1, lastEventId);

@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import java.util.Optional;
 import java.util.IdentityHashMap;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.cluster.consensus.LeaderSession;
@@ -52,6 +53,26 @@ final class LargeWorkflows {
     this.cache = cache;
     this.loadBudget = context.getLargeLoadBudget();
     this.limiter = new ReadLimiter(session, loadBudget);
+  }
+
+  /** Returns nothing if {@code query} reads over {@link #MAX_UNRESERVED_LOAD_BYTES}. */
+  static <T> Optional<T> readIfSmall(KeyValueReader reader, Function<KeyValueReader, T> query) {
+    try {
+      return Optional.of(query.apply(new SizeLimitedReader(reader, MAX_UNRESERVED_LOAD_BYTES)));
+    } catch (SizeLimitedReader.LimitExceededException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Runs {@code query}, and repeats it once memory is reserved if its rows are large. */
+  <T> CompletableFuture<T> readRows(Function<KeyValueReader, T> query) {
+    return session
+        .read(reader -> readIfSmall(reader, query))
+        .thenCompose(
+            result ->
+                result.isPresent()
+                    ? CompletableFuture.completedFuture(result.get())
+                    : limiter.runRead(RESERVED_LOAD_BYTES, () -> session.read(query)));
   }
 
   /** Runs {@code query} once memory is reserved, and calls one of the two handlers. */

@@ -71,12 +71,7 @@ public final class WorkflowCache {
     }
 
     Optional<WorkflowEntry> readIfSmall(KeyValueReader reader) {
-      try {
-        return Optional.of(
-            readEntry(new SizeLimitedReader(reader, LargeWorkflows.MAX_UNRESERVED_LOAD_BYTES)));
-      } catch (SizeLimitedReader.LimitExceededException _) {
-        return Optional.empty();
-      }
+      return LargeWorkflows.readIfSmall(reader, this::readEntry);
     }
   }
 
@@ -92,6 +87,11 @@ public final class WorkflowCache {
     entries.clear();
     chargedBytes = 0;
     largeWorkflows.close();
+  }
+
+  /** See {@link LargeWorkflows#readRows}. */
+  <T> CompletableFuture<T> readRowsOfAnySize(Function<KeyValueReader, T> query) {
+    return largeWorkflows.readRows(query);
   }
 
   /** See {@link LargeWorkflows#chargeState}. */

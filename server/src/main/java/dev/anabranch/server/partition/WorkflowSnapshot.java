@@ -34,6 +34,20 @@ public record WorkflowSnapshot(
         : null;
   }
 
+  /** Returns a copy whose state has only its IDs, for a read that can wait in a queue. */
+  WorkflowSnapshot removePayloads() {
+    WorkflowState.Builder ids = WorkflowState.newBuilder().setTipId(state.getTipId());
+    if (state.hasRun()) {
+      ids.getRunBuilder().setRunId(state.getRun().getRunId());
+    }
+    return new WorkflowSnapshot(key, ids.build(), tree, List.of(), purgeBoundaryId, quarantineReason);
+  }
+
+  /** Like {@link #removePayloads}, unless {@code runId} is empty or names the current run. */
+  WorkflowSnapshot removePayloadsOfOtherRun(String runId) {
+    return runId.isEmpty() || runId.equals(state.getRun().getRunId()) ? this : removePayloads();
+  }
+
   /** Returns the branch whose fold is {@code state}. */
   public Branch getBranch() {
     return tree.getBranch(state.getTipId());

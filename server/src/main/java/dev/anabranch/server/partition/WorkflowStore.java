@@ -198,10 +198,12 @@ public final class WorkflowStore implements Partition {
     if (runId.isEmpty() || snapshot.tree().isEmpty()) {
       return CompletableFuture.failedFuture(Failures.createNotFoundError(snapshot.key(), runId));
     }
-    return readRows(snapshot.key(), rows -> RunRecords.findRecord(rows, snapshot, runId))
+    WorkflowSnapshot snapshotIds = snapshot.removePayloads();
+    WorkflowKey key = snapshot.key();
+    return cache.readRowsOfAnySize(reader -> RunRecords.findRecord(new WorkflowRows(reader, key), snapshotIds, runId))
         .thenApply(
             record ->
-                record.orElseThrow(() -> Failures.createNotFoundError(snapshot.key(), runId)));
+                record.orElseThrow(() -> Failures.createNotFoundError(key, runId)));
   }
 
   @Override

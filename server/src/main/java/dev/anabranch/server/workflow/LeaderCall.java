@@ -107,7 +107,8 @@ public final class LeaderCall {
    * BranchVerifier} then withholds it if the run's last event can have lost.
    */
   public void setSourceRun(RunState run) {
-    sourceRun = run;
+    // The call can wait in a queue, and must not keep the run's payloads in memory.
+    sourceRun = run.hasLastEventTransitionId() ? RunState.newBuilder().setLastEventTransitionId(run.getLastEventTransitionId()).build() : run;
   }
 
   /** Runs {@code handler} as an attempt of the client's write {@code request}. */
