@@ -5,7 +5,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** A long poll that waits on this node. */
 public final class Poll {
-  private static final CompletableFuture<StartedTask> NO_TASK = CompletableFuture.completedFuture(StartedTasks.NONE);
+  private static final CompletableFuture<StartedTask> NO_TASK =
+      CompletableFuture.completedFuture(StartedTasks.NONE);
 
   private final PollQueue queue;
   private final PollRequest request;

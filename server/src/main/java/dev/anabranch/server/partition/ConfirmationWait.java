@@ -74,8 +74,7 @@ public final class ConfirmationWait {
                   .thenCompose(
                       _ -> {
                         elapsedNanos = clock.getMonotonicNanos() - startNanos;
-                        gate.requireLease(
-                            namespaceId, id.getFailoverVersion());
+                        gate.requireLease(namespaceId, id.getFailoverVersion());
                         return outcome;
                       });
             });

@@ -1,10 +1,10 @@
 package dev.anabranch.server.partition;
 
-import dev.anabranch.engine.history.Branch;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
+import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.StateSizeLimit;
@@ -318,8 +318,8 @@ public final class HistoryReader {
             : completedFuture(null);
     WorkflowKey key = snapshot.key();
     Branch branch = snapshot.getBranch();
-    CompletableFuture<HistoryScan> read = permit.thenCompose(
-        _ -> readRows(key, rows -> scan.readEvents(rows, branch)));
+    CompletableFuture<HistoryScan> read =
+        permit.thenCompose(_ -> readRows(key, rows -> scan.readEvents(rows, branch)));
     return store.getCache().chargeState(snapshot, read);
   }
 

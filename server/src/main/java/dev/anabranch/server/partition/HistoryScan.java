@@ -38,7 +38,11 @@ final class HistoryScan {
       int maxEventCount,
       long maxByteCount) {
     // A scan can wait in a queue, and must not keep the run's payloads in memory.
-    this.run = RunState.newBuilder().setRunId(run.getRunId()).setFirstTransitionId(run.getFirstTransitionId()).build();
+    this.run =
+        RunState.newBuilder()
+            .setRunId(run.getRunId())
+            .setFirstTransitionId(run.getFirstTransitionId())
+            .build();
     this.startId = startId;
     this.nextEventId = firstEventId;
     this.lastEventId = Math.max(1, lastEventId);

@@ -1,15 +1,15 @@
 package dev.anabranch.server.partition;
 
-import java.util.Optional;
-import java.util.IdentityHashMap;
-import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.MemoryBudget.Reservation;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.engine.state.StateSizeLimit;
+import dev.anabranch.protocol.state.WorkflowState;
 import java.time.Duration;
+import java.util.IdentityHashMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -133,7 +133,8 @@ final class LargeWorkflows {
             charge == null
                 ? new StateCharge(loadBudget.chargeBytes(2L * state.getSerializedSize()), 1)
                 : new StateCharge(charge.reservation(), charge.readCount() + 1));
-    return read.whenComplete((_, _) -> stateCharges.computeIfPresent(state, (_, charge) -> removeRead(charge)));
+    return read.whenComplete(
+        (_, _) -> stateCharges.computeIfPresent(state, (_, charge) -> removeRead(charge)));
   }
 
   private static @Nullable StateCharge removeRead(StateCharge charge) {

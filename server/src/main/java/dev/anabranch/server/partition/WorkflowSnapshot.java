@@ -40,7 +40,8 @@ public record WorkflowSnapshot(
     if (state.hasRun()) {
       ids.getRunBuilder().setRunId(state.getRun().getRunId());
     }
-    return new WorkflowSnapshot(key, ids.build(), tree, List.of(), purgeBoundaryId, quarantineReason);
+    return new WorkflowSnapshot(
+        key, ids.build(), tree, List.of(), purgeBoundaryId, quarantineReason);
   }
 
   /** Like {@link #removePayloads}, unless {@code runId} is empty or names the current run. */

@@ -200,10 +200,10 @@ public final class WorkflowStore implements Partition {
     }
     WorkflowSnapshot snapshotIds = snapshot.removePayloads();
     WorkflowKey key = snapshot.key();
-    return cache.readRowsOfAnySize(reader -> RunRecords.findRecord(new WorkflowRows(reader, key), snapshotIds, runId))
-        .thenApply(
-            record ->
-                record.orElseThrow(() -> Failures.createNotFoundError(key, runId)));
+    return cache
+        .readRowsOfAnySize(
+            reader -> RunRecords.findRecord(new WorkflowRows(reader, key), snapshotIds, runId))
+        .thenApply(record -> record.orElseThrow(() -> Failures.createNotFoundError(key, runId)));
   }
 
   @Override

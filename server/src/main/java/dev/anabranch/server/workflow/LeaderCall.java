@@ -108,7 +108,10 @@ public final class LeaderCall {
    */
   public void setSourceRun(RunState run) {
     // The call can wait in a queue, and must not keep the run's payloads in memory.
-    sourceRun = run.hasLastEventTransitionId() ? RunState.newBuilder().setLastEventTransitionId(run.getLastEventTransitionId()).build() : run;
+    sourceRun =
+        run.hasLastEventTransitionId()
+            ? RunState.newBuilder().setLastEventTransitionId(run.getLastEventTransitionId()).build()
+            : run;
   }
 
   /** Runs {@code handler} as an attempt of the client's write {@code request}. */

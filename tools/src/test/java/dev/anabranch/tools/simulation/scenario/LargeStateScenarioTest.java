@@ -1,6 +1,5 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -97,14 +97,16 @@ final class LargeStateScenarioTest {
   void largeLoadsWaitWhileHistoryReadsHoldTheirStates() {
     Payload padding = TextPayloads.encodeText("x".repeat(2_000_000)).getPayloads(0);
     startWorkflow("large", Memo.newBuilder().putFields("padding", padding).build());
-    var request = scenario.getRequests().createHistoryRequest(RequestFactory.createExecution("large", ""));
+    var request =
+        scenario.getRequests().createHistoryRequest(RequestFactory.createExecution("large", ""));
     var method = WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod();
     scenario.runFor(Duration.ofSeconds(5));
     List<BackgroundTaskHold> holds = new ArrayList<>();
     List<CompletableFuture<?>> reads = new ArrayList<>();
 
     for (int index = 0; index < 30; index++) {
-      holds.add(site.getNodes().getFirst().getMachine().holdBackgroundTask("HistoryReader$ForwardRead"));
+      holds.add(
+          site.getNodes().getFirst().getMachine().holdBackgroundTask("HistoryReader$ForwardRead"));
       reads.add(client.getChannel().call(method, request, ApiChannel.CALL_TIMEOUT));
       scenario.runFor(Duration.ofMillis(30));
     }
