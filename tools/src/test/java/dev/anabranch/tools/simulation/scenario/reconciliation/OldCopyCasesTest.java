@@ -99,7 +99,7 @@ class OldCopyCasesTest extends ThreeSiteFixture {
     central
         .getClient()
         .getChannel()
-        .call(
+        .sendCall(
             AdminServiceGrpc.getFailoverNamespaceMethod(),
             scenario.getRequests().createFailover("central", true),
             SETTLING_TIME);
