@@ -63,6 +63,7 @@ public record NodeConfig(
       Duration minLoopCycle,
       ByteSize storeMemory,
       ByteSize workflowCacheSize,
+      ByteSize diskCacheSize,
       ByteSize logSegmentSize,
       ByteSize retainedLogSize,
       ByteSize transferRate,

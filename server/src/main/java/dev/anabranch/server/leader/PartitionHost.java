@@ -4,7 +4,9 @@ import com.google.protobuf.MessageLite;
 import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
+import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.transport.PeerMethod;
+import dev.anabranch.server.partition.DiskCacheDirectory;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.PartitionContext;
 import dev.anabranch.server.partition.PartitionOptions;
@@ -12,6 +14,7 @@ import dev.anabranch.server.reconciliation.ReconciliationControl;
 import dev.anabranch.server.replication.PartitionReplication;
 import dev.anabranch.server.replication.ReplicationContext;
 import dev.anabranch.server.retention.PartitionRetention;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -25,8 +28,12 @@ public final class PartitionHost {
   private final LeaderEndpoint<PartitionLeader> endpoint;
 
   /** Registers the partition service with the router. Call it before the node starts. */
-  public PartitionHost(ReplicationContext node, PartitionOptions options) {
-    PartitionContext context = new PartitionContext(node.runtime(), node.directory(), options);
+  public PartitionHost(ReplicationContext node, PartitionOptions options, Disk disk)
+      throws IOException {
+    var cacheDirectory =
+        new DiskCacheDirectory(disk, options.diskCacheBytes(), node.runtime().getMeterRegistry());
+    PartitionContext context =
+        new PartitionContext(node.runtime(), node.directory(), options, cacheDirectory);
     List<Function<Partition, ? extends GroupLeader>> factories = serviceFactories;
     endpoint =
         node.router()

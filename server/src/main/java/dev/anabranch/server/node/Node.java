@@ -100,7 +100,8 @@ public final class Node implements AutoCloseable {
             new ReplicationMetrics(runtime.getMeterRegistry()),
             config.replication().logLimit().bytes());
     PartitionHost partitionHost =
-        new PartitionHost(replication, createPartitionOptions(config, environment));
+        new PartitionHost(
+            replication, createPartitionOptions(config, environment), environment.disk());
     workflowApi =
         new WorkflowApi(
             runtime,

@@ -22,6 +22,7 @@ import dev.anabranch.server.console.ConsoleRoutes;
 import dev.anabranch.server.frontend.grpc.GrpcListener;
 import dev.anabranch.server.http.HttpListener;
 import dev.anabranch.server.http.StatusRoutes;
+import dev.anabranch.server.partition.DiskCacheDirectory;
 import dev.anabranch.server.partition.PartitionOptions;
 import dev.anabranch.server.security.NodeSecurity;
 import dev.anabranch.server.store.HistoryExtents;
@@ -34,6 +35,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -105,8 +107,7 @@ public final class ServerProcess implements Closeable {
                 store,
                 network,
                 createConsensusOptions(config, options),
-                createPartitionOptions(config.resources()),
-                FormatVersions.CURRENT));
+                createPartitionOptions(config), FormatVersions.CURRENT));
     nodeFiles.register(node::close);
     node.getApi().addFilter(security.getCallFilter());
     grpcListener = startGrpcListener(security);
@@ -263,10 +264,15 @@ public final class ServerProcess implements Closeable {
     return new ThreadedRuntime.Settings(loopCount, backgroundCount, resources.minLoopCycle());
   }
 
-  private static PartitionOptions createPartitionOptions(NodeConfig.Resources resources) {
-    long cacheBytes = resources.workflowCacheSize().bytes();
-    return PartitionOptions.DEFAULTS.withCacheBytes(
-        cacheBytes > 0 ? cacheBytes : Runtime.getRuntime().maxMemory() / 4);
+  private static PartitionOptions createPartitionOptions(NodeConfig config) throws IOException {
+    long cacheBytes = config.resources().workflowCacheSize().bytes();
+    long diskCacheBytes = config.resources().diskCacheSize().bytes();
+    // The files of the previous process must not count as used space.
+    DiskCacheDirectory.deleteFiles(new FileDisk(config.dataDirectory()));
+    long freeBytes = Files.getFileStore(config.dataDirectory()).getUsableSpace();
+    return PartitionOptions.DEFAULTS
+        .withCacheBytes(cacheBytes > 0 ? cacheBytes : Runtime.getRuntime().maxMemory() / 4)
+        .withDiskCacheBytes(diskCacheBytes > 0 ? diskCacheBytes : freeBytes / 4);
   }
 
   private static int getThreadCount(int configuredCount, int processorsPerThread, int maxCount) {

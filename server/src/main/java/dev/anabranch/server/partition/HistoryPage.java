@@ -2,31 +2,34 @@ package dev.anabranch.server.partition;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
-import io.temporal.api.history.v1.History;
-import io.temporal.api.history.v1.HistoryEvent;
-import java.util.List;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 
 /**
- * Consecutive events of one run. {@code nextPageToken} is empty on the last page. {@code history}
- * can hold its events unparsed, so serialize it before reading them.
+ * Consecutive events of one run.
+ *
+ * @param encodedHistory a serialized {@code History}
+ * @param nextPageToken empty on the last page
  */
-public record HistoryPage(History history, ByteString nextPageToken) {
-  /**
-   * Returns {@code events}, then {@code suffix}. Serialized events become unknown fields with the
-   * number of {@code History.events}: the result is equal on the wire, but its getters see none.
-   */
-  static History buildHistory(List<ByteString> events, List<HistoryEvent> suffix) {
-    if (events.isEmpty()) {
-      return History.newBuilder().addAllEvents(suffix).build();
-    }
-    UnknownFieldSet.Field.Builder field = UnknownFieldSet.Field.newBuilder();
-    events.forEach(field::addLengthDelimited);
-    suffix.forEach(event -> field.addLengthDelimited(event.toByteString()));
-    return History.newBuilder()
-        .setUnknownFields(
-            UnknownFieldSet.newBuilder()
-                .addField(History.EVENTS_FIELD_NUMBER, field.build())
-                .build())
+public record HistoryPage(ByteString encodedHistory, ByteString nextPageToken) {
+  /** Returns {@code task} with this page. It has the events only once it is serialized. */
+  public PollWorkflowTaskQueueResponse buildTask(PollWorkflowTaskQueueResponse.Builder task) {
+    return task.setUnknownFields(encodeField(PollWorkflowTaskQueueResponse.HISTORY_FIELD_NUMBER))
+        .setNextPageToken(nextPageToken)
         .build();
+  }
+
+  /** The response has the events only once it is serialized. */
+  public GetWorkflowExecutionHistoryResponse buildResponse() {
+    return GetWorkflowExecutionHistoryResponse.newBuilder()
+        .setUnknownFields(encodeField(GetWorkflowExecutionHistoryResponse.HISTORY_FIELD_NUMBER))
+        .setNextPageToken(nextPageToken)
+        .build();
+  }
+
+  /** An unknown field is equal on the wire to the declared one, and is never parsed. */
+  UnknownFieldSet encodeField(int fieldNumber) {
+    var field = UnknownFieldSet.Field.newBuilder().addLengthDelimited(encodedHistory);
+    return UnknownFieldSet.newBuilder().addField(fieldNumber, field.build()).build();
   }
 }

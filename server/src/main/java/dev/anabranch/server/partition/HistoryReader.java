@@ -23,7 +23,6 @@ import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.history.v1.History;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
-import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseResponse;
 import java.time.Duration;
@@ -41,7 +40,7 @@ import java.util.function.Supplier;
  * branch, and reading continues. Otherwise the next page fails, so a reader never gets a mix.
  */
 public final class HistoryReader {
-  private static final int MAX_PAGE_SIZE = 1024;
+  static final int MAX_PAGE_SIZE = 1024;
   // With one event of the maximum size, a page stays below gRPC's limit of 4 MB.
   private static final int MAX_PAGE_BYTES = 2 << 20;
   private static final int UNPACED_EVENT_COUNT = 1024;
@@ -80,9 +79,9 @@ public final class HistoryReader {
       List<HistoryEvent> transientEvents) {
     RunState run = snapshot.state().getRun();
     if (firstEventId > lastEventId) {
-      return completedFuture(createLastPage(List.of(), transientEvents));
+      return completedFuture(createLastPage(EncodedEvents.EMPTY, transientEvents));
     }
-    List<ByteString> events = snapshot.findRecentEvents(firstEventId, lastEventId);
+    EncodedEvents events = snapshot.findRecentEvents(firstEventId, lastEventId);
     if (events != null) {
       return completedFuture(createLastPage(events, transientEvents));
     }
@@ -99,7 +98,7 @@ public final class HistoryReader {
   }
 
   /** Like the other overload, without transient events. */
-  public CompletableFuture<GetWorkflowExecutionHistoryResponse> readHistory(
+  public CompletableFuture<HistoryPage> readHistory(
       String namespaceId, GetWorkflowExecutionHistoryRequest request, Duration longPollTimeout) {
     return readHistory(namespaceId, request, longPollTimeout, false, _ -> {});
   }
@@ -111,7 +110,7 @@ public final class HistoryReader {
    *     that task's events, which a worker needs and which may never be stored
    * @param runListener receives the run whose events the page has
    */
-  public CompletableFuture<GetWorkflowExecutionHistoryResponse> readHistory(
+  public CompletableFuture<HistoryPage> readHistory(
       String namespaceId,
       GetWorkflowExecutionHistoryRequest request,
       Duration longPollTimeout,
@@ -123,14 +122,7 @@ public final class HistoryReader {
         request.getWaitNewEvent()
             ? store.awaitWorkflow(key, read::isReady, longPollTimeout)
             : store.readWorkflow(key);
-    return snapshot
-        .thenCompose(current -> read.readPage(current, runListener))
-        .thenApply(
-            page ->
-                GetWorkflowExecutionHistoryResponse.newBuilder()
-                    .setHistory(page.history())
-                    .setNextPageToken(page.nextPageToken())
-                    .build());
+    return snapshot.thenCompose(current -> read.readPage(current, runListener));
   }
 
   /** Serves {@code GetWorkflowExecutionHistoryReverse}. {@code runListener} receives the run. */
@@ -157,7 +149,9 @@ public final class HistoryReader {
         .thenApply(
             page ->
                 GetWorkflowExecutionHistoryReverseResponse.newBuilder()
-                    .setHistory(page.history())
+                    .setUnknownFields(
+                        page.encodeField(
+                            GetWorkflowExecutionHistoryReverseResponse.HISTORY_FIELD_NUMBER))
                     .setNextPageToken(page.nextPageToken())
                     .build());
   }
@@ -250,14 +244,14 @@ public final class HistoryReader {
     long lastEventId = isTaskHistory ? token.getLastEventId() : run.getNextEventId() - 1;
     if (token.getNextEventId() > lastEventId) {
       ByteString sameToken = followsRun ? token.toByteString() : ByteString.EMPTY;
-      return completedFuture(new HistoryPage(History.getDefaultInstance(), sameToken));
+      return completedFuture(new HistoryPage(ByteString.EMPTY, sameToken));
     }
     boolean isCurrentRun = run.getRunId().equals(snapshot.state().getRun().getRunId());
-    List<ByteString> recent =
+    EncodedEvents recent =
         isCurrentRun && !followsRun
             ? snapshot.findRecentEvents(token.getNextEventId(), lastEventId)
             : null;
-    if (recent != null && recent.size() <= pageSize) {
+    if (recent != null && recent.count() <= pageSize) {
       return completedFuture(createLastPage(recent, token.getTransientEventsList()));
     }
     TransitionId startId =
@@ -270,11 +264,11 @@ public final class HistoryReader {
         .thenApply(
             _ -> {
               if (!scan.hasMore() && !followsRun) {
+                EncodedEvents events = scan.copyEvents();
                 if (isCurrentRun && token.getNextEventId() == 1 && !token.hasPositionId()) {
-                  store.getCache().recordHistoryRead(snapshotIds, scan.getEvents());
+store.getCache().recordHistoryRead(snapshotIds, events);
                 }
-                return new HistoryPage(
-                    scan.buildHistory(token.getTransientEventsList()), ByteString.EMPTY);
+                return createLastPage(events, token.getTransientEventsList());
               }
               return createPage(
                   scan, token, isTaskHistory ? token.getPinnedId() : scan.getPositionId());
@@ -285,7 +279,8 @@ public final class HistoryReader {
       WorkflowSnapshot snapshot, RunRecord record, HistoryPageToken token, int pageSize) {
     RunState run = record.getRun();
     if (record.getFate() == RunFate.RUN_FATE_LOST) {
-      return completedFuture(createLastPage(List.of(), LostRuns.getEvents(record).reversed()));
+      return completedFuture(
+          createLastPage(EncodedEvents.EMPTY, LostRuns.getEvents(record).reversed()));
     }
     HistoryPageToken position =
         token.hasPositionId()
@@ -304,7 +299,7 @@ public final class HistoryReader {
             _ ->
                 scan.hasMore()
                     ? createPage(scan, position, position.getPinnedId())
-                    : new HistoryPage(scan.buildHistory(List.of()), ByteString.EMPTY));
+                    : createLastPage(scan.copyEvents(), List.of()));
   }
 
   private CompletableFuture<HistoryScan> runScan(
@@ -335,11 +330,12 @@ public final class HistoryReader {
             .setPositionId(scan.getPositionId())
             .setNextEventId(scan.getNextEventId())
             .build();
-    return new HistoryPage(scan.buildHistory(List.of()), nextToken.toByteString());
+    return new HistoryPage(scan.copyEvents().bytes(), nextToken.toByteString());
   }
 
-  private static HistoryPage createLastPage(List<ByteString> events, List<HistoryEvent> suffix) {
-    return new HistoryPage(HistoryPage.buildHistory(events, suffix), ByteString.EMPTY);
+  private static HistoryPage createLastPage(EncodedEvents events, List<HistoryEvent> suffix) {
+    return new HistoryPage(
+        events.appendEvents(EncodedEvents.encodeEvents(suffix)).bytes(), ByteString.EMPTY);
   }
 
   /** Only the worker of a started sticky task lacks the full history, and so has to fetch it. */
@@ -403,13 +399,12 @@ public final class HistoryReader {
       if (isCloseEventOnly) {
         return completedFuture(
             run.hasCloseEvent()
-                ? createLastPage(List.of(), List.of(run.getCloseEvent()))
+                ? createLastPage(EncodedEvents.EMPTY, List.of(run.getCloseEvent()))
                 : new HistoryPage(
-                    History.getDefaultInstance(),
-                    followsRun ? token.toByteString() : ByteString.EMPTY));
+                    ByteString.EMPTY, followsRun ? token.toByteString() : ByteString.EMPTY));
       }
       if (record.getFate() == RunFate.RUN_FATE_LOST) {
-        return completedFuture(createLastPage(List.of(), LostRuns.getEvents(record)));
+        return completedFuture(createLastPage(EncodedEvents.EMPTY, LostRuns.getEvents(record)));
       }
       List<HistoryEvent> transientEvents =
           includesTransientEvents && !token.hasPositionId()

@@ -9,7 +9,6 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.EncodedTransition.EncodedEvent;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.WorkflowRows;
-import io.temporal.api.history.v1.History;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,22 +65,14 @@ final class HistoryScan {
     return this;
   }
 
-  List<ByteString> getEvents() {
-    return events;
+  EncodedEvents copyEvents() {
+    return EncodedEvents.copyEvents(events);
   }
 
   List<HistoryEvent> parseEvents() {
     return events.stream()
         .map(event -> StoredRows.parseRow(HistoryEvent.parser(), event.toByteArray()))
         .toList();
-  }
-
-  /** Returns the events, then {@code suffix}. A forward scan leaves them unparsed. */
-  History buildHistory(List<HistoryEvent> suffix) {
-    if (step < 0) {
-      return History.newBuilder().addAllEvents(parseEvents()).addAllEvents(suffix).build();
-    }
-    return HistoryPage.buildHistory(events, suffix);
   }
 
   int getMaxEventCount() {

@@ -22,6 +22,7 @@ public final class PartitionContext {
   private final NodeRuntime runtime;
   private final NamespaceDirectory directory;
   private final PartitionOptions options;
+  private final DiskCacheDirectory diskCacheDirectory;
   private final PartitionMetrics metrics;
   private final StepMetrics stepMetrics;
   private final PacingBudget pacingBudget;
@@ -40,12 +41,16 @@ public final class PartitionContext {
   private final AtomicInteger sessionCount = new AtomicInteger();
 
   public PartitionContext(
-      NodeRuntime runtime, NamespaceDirectory directory, PartitionOptions options) {
+      NodeRuntime runtime,
+      NamespaceDirectory directory,
+      PartitionOptions options,
+      DiskCacheDirectory diskCacheDirectory) {
     this.runtime = runtime;
     this.directory = directory;
     this.options = options;
     this.cacheExcessBudget =
         new MemoryBudget(Math.max(MIN_CACHE_EXCESS_BYTES, options.cacheBytes() / 2));
+    this.diskCacheDirectory = diskCacheDirectory;
     this.metrics = new PartitionMetrics(runtime.getMeterRegistry());
     this.stepMetrics = new StepMetrics(runtime.getMeterRegistry(), runtime.getClock(), directory);
     this.pacingBudget = new PacingBudget(runtime.getClock(), runtime.getDataLoops().size());
@@ -70,6 +75,10 @@ public final class PartitionContext {
 
   public long getWallClockMillis() {
     return runtime.getClock().getWallClockMillis();
+  }
+
+  DiskCacheDirectory getDiskCacheDirectory() {
+    return diskCacheDirectory;
   }
 
   StepMetrics getStepMetrics() {

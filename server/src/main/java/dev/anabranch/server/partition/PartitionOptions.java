@@ -6,6 +6,7 @@ import java.time.Duration;
  * The settings that all partitions of a node share.
  *
  * @param cacheBytes the estimated heap for cached workflows, divided among the led partitions
+ * @param diskCacheBytes the disk space for the workflows that have left that cache
  * @param checkpointIntervalBytes the least size of the transitions between two checkpoint rows
  * @param timerBatchSize how many timer rows one scan loads; memory holds at most twice as many
  * @param pacing whether background work yields to live requests. Turn it off only to measure what
@@ -16,6 +17,7 @@ import java.time.Duration;
  */
 public record PartitionOptions(
     long cacheBytes,
+    long diskCacheBytes,
     int checkpointIntervalBytes,
     int timerBatchSize,
     boolean pacing,
@@ -23,10 +25,22 @@ public record PartitionOptions(
     Duration tombstoneRetention) {
 
   public static final PartitionOptions DEFAULTS =
-      new PartitionOptions(128L << 20, 64 << 10, 1024, true, true, Duration.ofHours(24));
+      new PartitionOptions(128L << 20, 1L << 30, 64 << 10, 1024, true, true, Duration.ofHours(24));
 
   public PartitionOptions withCacheBytes(long bytes) {
     return new PartitionOptions(
+        bytes,
+        diskCacheBytes,
+        checkpointIntervalBytes,
+        timerBatchSize,
+        pacing,
+        rebuildFromCheckpoints,
+        tombstoneRetention);
+  }
+
+  public PartitionOptions withDiskCacheBytes(long bytes) {
+    return new PartitionOptions(
+        cacheBytes,
         bytes,
         checkpointIntervalBytes,
         timerBatchSize,
@@ -38,6 +52,7 @@ public record PartitionOptions(
   public PartitionOptions withPacing(boolean enabled) {
     return new PartitionOptions(
         cacheBytes,
+        diskCacheBytes,
         checkpointIntervalBytes,
         timerBatchSize,
         enabled,
@@ -47,12 +62,19 @@ public record PartitionOptions(
 
   public PartitionOptions withRebuildFromCheckpoints(boolean enabled) {
     return new PartitionOptions(
-        cacheBytes, checkpointIntervalBytes, timerBatchSize, pacing, enabled, tombstoneRetention);
+        cacheBytes,
+        diskCacheBytes,
+        checkpointIntervalBytes,
+        timerBatchSize,
+        pacing,
+        enabled,
+        tombstoneRetention);
   }
 
   public PartitionOptions withTombstoneRetention(Duration retention) {
     return new PartitionOptions(
         cacheBytes,
+        diskCacheBytes,
         checkpointIntervalBytes,
         timerBatchSize,
         pacing,

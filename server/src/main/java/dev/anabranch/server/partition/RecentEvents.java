@@ -1,96 +1,82 @@
 package dev.anabranch.server.partition;
 
-import com.google.common.collect.ImmutableList;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import com.google.common.collect.Lists;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.EncodedTransition.EncodedEvent;
-import java.util.ArrayList;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The last serialized events of the current run. They are consecutive and end at its last event.
- * Immutable.
+ * The last events of the current run. They are consecutive and end at its last event. Immutable.
  *
- * <p>Normally they are those since the last completed workflow task, which a sticky task carries. A
- * run that workers replay repeatedly keeps its whole history, until that exceeds the limits.
+ * @param earlier all events before {@code unseen}, or null. They are kept from the first replay of
+ *     the run on, until the history exceeds the limits.
+ * @param unseen events since the last completed workflow task, which a sticky task carries
  */
-record RecentEvents(ImmutableList<ByteString> events, int byteCount, boolean keepsWholeHistory) {
-  static final RecentEvents EMPTY = new RecentEvents(ImmutableList.of(), 0, false);
+record RecentEvents(@Nullable EncodedEvents earlier, EncodedEvents unseen) {
+  static final RecentEvents EMPTY = new RecentEvents(null, EncodedEvents.EMPTY);
 
   /** At most one page. */
-  private static final int MAX_EVENT_COUNT = 1024;
+  private static final int MAX_EVENT_COUNT = HistoryReader.MAX_PAGE_SIZE;
 
-  private static final int MAX_BYTE_COUNT = 256 << 10;
-
-  /** Returns {@link #EMPTY} if {@code events} are too many or too large. */
-  static RecentEvents copyEvents(List<ByteString> events) {
-    RecentEvents copy = EMPTY.appendEvents(events);
-    return copy.isWithinLimits() ? copy : EMPTY;
-  }
+  private static final int MAX_BYTE_COUNT = 512 << 10;
 
   /** Returns the recent events after {@code transition}, which leaves {@code run} current. */
   RecentEvents addTransition(SerializedTransition transition, RunState run) {
     if (run.getRunId().isEmpty()) {
       return EMPTY;
     }
-    List<ByteString> added = new ArrayList<>(4);
-    for (EncodedEvent event : new EncodedTransition(transition.bytes(), run).getEvents()) {
-      added.add(copyEvent(event.bytes()));
-    }
-    boolean isSameRun = run.getRunId().equals(transition.message().getRunId());
-    RecentEvents extended = (isSameRun ? this : EMPTY).appendEvents(added);
-    return extended.keepsWholeHistory && extended.isWithinLimits()
-        ? extended
-        : extended.getUnseenEvents(run);
+    EncodedEvents added =
+        EncodedEvents.copyEvents(
+            Lists.transform(
+                new EncodedTransition(transition.bytes(), run).getEvents(), EncodedEvent::bytes));
+    RecentEvents before = run.getRunId().equals(transition.message().getRunId()) ? this : EMPTY;
+    long unseenCount = run.getNextEventId() - 1 - run.getPreviousStartedEventId();
+    int oldCount = before.unseen.count();
+    int seenCount = Math.clamp(oldCount + added.count() - unseenCount, 0, oldCount);
+    return createWithinLimits(
+        before.earlier == null
+            ? null
+            : before.earlier.appendEvents(before.unseen.sliceEvents(0, seenCount)),
+        before.unseen.sliceEvents(seenCount, oldCount).appendEvents(added));
   }
 
   /**
-   * Returns the whole history of {@code run}, or this instance if that leaves a gap or is too
-   * large.
+   * Returns the whole history of {@code run}, unless that leaves a gap or is too large.
    *
    * @param firstEvents consecutive events from the run's first
    */
-  RecentEvents addFirstEvents(List<ByteString> firstEvents, RunState run) {
-    long missingCount = run.getNextEventId() - 1 - events.size();
-    if (missingCount > firstEvents.size()) {
-      return this;
+  RecentEvents addFirstEvents(EncodedEvents firstEvents, RunState run) {
+    long missingCount = run.getNextEventId() - 1 - unseen.count();
+    return missingCount > firstEvents.count()
+        ? this
+        : createWithinLimits(firstEvents.sliceEvents(0, (int) missingCount), unseen);
+  }
+
+  /** Returns the events of {@code run} in the inclusive range, if they are all here. */
+  @Nullable EncodedEvents findEvents(RunState run, long firstEventId, long lastEventId) {
+    long nextEventId = run.getNextEventId();
+    EncodedEvents events =
+        earlier != null && firstEventId < nextEventId - unseen.count()
+            ? earlier.appendEvents(unseen)
+            : unseen;
+    long startEventId = nextEventId - events.count();
+    return startEventId <= firstEventId && lastEventId < nextEventId
+        ? events.sliceEvents(
+            (int) (firstEventId - startEventId), (int) (lastEventId - startEventId) + 1)
+        : null;
+  }
+
+  int getByteCount() {
+    return unseen.bytes().size() + (earlier == null ? 0 : earlier.bytes().size());
+  }
+
+  private static RecentEvents createWithinLimits(
+      @Nullable EncodedEvents earlier, EncodedEvents unseen) {
+    RecentEvents events = new RecentEvents(earlier, unseen);
+    int eventCount = unseen.count() + (earlier == null ? 0 : earlier.count());
+    if (eventCount <= MAX_EVENT_COUNT && events.getByteCount() <= MAX_BYTE_COUNT) {
+      return events;
     }
-    RecentEvents whole =
-        new RecentEvents(ImmutableList.of(), 0, true)
-            .appendEvents(
-                firstEvents.subList(0, (int) missingCount).stream()
-                    .map(RecentEvents::copyEvent)
-                    .toList())
-            .appendEvents(events);
-    return whole.isWithinLimits() ? whole : this;
-  }
-
-  /** Returns the events that follow the last completed workflow task of {@code run}. */
-  RecentEvents getUnseenEvents(RunState run) {
-    // The default run of a deleted workflow gives -1.
-    long unseenCount = run.getNextEventId() - 1 - run.getPreviousStartedEventId();
-    return copyEvents(
-        events.subList(Math.clamp(events.size() - unseenCount, 0, events.size()), events.size()));
-  }
-
-  private RecentEvents appendEvents(List<ByteString> added) {
-    int totalByteCount = byteCount;
-    for (ByteString event : added) {
-      totalByteCount += event.size();
-    }
-    ImmutableList.Builder<ByteString> all =
-        ImmutableList.builderWithExpectedSize(events.size() + added.size());
-    return new RecentEvents(
-        all.addAll(events).addAll(added).build(), totalByteCount, keepsWholeHistory);
-  }
-
-  /** A slice would keep its whole transition or extent in the cache. */
-  private static ByteString copyEvent(ByteString event) {
-    return UnsafeByteOperations.unsafeWrap(event.toByteArray());
-  }
-
-  private boolean isWithinLimits() {
-    return events.size() <= MAX_EVENT_COUNT && byteCount <= MAX_BYTE_COUNT;
+    return earlier == null ? EMPTY : createWithinLimits(null, unseen);
   }
 }

@@ -1,7 +1,6 @@
 package dev.anabranch.server.partition;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyValueReader;
@@ -49,6 +48,7 @@ public final class WorkflowCache {
   private final int[] evictedHashes = new int[EVICTED_HASH_COUNT];
 
   private Consumer<WorkflowEntry> sealRequestHandler = _ -> {};
+  private DiskCache diskCache;
   private long chargedBytes;
 
   private record PendingAction<R>(
@@ -79,6 +79,7 @@ public final class WorkflowCache {
     this.slots = slots;
     this.session = session;
     this.context = context;
+    this.diskCache = new DiskCache(session, context);
     this.largeWorkflows = new LargeWorkflows(session, context, this);
   }
 
@@ -87,6 +88,15 @@ public final class WorkflowCache {
     entries.clear();
     chargedBytes = 0;
     largeWorkflows.close();
+    diskCache.close();
+    // The loop drops the completions of reads from the disk cache.
+    failLoads(loads.keySet().stream().sorted().toList(), Failures.createSessionClosedError());
+  }
+
+  /** Frees the disk space of all evicted workflows. */
+  public void clearDiskCache() {
+    diskCache.close();
+    diskCache = new DiskCache(session, context);
   }
 
   /** See {@link LargeWorkflows#readRows}. */
@@ -140,7 +150,7 @@ public final class WorkflowCache {
       waiting.add(pending);
     } else {
       loads.put(key, Lists.newArrayList(pending));
-      loadBatch(List.of(key), extraRead);
+      loadEntry(key, extraRead);
     }
     return pending.result();
   }
@@ -151,6 +161,7 @@ public final class WorkflowCache {
     for (WorkflowKey key : keys) {
       if (!entries.containsKey(key) && !loads.containsKey(key)) {
         loads.put(key, new ArrayList<>());
+        diskCache.removeEntry(key);
         absentKeys.add(key);
       }
     }
@@ -158,7 +169,7 @@ public final class WorkflowCache {
   }
 
   /** See {@link WorkflowEntry#recordHistoryRead}. */
-  void recordHistoryRead(WorkflowSnapshot snapshot, List<ByteString> firstEvents) {
+  void recordHistoryRead(WorkflowSnapshot snapshot, EncodedEvents firstEvents) {
     WorkflowEntry entry = entries.get(snapshot.key());
     if (entry != null) {
       entry.recordHistoryRead(snapshot, firstEvents);
@@ -198,8 +209,8 @@ public final class WorkflowCache {
         && skippedCount < MAX_SKIPPED_ENTRIES) {
       WorkflowEntry candidate = eldestFirst.next();
       if (candidate.isEvictable() && !candidate.getKey().equals(retainedKey)) {
-        chargedBytes -= candidate.getChargedBytes();
         eldestFirst.remove();
+        finishEviction(candidate);
       } else {
         skippedCount++;
         // A large workflow that is in use would get a head row in every proposal.
@@ -213,9 +224,19 @@ public final class WorkflowCache {
 
   private void evictIdleEntry(WorkflowEntry entry) {
     if (entry.isEvictable() && entries.remove(entry.getKey(), entry)) {
-      chargedBytes -= entry.getChargedBytes();
+      finishEviction(entry);
       int hash = entry.getKey().hashCode();
       evictedHashes[Math.floorMod(hash, EVICTED_HASH_COUNT)] = hash;
+    }
+  }
+
+  private void finishEviction(WorkflowEntry entry) {
+    chargedBytes -= entry.getChargedBytes();
+    if (session.isOpen()) {
+      diskCache.addEntry(entry);
+      if (diskCache.isMostlyUnused()) {
+        clearDiskCache();
+      }
     }
   }
 
@@ -227,6 +248,21 @@ public final class WorkflowCache {
     } finally {
       entry.unpin();
     }
+  }
+
+  private void loadEntry(WorkflowKey key, BiConsumer<WorkflowRows, WorkflowEntry> extraRead) {
+    CompletableFuture<Optional<WorkflowEntry>> read = diskCache.takeEntry(key);
+    if (read == null) {
+      loadBatch(List.of(key), extraRead);
+      return;
+    }
+    context.getMetrics().workflowLoads().increment();
+    Futures.handleOrHalt(
+        context.getRuntime(),
+        read,
+        entry ->
+            entry.ifPresentOrElse(this::installEntry, () -> loadBatch(List.of(key), extraRead)),
+        failure -> failLoads(List.of(key), failure));
   }
 
   private void loadBatch(

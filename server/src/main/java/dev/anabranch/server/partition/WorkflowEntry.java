@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.reconciliation.SalvageHandler;
 import dev.anabranch.protocol.MessageElements;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.partition.WorkflowHeadOrBuilder;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -27,8 +28,7 @@ public final class WorkflowEntry {
   private static final int LARGE_ENTRY_BYTES = 128 << 10;
   // Parsed protobuf messages take several times their serialized size.
   private static final int HEAP_BYTES_PER_SERIALIZED_BYTE = 4;
-  // An event stays serialized, in an object and an array of its own.
-  private static final int HEAP_BYTES_PER_EVENT_BYTE = 2;
+
   private static final int FIXED_HEAP_BYTES = 2048;
   private static final int MAX_STORED_EVENT_BYTES = 2048;
 
@@ -39,7 +39,7 @@ public final class WorkflowEntry {
   private HistoryTree tree;
   private WorkflowState state;
   private RecentEvents recentEvents;
-  private boolean wasHistoryRead;
+
   private long salvageableBytes;
   private long bytesSinceHead;
   private @Nullable CompletableFuture<Void> lastCommit;
@@ -57,7 +57,8 @@ public final class WorkflowEntry {
     if (storedHead.getFormatVersion() == 0) {
       head.setInputHashes(ByteString.EMPTY);
     }
-    this.recentEvents = RecentEvents.copyEvents(storedHead.getRecentEventsList());
+    this.recentEvents =
+        new RecentEvents(null, EncodedEvents.copyEvents(storedHead.getRecentEventsList()));
   }
 
   public WorkflowKey getKey() {
@@ -82,18 +83,41 @@ public final class WorkflowEntry {
     this.recentEvents = recentEvents;
   }
 
-  /**
-   * Takes the first events of the current run of {@code snapshot}, and keeps them from the second
-   * such read on: most workflows that are read once are evicted before their next task.
-   */
-  void recordHistoryRead(WorkflowSnapshot snapshot, List<ByteString> firstEvents) {
-    if (wasHistoryRead
+  /** Keeps the first events of the current run of {@code snapshot} for the next replay. */
+  void recordHistoryRead(WorkflowSnapshot snapshot, EncodedEvents firstEvents) {
+    if (Runs.isOpen(state.getRun())
         && !isRebuilding()
         && state.getRun().getRunId().equals(snapshot.state().getRun().getRunId())
         && tree.getWinningBranch().contains(snapshot.state().getTipId())) {
       recentEvents = recentEvents.addFirstEvents(firstEvents, state.getRun());
     }
-    wasHistoryRead = true;
+  }
+
+  /** {@code events} are all those of the current run that the head row lacks. */
+  void setEarlierEvents(ByteString events) {
+    EncodedEvents unseen = recentEvents.unseen();
+    int eventCount = Math.toIntExact(state.getRun().getNextEventId() - 1 - unseen.count());
+    recentEvents = new RecentEvents(new EncodedEvents(events, eventCount), unseen);
+  }
+
+  /** Returns null unless the head row is all that a load reads, and the history is in memory. */
+  @Nullable EncodedWorkflow tryEncodeWorkflow() {
+    EncodedEvents earlier = recentEvents.earlier();
+    if (earlier == null
+        || !Runs.isOpen(state.getRun())
+        || isRebuilding()
+        || hasSalvageableSteps()
+        || bytesSinceHead > 0
+        || estimateHeapBytes() - recentEvents.getByteCount() > LARGE_ENTRY_BYTES) {
+      return null;
+    }
+    EncodedEvents events =
+        storesUnseenEvents() ? earlier : earlier.appendEvents(recentEvents.unseen());
+    return new EncodedWorkflow(key, events.bytes(), buildHeadRow().toByteString());
+  }
+
+  private boolean storesUnseenEvents() {
+    return recentEvents.unseen().bytes().size() <= MAX_STORED_EVENT_BYTES;
   }
 
   RecentEvents getRecentEvents() {
@@ -110,10 +134,9 @@ public final class WorkflowEntry {
   }
 
   WorkflowHead buildHeadRow() {
-    RecentEvents unseen = recentEvents.getUnseenEvents(state.getRun());
+
     return head.clone()
-        .addAllRecentEvents(
-            unseen.byteCount() <= MAX_STORED_EVENT_BYTES ? unseen.events() : List.of())
+        .addAllRecentEvents(storesUnseenEvents() ? recentEvents.unseen().splitEvents() : List.of())
         .setFormatVersion(WorkflowRows.FORMAT_VERSION)
         .addAllSegments(tree.getSegments())
         .setState(state)
@@ -132,12 +155,7 @@ public final class WorkflowEntry {
 
   public WorkflowSnapshot createSnapshot() {
     return new WorkflowSnapshot(
-        key,
-        state,
-        tree,
-        recentEvents.events(),
-        head.getPurgeBoundaryId(),
-        head.getQuarantineReason());
+        key, state, tree, recentEvents, head.getPurgeBoundaryId(), head.getQuarantineReason());
   }
 
   StagedInputs getStagedInputs() {
@@ -279,6 +297,6 @@ public final class WorkflowEntry {
     return FIXED_HEAP_BYTES
         + MessageElements.HEAP_BYTES_PER_ELEMENT * getElementCount()
         + HEAP_BYTES_PER_SERIALIZED_BYTE * serializedBytes
-        + (long) HEAP_BYTES_PER_EVENT_BYTE * recentEvents.byteCount();
+        + recentEvents.getByteCount();
   }
 }

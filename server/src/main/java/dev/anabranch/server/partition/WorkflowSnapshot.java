@@ -1,18 +1,16 @@
 package dev.anabranch.server.partition;
 
-import com.google.protobuf.ByteString;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.store.WorkflowKey;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One workflow at one moment. Immutable.
  *
- * @param recentEvents the last events of the current run, serialized, as many as are in memory
+ * @param recentEvents the last events of the current run, as many as are in memory
  * @param purgeBoundaryId the first stored transition of the branch, or {@code NONE} if all are
  * @param quarantineReason empty unless the workflow is quarantined; {@code state} is then stale
  */
@@ -20,18 +18,13 @@ public record WorkflowSnapshot(
     WorkflowKey key,
     WorkflowState state,
     HistoryTree tree,
-    List<ByteString> recentEvents,
+    RecentEvents recentEvents,
     TransitionId purgeBoundaryId,
     String quarantineReason) {
 
   /** Returns the current run's events in the inclusive range, if they are all in memory. */
-  @Nullable List<ByteString> findRecentEvents(long firstEventId, long lastEventId) {
-    long nextEventId = state.getRun().getNextEventId();
-    long firstRecentId = nextEventId - recentEvents.size();
-    return firstRecentId <= firstEventId && lastEventId < nextEventId
-        ? recentEvents.subList(
-            (int) (firstEventId - firstRecentId), (int) (lastEventId - firstRecentId) + 1)
-        : null;
+  @Nullable EncodedEvents findRecentEvents(long firstEventId, long lastEventId) {
+    return recentEvents.findEvents(state.getRun(), firstEventId, lastEventId);
   }
 
   /** Returns a copy whose state has only its IDs, for a read that can wait in a queue. */
@@ -41,7 +34,7 @@ public record WorkflowSnapshot(
       ids.getRunBuilder().setRunId(state.getRun().getRunId());
     }
     return new WorkflowSnapshot(
-        key, ids.build(), tree, List.of(), purgeBoundaryId, quarantineReason);
+        key, ids.build(), tree, RecentEvents.EMPTY, purgeBoundaryId, quarantineReason);
   }
 
   /** Like {@link #removePayloads}, unless {@code runId} is empty or names the current run. */

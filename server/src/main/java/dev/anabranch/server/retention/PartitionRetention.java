@@ -125,6 +125,7 @@ public final class PartitionRetention {
   }
 
   private void deleteRows(String namespaceId) {
+    store.getCache().clearDiskCache();
     for (PartitionTable table : PartitionTable.values()) {
       if (!REPLICATION_TABLES.contains(table)) {
         KeyBuilder prefix = table.startKey().addString(namespaceId);

@@ -16,6 +16,7 @@ import dev.anabranch.engine.versioning.VersionIds;
 import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.partition.HistoryPage;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import io.temporal.api.enums.v1.HistoryEventFilterType;
@@ -209,7 +210,8 @@ final class ExecutionHandlers {
               if (needsWinningBranch(request, run)) {
                 call.setSourceRun(run);
               }
-            });
+            })
+        .thenApply(HistoryPage::buildResponse);
   }
 
   /** Returns whether the response has a result, or can be for a worker, which names its run. */

@@ -15,7 +15,6 @@ import dev.anabranch.server.partition.HistoryReader;
 import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.WorkflowKey;
-import io.temporal.api.history.v1.History;
 import io.temporal.api.query.v1.WorkflowQuery;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
@@ -41,8 +40,7 @@ import java.util.concurrent.CompletableFuture;
  * (R9).
  */
 final class QueryTasks {
-  private static final HistoryPage NO_HISTORY =
-      new HistoryPage(History.getDefaultInstance(), ByteString.EMPTY);
+  private static final HistoryPage NO_HISTORY = new HistoryPage(ByteString.EMPTY, ByteString.EMPTY);
 
   private QueryTasks() {}
 
@@ -103,8 +101,7 @@ final class QueryTasks {
             .setQuery(query);
     CompletableFuture<HistoryPage> firstPage =
         token.getHasHistory() ? readHistory(reader, snapshot, run) : completedFuture(NO_HISTORY);
-    return firstPage.thenApply(
-        page -> task.setHistory(page.history()).setNextPageToken(page.nextPageToken()).build());
+    return firstPage.thenApply(page -> page.buildTask(task));
   }
 
   private static CompletableFuture<HistoryPage> readHistory(
@@ -116,8 +113,6 @@ final class QueryTasks {
     var request =
         GetWorkflowExecutionHistoryRequest.newBuilder()
             .setExecution(Runs.toExecution(key.workflowId(), run.getRunId()));
-    return reader
-        .readHistory(key.namespaceId(), request.build(), Duration.ZERO)
-        .thenApply(page -> new HistoryPage(page.getHistory(), page.getNextPageToken()));
+    return reader.readHistory(key.namespaceId(), request.build(), Duration.ZERO);
   }
 }

@@ -346,12 +346,6 @@ final class TaskStarter {
                         task.firstEventId(),
                         task.lastStoredEventId(),
                         task.transientEvents()))
-        .thenApply(
-            page ->
-                Optional.of(
-                    response
-                        .setHistory(page.history())
-                        .setNextPageToken(page.nextPageToken())
-                        .build()));
+        .thenApply(page -> Optional.of(page.buildTask(response)));
   }
 }

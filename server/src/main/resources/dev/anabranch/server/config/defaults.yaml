@@ -19,6 +19,7 @@ resources:
   min-loop-cycle: 0ms
   store-memory: 512MiB
   workflow-cache-size: 0
+  disk-cache-size: 0
   log-segment-size: 64MiB
   retained-log-size: 4GiB
   transfer-rate: 64MiB

@@ -60,6 +60,7 @@ final class DeploymentGenerator {
   private static PartitionOptions generatePartitionOptions(RandomGenerator random) {
     return new PartitionOptions(
         drawUniformly(random, List.of(0, 16 << 10, 64 << 20)),
+        drawUniformly(random, List.of(0, 32 << 10, 64 << 20)),
         drawUniformly(random, List.of(256, 2 << 10, 64 << 10)),
         drawUniformly(random, List.of(2, 1024)),
         true,
