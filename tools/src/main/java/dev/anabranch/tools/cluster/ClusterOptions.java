@@ -59,8 +59,6 @@ public record ClusterOptions(
           "-XX:Tier3CompileThreshold=100",
           "-XX:+UnlockExperimentalVMOptions",
           "-XX:G1NewSizePercent=25",
-          "-XX:PerMethodTrapLimit=0",
-          "-XX:PerBytecodeTrapLimit=0",
           "-XX:FreqInlineSize=100",
           "-XX:InlineSmallCode=1000");
 
