@@ -107,7 +107,8 @@ public final class ServerProcess implements Closeable {
                 store,
                 network,
                 createConsensusOptions(config, options),
-                createPartitionOptions(config), FormatVersions.CURRENT));
+                createPartitionOptions(config),
+                FormatVersions.CURRENT));
     nodeFiles.register(node::close);
     node.getApi().addFilter(security.getCallFilter());
     grpcListener = startGrpcListener(security);

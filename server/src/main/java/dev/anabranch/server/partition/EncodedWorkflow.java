@@ -47,8 +47,9 @@ record EncodedWorkflow(WorkflowKey key, ByteString earlierEvents, ByteString hea
   }
 
   WorkflowEntry createEntry() {
-    WorkflowEntry entry =
-        new WorkflowEntry(key, StoredRows.parseRow(WorkflowHead.parser(), headRow.toByteArray()));
+    byte[] row = headRow.toByteArray();
+    WorkflowEntry entry = new WorkflowEntry(key, StoredRows.parseRow(WorkflowHead.parser(), row));
+    entry.countHeadElements(row);
     entry.setEarlierEvents(earlierEvents);
     return entry;
   }

@@ -20,7 +20,6 @@ import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.enums.v1.HistoryEventFilterType;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
-import io.temporal.api.history.v1.History;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequest;
@@ -266,7 +265,7 @@ public final class HistoryReader {
               if (!scan.hasMore() && !followsRun) {
                 EncodedEvents events = scan.copyEvents();
                 if (isCurrentRun && token.getNextEventId() == 1 && !token.hasPositionId()) {
-store.getCache().recordHistoryRead(snapshotIds, events);
+                  store.getCache().recordHistoryRead(snapshotIds, events);
                 }
                 return createLastPage(events, token.getTransientEventsList());
               }

@@ -29,6 +29,8 @@ public final class Coverage {
           .put("history.purges", "anabranch.retention.purges")
           .put("history.trees-reclaimed", "anabranch.retention.trees.reclaimed")
           .put("server.cache-misses", "anabranch.partition.loads")
+          .put("server.disk-cache-hits", "anabranch.partition.disk.cache.hits")
+          .put("server.disk-cache-errors", "anabranch.partition.disk.cache.errors")
           .put("server.tasks-from-backlog", "anabranch.matching.indexed")
           .put("server.worker-evictions", "anabranch.matching.evictions")
           .put("server.tasks-released", "anabranch.matching.released")

@@ -39,6 +39,7 @@ final class RandomSimulationTest {
           "history.updates",
           "server.cache-misses",
           "server.checkpoints",
+          "server.disk-cache-hits",
           "server.tasks-from-backlog");
 
   @Test

@@ -8,7 +8,6 @@ import com.google.rpc.Code;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.ClientMessages;
-import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,7 +20,6 @@ import java.util.Arrays;
  */
 sealed interface RequestFrame {
   int MAX_REQUEST_BYTES = 4 * 1024 * 1024;
-  int TYPICAL_REQUEST_BYTES = 1024;
 
   MethodDescriptor.Marshaller<RequestFrame> MARSHALLER =
       new MethodDescriptor.Marshaller<>() {
@@ -33,9 +31,7 @@ sealed interface RequestFrame {
         @Override
         public RequestFrame parse(InputStream stream) {
           try {
-            // The length of a compressed request is unknown.
-            return readFrame(
-                stream, stream instanceof KnownLength ? stream.available() : TYPICAL_REQUEST_BYTES);
+            return readFrame(stream, stream.available());
           } catch (IOException failure) {
             return new Refused(createMalformedError(failure));
           }
