@@ -60,8 +60,29 @@ One node with 128 partitions and a heap of 1 GiB shared three cores with the cli
 | Signal them at once | Not run | 29 succeeded. Commits then took 10 s, and the rest got `UNAVAILABLE` |
 | 80 lists at once | Not run | 35 succeeded in 40 s. Not profiled |
 
+## Mixes on three nodes
+
+Three nodes with heaps of 1 GiB, 128 partitions and 18 background threads shared three cores with the client. Each mix ran once.
+We expected unreserved rows, reports and growing states to kill a node. None did, although they slowed the site badly. Three other mixes did, and a fourth with a smaller heap.
+A heap dump at `OutOfMemoryError`, summed by path from the roots, found causes that reading had missed.
+
+| Mix | Before | Change | After |
+| --- | --- | --- | --- |
+| Ten activities, each with 250,000 empty payloads | A node died: a parsed payload takes hundreds of bytes | Count elements before parsing, limit them, and charge them | Refused |
+| 9,000 history reads of 200 earlier runs with a memo of 2 MB | All nodes died: each queued read held its own copy of the run | A queued read keeps only IDs, and a large run is read with a reservation | At most 43 MB after a full collection |
+| 15,000 history reads of 90 workflows of 20 MB | A node died: queued reads held 700 MB of evicted states | The same, and such states are charged to the budget of large loads | At most 259 MB, in two runs that had created only about 32 workflows in time |
+| 30 resets of 20 MB at once | 15 succeeded, with 16 full collections | Reserve four times the history | All succeeded |
+| Signals to 40 workflows of 20 MB (30 after the change) | 79 succeeded in 39 s, and leaders changed | Charge growth at once, hold calls during a forced eviction, and write no head while the workflow is in use | 925 in 26 s, with no error |
+| Growth, signals, resets, reads and polls together, with a heap of 700 MiB | A node died: timers held 290 MB of closed sessions' caches, and 94 MB of delivered tasks | Drop both references | Not repeated |
+
+A limit on the length of each list would not have bounded a state, which has thousands of lists. Walking parsed messages by reflection
+would have slowed every transition. The count therefore reads the serialized bytes, and only of requests over 1 KiB and rows over 2 KiB.
+
+Reports now run three at a time per node.
+
 ## Not bounded in bytes
 
 The store returns a row before its size is known, so each background thread can briefly hold one unreserved row. There are 4 to 18 of them.
-Reports and scans that read head rows outside the cache are also bounded only by those threads. A state that grows without a load reserves
-nothing, and is evicted after 500 ms. A client's large load keeps its one of the 96 slots while it waits, so 96 of them delay small loads.
+A client's large load keeps its one of the 96 slots while it waits, so 96 of them delay small loads. An update that waits for a second site
+holds its workflow's state for up to 5 s. A follower holds each partition's unapplied batch, which only the leaders' budgets bound.
+The budgets are separate, and their sum exceeds 1 GiB.
