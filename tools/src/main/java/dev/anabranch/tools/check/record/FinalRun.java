@@ -1,6 +1,5 @@
 package dev.anabranch.tools.check.record;
 
-import dev.anabranch.engine.state.RollbackTermination;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.time.Instant;
 import java.util.List;
@@ -12,7 +11,7 @@ public record FinalRun(String workflowId, String runId, List<HistoryEvent> event
 
   /** Returns whether the run was terminated because only a losing branch had started it. */
   public boolean isOrphan() {
-    return RollbackTermination.ORPHAN.matchesEvent(events.getLast());
+    return TerminationIdentity.ORPHAN.matchesEvent(events.getLast());
   }
 
   public boolean isScheduled() {

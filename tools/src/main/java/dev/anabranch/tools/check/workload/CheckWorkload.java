@@ -1,8 +1,8 @@
 package dev.anabranch.tools.check.workload;
 
+import dev.anabranch.tools.check.record.TerminationIdentity;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multiset;
-import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.tools.check.record.FinalRun;
 import dev.anabranch.tools.check.record.Observation;
 import dev.anabranch.tools.check.record.RetentionRecord;
@@ -224,7 +224,7 @@ public final class CheckWorkload implements AutoCloseable {
           clients
               .findAtSite(site, client -> client.readHistory(workflowId, runId))
               .orElse(List.of());
-      if (!events.isEmpty() && !RollbackTermination.LOST_START.matchesEvent(events.getLast())) {
+      if (!events.isEmpty() && !TerminationIdentity.LOST_START.matchesEvent(events.getLast())) {
         runs.add(new FinalRun(workflowId, runId, events));
         var started = events.getFirst().getWorkflowExecutionStartedEventAttributes();
         var continued = events.getLast().getWorkflowExecutionContinuedAsNewEventAttributes();

@@ -1,10 +1,10 @@
 package dev.anabranch.tools.check.workload;
 
+import dev.anabranch.tools.check.record.TerminationIdentity;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Timestamps;
-import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.replication.LogStatus;
 import dev.anabranch.protocol.replication.PartitionStatus;
@@ -178,7 +178,7 @@ public final class Recorder {
     if (isWorker && events.getLast().hasWorkflowTaskStartedEventAttributes()) {
       // A worker's task can end with a Scheduled and a Started event that are never stored.
       storedCount = Math.max(0, storedCount - 2);
-    } else if (RollbackTermination.LOST_START.matchesEvent(events.getLast())) {
+    } else if (TerminationIdentity.LOST_START.matchesEvent(events.getLast())) {
       storedCount--;
     }
     while (storedCount > 0 && events.get(storedCount - 1).getTaskId() == UNSTORED_TASK_ID) {
