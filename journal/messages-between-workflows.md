@@ -190,3 +190,9 @@ tombstone retention, a deleted run's list of children was freed, and a grandchil
 One round is not enough: a command can move from a partition that has yet to answer to one that has answered. The second round
 compares a revision of each partition's unconfirmed commands. The cost is that one partition without a leader, or one quarantined
 workflow, retains all tombstones of its namespace.
+
+## Scheduled chains
+
+A run recorded its children if it had a parent or the search attribute of a schedule. A continue-as-new command can omit that
+attribute, so later runs forgot their children, and one stayed suspended for ever. 1 of 360 seeds with many children and stranding
+failovers found it. The state of the next run now inherits the fact.

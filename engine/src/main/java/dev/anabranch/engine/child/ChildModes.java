@@ -151,9 +151,7 @@ public final class ChildModes {
    */
   static void detachChild(Decision decision, PendingChild child, boolean isClosed) {
     RunState run = decision.getRun();
-    boolean hasParent =
-        !run.getOrigin().getParentMessageId().isEmpty()
-            || run.getSearchAttributes().containsIndexedFields(SCHEDULED_BY_ATTRIBUTE);
+    boolean hasParent = !run.getOrigin().getParentMessageId().isEmpty() || isScheduledChain(run);
     if (hasParent && Suspensions.isSupported(decision)) {
       decision.appendRecord(
           TransitionRecord.newBuilder()
@@ -164,6 +162,12 @@ public final class ChildModes {
                       .setParentStartId(Suspensions.getStartId(run))
                       .setClosed(isClosed)));
     }
+  }
+
+  /** A continue-as-new command can omit the search attribute that names the schedule. */
+  public static boolean isScheduledChain(RunState run) {
+    return run.getContinuesScheduledRun()
+        || run.getSearchAttributes().containsIndexedFields(SCHEDULED_BY_ATTRIBUTE);
   }
 
   /** Call it after the chain {@code startId} has closed, which detaches its pending children. */

@@ -11,6 +11,7 @@ import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTIO
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.engine.activity.StandaloneActivityHandler;
+import dev.anabranch.engine.child.ChildModes;
 import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.RollbackTermination;
@@ -64,6 +65,7 @@ public final class RunApplier {
     }
     if (started.getLineage().getRunIndex() > 0) {
       run.addAllTerminatedOrphanIds(state.getRunOrBuilder().getTerminatedOrphanIdsList());
+      run.setContinuesScheduledRun(ChildModes.isScheduledChain(state.getRun()));
     }
     state.setRun(run).clearDeletedRunId();
     Suspensions.trimDetachedChildren(state);

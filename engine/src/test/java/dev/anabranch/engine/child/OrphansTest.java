@@ -1,6 +1,7 @@
 package dev.anabranch.engine.child;
 
 import static dev.anabranch.engine.testing.Commands.completeRun;
+import static dev.anabranch.engine.testing.Commands.continueAsNew;
 import static dev.anabranch.engine.testing.Commands.startChild;
 import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_RUNNING;
 import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON;
@@ -8,6 +9,7 @@ import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_TER
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.run.TerminateHandler;
@@ -18,6 +20,7 @@ import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.common.v1.Payload;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import java.util.List;
 import java.util.Optional;
@@ -382,6 +385,28 @@ class OrphansTest {
     TestBranch.assertFailsWith(
         Code.INVALID_ARGUMENT,
         () -> child.execute(decision -> TerminateHandler.terminateWorkflow(decision, request)));
+  }
+
+  @Test
+  void suspensionReachesTheAbandonedChildOfAScheduledWorkflowThatContinuedAsNew() {
+    TestBranch scheduled = new TestBranch("leg");
+    scheduled.start(
+        request ->
+            request
+                .setRequestId(child.getRun().getRunId())
+                .getSearchAttributesBuilder()
+                .putIndexedFields(
+                    "TemporalScheduledById",
+                    Payload.newBuilder().setData(ByteString.copyFromUtf8("\"nightly\"")).build()));
+    scheduled.completeTask(continueAsNew());
+    scheduled.completeTask(START_GRANDCHILD, completeRun("done"));
+    deliverMessages(scheduled, grandchild);
+
+    winner.reinjectFrom(loser);
+    deliverMessages(winner, scheduled);
+    deliverMessages(scheduled, grandchild);
+
+    assertThat(Suspensions.isSuspended(grandchild.getState())).isTrue();
   }
 
   @Test

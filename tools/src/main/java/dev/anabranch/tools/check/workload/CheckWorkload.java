@@ -1,12 +1,12 @@
 package dev.anabranch.tools.check.workload;
 
-import dev.anabranch.tools.check.record.TerminationIdentity;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multiset;
 import dev.anabranch.tools.check.record.FinalRun;
 import dev.anabranch.tools.check.record.Observation;
 import dev.anabranch.tools.check.record.RetentionRecord;
 import dev.anabranch.tools.check.record.StepText;
+import dev.anabranch.tools.check.record.TerminationIdentity;
 import dev.anabranch.tools.check.workload.CheckedWorkflow.Parameters;
 import dev.anabranch.tools.client.Parallel;
 import dev.anabranch.tools.client.SiteClient;

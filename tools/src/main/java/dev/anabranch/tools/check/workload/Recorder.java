@@ -1,6 +1,5 @@
 package dev.anabranch.tools.check.workload;
 
-import dev.anabranch.tools.check.record.TerminationIdentity;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
@@ -13,6 +12,7 @@ import dev.anabranch.tools.check.record.Observation;
 import dev.anabranch.tools.check.record.Observation.StepDispatch;
 import dev.anabranch.tools.check.record.Observation.WriteKind;
 import dev.anabranch.tools.check.record.SdkPayloads;
+import dev.anabranch.tools.check.record.TerminationIdentity;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.history.v1.HistoryEvent;
