@@ -39,7 +39,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,9 +178,8 @@ final class TaskStarter {
                 ancestorGate.deferTask(QueueKey.fromProto(poller.getQueue()), hint);
                 return completedFuture(StartedTasks.NONE);
               }
-              return partition
-                  .updateWorkflow(snapshot.key(), update -> startHintedTask(update, hint, poller))
-                  .thenCompose(Function.identity());
+              return partition.updateWorkflowAndAwait(
+                  snapshot.key(), update -> startHintedTask(update, hint, poller));
             });
   }
 

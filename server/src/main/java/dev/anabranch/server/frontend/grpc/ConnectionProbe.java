@@ -1,6 +1,7 @@
 package dev.anabranch.server.frontend.grpc;
 
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
@@ -8,7 +9,6 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +42,7 @@ final class ConnectionProbe extends Http2FrameListenerDecorator {
 
   /** Completes after a round trip that starts later than this call. Thread-safe. */
   CompletableFuture<Void> probeClient() {
-    return CompletableFuture.supplyAsync(this::joinNextProbe, context.executor())
-        .thenCompose(Function.identity());
+    return Futures.callOnLoop(context.executor(), this::joinNextProbe);
   }
 
   @Override
@@ -68,6 +67,7 @@ final class ConnectionProbe extends Http2FrameListenerDecorator {
     return probe;
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The timeout reports a failed write.
   private void startNextProbe() {
     currentProbe = nextProbe;
     nextProbe = null;
