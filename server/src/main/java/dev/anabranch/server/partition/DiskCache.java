@@ -80,7 +80,8 @@ final class DiskCache {
           retained != null
               && retained.slot.firstPage() == slot.firstPage()
               && retained.runId.equals(entry.getState().getRun().getRunId());
-      queueWrite(new Write(workflow, value, slot, isAppend ? retained.eventBytes : 0));
+      queueWrite(
+          new Write(workflow, value, slot, retained != null && isAppend ? retained.eventBytes : 0));
     }
   }
 
