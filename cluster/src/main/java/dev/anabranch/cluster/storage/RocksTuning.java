@@ -18,7 +18,6 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.MergeOperator;
 import org.rocksdb.Options;
-import org.rocksdb.Priority;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RateLimiterMode;
 import org.rocksdb.StringAppendOperator;
@@ -162,8 +161,8 @@ final class RocksTuning implements AutoCloseable {
 
   /** Histories are written once, so these favor few rewrites. See journal/compaction.md. */
   private void configureCompaction(long memtableBytes) {
-    // Compactions use the processor time that requests leave.
-    options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
+    // Compaction threads keep the normal priority. On saturated processors, one with a low priority
+    // waits for seconds, also while it holds the mutex that writes and snapshots need.
     options
         .setRateLimiter(rateLimiter)
         .setNumLevels(LEVEL_COUNT)
