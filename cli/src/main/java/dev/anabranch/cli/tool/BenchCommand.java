@@ -176,6 +176,12 @@ public final class BenchCommand implements Callable<Integer> {
   private @Nullable Path chartFile;
 
   @Option(
+      names = "--timeline",
+      paramLabel = "FILE",
+      description = "Write the step and call latency of each second as CSV, during the run.")
+  private @Nullable Path timelineFile;
+
+  @Option(
       names = "--cores",
       paramLabel = "N",
       description =
@@ -242,7 +248,8 @@ public final class BenchCommand implements Callable<Integer> {
                 sharedQueue),
             pidsByGroup,
             activeNodes,
-            searchesRate ? MAX_P99 : null);
+            searchesRate ? MAX_P99 : null,
+            timelineFile);
     BenchReport report = Benchmark.runBenchmark(options, output::printProgress);
     output.print(report, writer -> printReport(report, writer));
     if (chartFile != null) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param serverPids the processes whose CPU time is reported, by the name of their group
  * @param activeNodes the local processes whose storage work is reported
  * @param maxP99 if set, the phases search for the highest rate that holds this step latency
+ * @param timelineFile if set, receives the latency of each second
  */
 public record BenchOptions(
     List<String> addresses,
@@ -38,7 +39,8 @@ public record BenchOptions(
     Background background,
     Map<String, List<Long>> serverPids,
     List<ClusterStatus.Node> activeNodes,
-    @Nullable Duration maxP99) {
+    @Nullable Duration maxP99,
+    @Nullable Path timelineFile) {
 
   /** The implementation of the workers. */
   public enum Driver {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.anabranch.tools.client.SiteClient;
 import dev.anabranch.tools.cluster.Polling;
 import io.temporal.api.workflowservice.v1.DescribeNamespaceRequest;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,7 +72,9 @@ public final class Benchmark {
       } else {
         sites.forEach(site -> workers.add(benchmark.startWorker(workers.size(), site)));
       }
-      return benchmark.client.createReport(options, benchmark.measureWorkload());
+      try (Closeable _ = benchmark.startTimeline()) {
+        return benchmark.client.createReport(options, benchmark.measureWorkload());
+      }
     } finally {
       workers.forEach(BenchWorker::close);
       sites.forEach(SiteClient::close);
@@ -83,6 +86,11 @@ public final class Benchmark {
     site.getWorkflowService()
         .describeNamespace(
             DescribeNamespaceRequest.newBuilder().setNamespace(site.getNamespace()).build());
+  }
+
+  private Closeable startTimeline() throws IOException {
+    Path file = options.timelineFile();
+    return file == null ? () -> {} : ledger.getTimeline().startWriting(file);
   }
 
   private void createOpenWorkflows(List<SiteClient> sites) throws IOException {

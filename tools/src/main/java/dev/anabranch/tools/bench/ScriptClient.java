@@ -100,6 +100,7 @@ final class ScriptClient {
 
   void recordRefusal() {
     refusedCallCount.increment();
+    ledger.getTimeline().recordRefusal();
   }
 
   /** Returns the number of refused starts and signals since the previous call. */
@@ -193,7 +194,9 @@ final class ScriptClient {
   }
 
   void recordCall(long intendedMicros) {
-    callLatencyMicros.recordValue(Math.max(0, StepLedger.getWallTimeMicros() - intendedMicros));
+    long latencyMicros = Math.max(0, StepLedger.getWallTimeMicros() - intendedMicros);
+    callLatencyMicros.recordValue(latencyMicros);
+    ledger.getTimeline().recordCall(latencyMicros);
   }
 
   private WorkflowStub createStub(Plan plan) {
@@ -203,7 +206,9 @@ final class ScriptClient {
   private boolean offerCall(Plan plan, Consumer<WorkflowServiceBlockingStub> call) {
     boolean isAccepted =
         CallRetries.callUnlessRefused(() -> call.accept(getClient(plan).getWorkflowService()));
-    refusedCallCount.add(isAccepted ? 0 : 1);
+    if (!isAccepted) {
+      recordRefusal();
+    }
     return isAccepted;
   }
 

@@ -71,6 +71,7 @@ final class StepLedger {
   private final LongAdder stepCount = new LongAdder();
   private final LongAdder repeatedStepCount = new LongAdder();
   private final Recorder stepLatencyMicros = new Recorder(3);
+  private final Timeline timeline = new Timeline();
   private final boolean isShared;
   private final int firstIndex;
   private volatile boolean endingSequences;
@@ -87,6 +88,10 @@ final class StepLedger {
 
   int getFirstIndex() {
     return firstIndex;
+  }
+
+  Timeline getTimeline() {
+    return timeline;
   }
 
   boolean isShared() {
@@ -158,6 +163,7 @@ final class StepLedger {
 
   private void recordStep(long latencyMicros) {
     stepLatencyMicros.recordValue(Math.max(0, latencyMicros));
+    timeline.recordStep(Math.max(0, latencyMicros));
     stepCount.increment();
   }
 }
