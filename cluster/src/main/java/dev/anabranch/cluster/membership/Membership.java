@@ -83,6 +83,11 @@ public final class Membership {
     return !agent.isDisconnected() && !view.isEvicted(view.getLocalNode());
   }
 
+  /** Returns whether this node is cut off from its site. */
+  public boolean isDisconnected() {
+    return agent.isDisconnected();
+  }
+
   /** Leaves the site's live nodes, then transfers the groups that this node leads. */
   public CompletableFuture<Void> transferAllLeadership() {
     return agent

@@ -33,13 +33,22 @@ public final class StatusRoutes {
         });
   }
 
-  /** Serves {@code /active/NAMESPACE}. An unknown namespace reads like one that is not active. */
-  public static void addActiveRoute(HttpListener listener, Predicate<String> isActive) {
+  /**
+   * Serves {@code /active/NAMESPACE}. An unknown namespace reads like one that is not active. A
+   * balancer closes its connections after a 503, which loses the tasks in transit. HAProxy keeps
+   * them after a 404, so that is the status of a node that can still finish its calls.
+   */
+  public static void addActiveRoute(
+      HttpListener listener, BooleanSupplier readiness, Predicate<String> isActive) {
     listener.addPublicPrefix(
         "active",
-        namespace ->
-            isActive.test(namespace)
-                ? HttpReply.createText(200, "active")
-                : HttpReply.createText(503, "not active"));
+        namespace -> {
+          if (!isActive.test(namespace)) {
+            return HttpReply.createText(503, "not active");
+          }
+          return readiness.getAsBoolean()
+              ? HttpReply.createText(200, "active")
+              : HttpReply.createText(404, "active, but not ready");
+        });
   }
 }

@@ -41,6 +41,7 @@ final class HttpListenerTest {
             false);
     listener = HttpListener.start(address, security);
     StatusRoutes.addRoutes(listener, () -> false, () -> "");
+    StatusRoutes.addActiveRoute(listener, () -> false, "local"::equals);
     listener.addRoute("GET", "/console/", call -> HttpReply.createText(200, call.uri().getPath()));
     listener.addRoute(
         "POST",
@@ -58,6 +59,8 @@ final class HttpListenerTest {
   @CsvSource({
     "GET /health, 200",
     "GET /ready, 503",
+    "GET /active/local, 404",
+    "GET /active/remote, 503",
     "GET /metrics, 200",
     "GET /console/a/b, 200",
     "GET /action, 404",

@@ -6,6 +6,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -16,22 +17,22 @@ final class HttpHealthCheck {
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  /** Returns the client ports of the {@code nodes} that answer {@code path} with 200. */
-  List<Integer> listClientPorts(List<LocalNode> nodes, String path) {
+  /** Returns the client ports of the {@code nodes} that answer {@code path} with one of {@code statusCodes}. */
+  List<Integer> listClientPorts(List<LocalNode> nodes, String path, Set<Integer> statusCodes) {
     List<CompletableFuture<Boolean>> results =
-        nodes.stream().map(node -> probeNode(node, path)).toList();
+        nodes.stream().map(node -> probeNode(node, path, statusCodes)).toList();
     return IntStream.range(0, nodes.size())
         .filter(index -> results.get(index).join())
         .mapToObj(index -> nodes.get(index).clientPort())
         .toList();
   }
 
-  private CompletableFuture<Boolean> probeNode(LocalNode node, String path) {
+  private CompletableFuture<Boolean> probeNode(LocalNode node, String path, Set<Integer> statusCodes) {
     URI uri = URI.create("http://" + Ports.formatAddress(node.httpPort()) + path);
     return client
         .sendAsync(
             HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(),
             HttpResponse.BodyHandlers.discarding())
-        .handle((response, failure) -> failure == null && response.statusCode() == 200);
+        .handle((response, failure) -> failure == null && statusCodes.contains(response.statusCode()));
   }
 }
