@@ -132,6 +132,11 @@ public final class LocalReplicaHost implements ReplicaHost {
   }
 
   @Override
+  public CompletableFuture<Void> takeOverLeadership(GroupId group, long term) {
+    return callReplica(group, replica -> replica.getSessions().takeOverLeadership(term));
+  }
+
+  @Override
   public CompletableFuture<Void> dropReplica(GroupId group) {
     return callLoop(
         group,

@@ -43,6 +43,12 @@ public interface ReplicaHost extends AutoCloseable {
   /** Makes the voter {@code target} the leader. Fails unless {@code target} has caught up. */
   CompletableFuture<Void> transferLeadership(GroupId group, NodeId target);
 
+  /**
+   * Starts an election of the local replica without the help of the leader, unless {@code term} has
+   * ended. The future does not wait for the outcome, and a voter with a longer log can win instead.
+   */
+  CompletableFuture<Void> takeOverLeadership(GroupId group, long term);
+
   /** Deletes the local replica's data. Call it after this node was removed from {@code group}. */
   CompletableFuture<Void> dropReplica(GroupId group);
 

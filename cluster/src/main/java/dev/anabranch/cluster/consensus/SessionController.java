@@ -146,6 +146,11 @@ final class SessionController {
     return transfer.future();
   }
 
+  CompletableFuture<Void> takeOverLeadership(long term) {
+    replicatedLog.takeOverLeadership(term);
+    return CompletableFuture.completedFuture(null);
+  }
+
   private void checkCaughtUp(NodeId member) {
     if (replicatedLog.getLaggingMembers().contains(member)) {
       throw createFailure(member + " has not caught up");

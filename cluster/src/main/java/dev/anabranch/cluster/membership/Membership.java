@@ -13,6 +13,7 @@ import dev.anabranch.cluster.transport.PeerTransport;
 import dev.anabranch.protocol.membership.MemberState;
 import dev.anabranch.protocol.membership.SetMemberStateRequest;
 import dev.anabranch.protocol.membership.SiteStatus;
+import dev.anabranch.protocol.membership.TakeOverRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +57,7 @@ public final class Membership {
     for (GroupKind kind : GroupKind.values()) {
       hostReconciler(kind, runtime.getClock());
     }
+    transport.register(MembershipMethods.TAKE_OVER, (_, request) -> takeOverGroup(request));
     MembershipMetrics.registerGauges(runtime.getMeterRegistry(), view, replicaHost);
   }
 
@@ -128,6 +130,13 @@ public final class Membership {
         MemberAgent.HEARTBEAT_INTERVAL.multipliedBy(hasPeers ? 2 : 0),
         () -> elapsed.complete(null));
     return elapsed;
+  }
+
+  private CompletableFuture<Empty> takeOverGroup(TakeOverRequest request) {
+    GroupId group = WireNames.decodeGroup(request.getGroup(), view.getPartitionCount());
+    return replicaHost
+        .takeOverLeadership(group, request.getTerm())
+        .thenApply(_ -> Empty.getDefaultInstance());
   }
 
   private void hostController(SiteController.Context context) {

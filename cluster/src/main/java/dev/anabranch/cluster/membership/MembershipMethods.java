@@ -17,6 +17,7 @@ import dev.anabranch.protocol.membership.LeaderAnnouncement;
 import dev.anabranch.protocol.membership.ReconcileGroupRequest;
 import dev.anabranch.protocol.membership.SetMemberStateRequest;
 import dev.anabranch.protocol.membership.SiteStatus;
+import dev.anabranch.protocol.membership.TakeOverRequest;
 
 /** The peer methods of this package. */
 final class MembershipMethods {
@@ -33,6 +34,9 @@ final class MembershipMethods {
       createMethod("SetMemberState", SetMemberStateRequest.parser(), SiteStatus.parser());
   static final PeerMethod<Empty, SiteStatus> GET_SITE_STATUS =
       createMethod("GetSiteStatus", Empty.parser(), SiteStatus.parser());
+
+  static final PeerMethod<TakeOverRequest, Empty> TAKE_OVER =
+      createMethod("TakeOver", TakeOverRequest.parser(), Empty.parser());
 
   static final PeerMethod<Empty, Empty> PING = createMethod("Ping", Empty.parser(), Empty.parser());
 

@@ -7,8 +7,10 @@ import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.protocol.membership.ReconcileGroupRequest;
 import dev.anabranch.protocol.membership.SiteState;
+import dev.anabranch.protocol.membership.TakeOverRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,14 +36,17 @@ final class Rebalancer {
 
   private final EventLoop loop;
   private final GroupRouter router;
+  private final Transport transport;
   private final MemberTracker tracker;
   private final String site;
   private final Set<GroupId> calledGroups = new HashSet<>();
   private long tickCount;
 
-  Rebalancer(EventLoop loop, GroupRouter router, MemberTracker tracker, String site) {
+  Rebalancer(
+      EventLoop loop, GroupRouter router, Transport transport, MemberTracker tracker, String site) {
     this.loop = loop;
     this.router = router;
+    this.transport = transport;
     this.tracker = tracker;
     this.site = site;
   }
@@ -123,8 +128,28 @@ final class Rebalancer {
     if (successors.isEmpty() || !reported.matchesPlacement(nodes)) {
       return false;
     }
-    requestStep(group, nodes, successors.get(spreadIndex % successors.size()));
+    NodeId successor = successors.get(spreadIndex % successors.size());
+    if (group.kind() == GroupKind.PARTITION && successors.size() > nodes.size() / 2) {
+      requestTakeover(reported, successor);
+    } else {
+      requestStep(group, nodes, successor);
+    }
     return true;
+  }
+
+  /**
+   * A transfer takes several cycles of the leader's event loop, which is seconds on a node that
+   * lacks CPU. A majority of followers needs no answer from it. A later tick repeats a lost
+   * request.
+   */
+  private void requestTakeover(ReportedGroup reported, NodeId successor) {
+    TakeOverRequest request =
+        TakeOverRequest.newBuilder()
+            .setGroup(WireNames.encodeGroup(reported.group()))
+            .setTerm(reported.report().getTerm())
+            .build();
+    Futures.logUnexpectedFailure(
+        transport.call(successor, MembershipMethods.TAKE_OVER, request, STEP_TIMEOUT));
   }
 
   private boolean needsLeaderTransfer(ReportedGroup reported, NodeId preferredLeader) {

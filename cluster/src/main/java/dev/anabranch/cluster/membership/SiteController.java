@@ -56,7 +56,8 @@ final class SiteController implements GroupLeader {
     this.view = context.view();
     this.site = options.localNode().site();
     this.tracker = new MemberTracker(context.clock(), view);
-    this.rebalancer = new Rebalancer(session.getLoop(), context.router(), tracker, site);
+    this.rebalancer =
+        new Rebalancer(session.getLoop(), context.router(), context.transport(), tracker, site);
     this.slowNodeDetector = new SlowNodeDetector(context.clock(), tracker);
     this.stagedState = state;
     this.committedState = state;

@@ -31,6 +31,7 @@ final class RandomFaults {
     CONNECTION_RESET,
     SLOW_DISK,
     LEADERSHIP_TRANSFER,
+    LEADERSHIP_TAKEOVER,
     MEMBER_CHANGE,
     DATA_LOSS
   }
@@ -97,7 +98,7 @@ final class RandomFaults {
         machine.getDisk().setSyncLatency(drawDuration(3000));
         repairs.add(() -> machine.getDisk().setSyncLatency(Duration.ofMillis(1)));
       }
-      case LEADERSHIP_TRANSFER, MEMBER_CHANGE -> changeGroups(fault, node);
+      case LEADERSHIP_TRANSFER, LEADERSHIP_TAKEOVER, MEMBER_CHANGE -> changeGroups(fault, node);
       case DATA_LOSS -> loseData(node);
     }
   }
@@ -162,6 +163,9 @@ final class RandomFaults {
       }
       if (fault == Fault.LEADERSHIP_TRANSFER) {
         Futures.logUnexpectedFailure(host.transferLeadership(group, node));
+      } else if (fault == Fault.LEADERSHIP_TAKEOVER) {
+        Futures.logUnexpectedFailure(
+            cluster.getHost(node).takeOverLeadership(group, status.term()));
       } else if (!status.learners().isEmpty()) {
         Futures.logUnexpectedFailure(host.promoteLearner(group, status.learners().getFirst()));
       } else if (!status.voters().contains(node)) {

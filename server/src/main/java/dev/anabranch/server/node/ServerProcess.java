@@ -116,7 +116,10 @@ public final class ServerProcess implements Closeable {
     httpListener = resources.register(HttpListener.start(config.listen().http(), security));
     StatusRoutes.addRoutes(httpListener, node::isReady, registry::scrape);
     ActiveNamespaces namespaces = node.getActiveNamespaces();
-    StatusRoutes.addActiveRoute(httpListener, node::isReady, name -> !node.getMembership().isDisconnected() && namespaces.isActive(name));
+    StatusRoutes.addActiveRoute(
+        httpListener,
+        node::isReady,
+        name -> !node.getMembership().isDisconnected() && namespaces.isActive(name));
     runtime
         .getControlLoop()
         .execute(() -> namespaces.addListener(grpcListener::setNamespaceActive));

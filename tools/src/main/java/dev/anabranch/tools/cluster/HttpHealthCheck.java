@@ -17,7 +17,10 @@ final class HttpHealthCheck {
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  /** Returns the client ports of the {@code nodes} that answer {@code path} with one of {@code statusCodes}. */
+  /**
+   * Returns the client ports of the {@code nodes} that answer {@code path} with one of {@code
+   * statusCodes}.
+   */
   List<Integer> listClientPorts(List<LocalNode> nodes, String path, Set<Integer> statusCodes) {
     List<CompletableFuture<Boolean>> results =
         nodes.stream().map(node -> probeNode(node, path, statusCodes)).toList();
@@ -27,12 +30,14 @@ final class HttpHealthCheck {
         .toList();
   }
 
-  private CompletableFuture<Boolean> probeNode(LocalNode node, String path, Set<Integer> statusCodes) {
+  private CompletableFuture<Boolean> probeNode(
+      LocalNode node, String path, Set<Integer> statusCodes) {
     URI uri = URI.create("http://" + Ports.formatAddress(node.httpPort()) + path);
     return client
         .sendAsync(
             HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(),
             HttpResponse.BodyHandlers.discarding())
-        .handle((response, failure) -> failure == null && statusCodes.contains(response.statusCode()));
+        .handle(
+            (response, failure) -> failure == null && statusCodes.contains(response.statusCode()));
   }
 }

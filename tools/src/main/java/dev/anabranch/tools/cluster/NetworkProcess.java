@@ -13,9 +13,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -92,10 +92,16 @@ public final class NetworkProcess {
         List<LocalNode> nodes = directory.readState().nodes();
         List<Integer> readyPorts = check.listClientPorts(nodes, "/ready", Set.of(200));
         List<LocalNode> candidates =
-            nodes.stream().filter(node -> readyPorts.contains(node.clientPort()) || activeClientPorts.contains(node.clientPort())).toList();
+            nodes.stream()
+                .filter(
+                    node ->
+                        readyPorts.contains(node.clientPort())
+                            || activeClientPorts.contains(node.clientPort()))
+                .toList();
         // A node that answers 404 keeps its connections. New ones prefer the ready ports.
         List<Integer> activePorts =
-            check.listClientPorts(candidates, "/active/" + LocalCluster.NAMESPACE, Set.of(200, 404));
+            check.listClientPorts(
+                candidates, "/active/" + LocalCluster.NAMESPACE, Set.of(200, 404));
         if (!activePorts.equals(activeClientPorts) || !readyPorts.equals(readyClientPorts)) {
           activeClientPorts = activePorts;
           readyClientPorts = readyPorts;

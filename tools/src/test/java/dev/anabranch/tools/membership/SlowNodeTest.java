@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.cluster.consensus.GroupKind;
+import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.scenario.Scenario;
@@ -61,6 +62,26 @@ class SlowNodeTest {
     assertThat(load.getMaxLatencySince(0)).isLessThan(Duration.ofSeconds(5));
     load.stop();
     scenario.finish();
+  }
+
+  /** Control messages have their own connections and loop, so a backlog delays them less. */
+  @Test
+  void leadersLeaveAnEvictedNodeWithoutWaitingForItsBacklog() {
+    startSite(3);
+    SimulatedNode node = nodes.getLast();
+    slowDown(node, "network");
+    scenario
+        .getNetwork()
+        .delayFrames(
+            route ->
+                route.source().equals(node.getNodeId())
+                    && route.trafficClass() == TrafficClass.DATA,
+            Duration.ofMillis(700));
+
+    scenario.waitUntil("the eviction", () -> !listUnreadyNodes().isEmpty());
+    scenario.runFor(Duration.ofMillis(400));
+
+    assertThat(countLeaders(nodes.get(0)) + countLeaders(nodes.get(1))).isEqualTo(PARTITION_COUNT);
   }
 
   @Test

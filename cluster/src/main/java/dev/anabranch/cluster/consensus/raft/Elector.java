@@ -106,6 +106,8 @@ final class Elector {
       handlePreVote(candidate, term, request);
       return;
     }
+    boolean deposesRemoteLeader =
+        request.getTransfer() && term > state.getTerm() && !state.isLeader();
     state.observeTerm(term);
     dropOutdatedBallots();
     if (term == state.getTerm() && storage.getVotedFor() == null && isLogSufficient(request)) {
@@ -114,6 +116,10 @@ final class Elector {
       resetTimeout();
     } else {
       sendVote(candidate, request.getBallotId(), false);
+      if (deposesRemoteLeader) {
+        // The candidate's log is too short, and the group would be leaderless until a timeout.
+        handleCampaignRequest();
+      }
     }
   }
 

@@ -181,6 +181,14 @@ public final class RaftReplica implements ReplicatedLog {
   }
 
   @Override
+  public void takeOverLeadership(long term) {
+    if (isFollowing() && term == state.getTerm()) {
+      elector.handleCampaignRequest();
+      dropOutdatedRoles();
+    }
+  }
+
+  @Override
   public List<NodeId> getLaggingMembers() {
     return leader == null ? List.of() : leader.getLaggingMembers();
   }

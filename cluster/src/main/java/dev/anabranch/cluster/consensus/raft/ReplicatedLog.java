@@ -61,6 +61,9 @@ public interface ReplicatedLog {
 
   void transferLeadership(NodeId target);
 
+  /** Campaigns against a live leader, if this replica follows it in {@code term}. */
+  void takeOverLeadership(long term);
+
   /** On the leader, returns the members that are unreachable, recovering or far behind. */
   List<NodeId> getLaggingMembers();
 

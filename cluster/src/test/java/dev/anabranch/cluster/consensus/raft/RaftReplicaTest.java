@@ -42,6 +42,35 @@ class RaftReplicaTest {
   }
 
   @Test
+  void takesOverWithoutTheLeaderOnlyInTheRequestedTerm() {
+    var group = new ScriptedGroup(3);
+    long term = group.getStorage(0).getCurrentTerm();
+    group.getReplica(1).takeOverLeadership(term);
+    group.deliverMessages(matchAmong(1, 2));
+    assertThat(group.getReplica(1).canPropose()).isTrue();
+
+    group.getReplica(2).takeOverLeadership(term);
+    group.deliverAllMessages();
+
+    assertThat(group.getReplica(1).canPropose()).isTrue();
+    assertThat(group.getReplica(0).canPropose()).isFalse();
+  }
+
+  @Test
+  void followerWithLongerLogWinsTakeoverWithoutTimeout() {
+    var group = new ScriptedGroup(3);
+    long index = group.proposeEntry(0);
+    group.deliverMessages(matchAmong(0, 2));
+    group.dropMessages();
+
+    group.getReplica(1).takeOverLeadership(group.getStorage(0).getCurrentTerm());
+    group.deliverMessages(matchAmong(1, 2));
+
+    assertThat(group.getReplica(2).canPropose()).isTrue();
+    assertThat(group.getStorage(1).getDurableIndex()).isEqualTo(index);
+  }
+
+  @Test
   void winsElectionOnlyWithDurableVotes() {
     for (int slowIndex = 1; slowIndex <= 2; slowIndex++) {
       var group = new ScriptedGroup(3);
