@@ -216,14 +216,14 @@ public final class LocalReplicaHost implements ReplicaHost {
       }
     }
     messagesByLoop.forEach(
-        (loop, messages) -> loop.getLoop().execute(() -> loop.handleMessages(source, messages)));
+        (loop, messages) -> loop.submitInput(() -> loop.handleMessages(source, messages)));
   }
 
   private void dispatchDisconnect(NodeId peer, TrafficClass trafficClass) {
     for (ReplicaLoop loop : replicaLoops) {
       boolean isControlLoop = loop == replicaLoops.getFirst();
       if (trafficClass == (isControlLoop ? TrafficClass.CONTROL : TrafficClass.DATA)) {
-        loop.getLoop().execute(() -> loop.handleDisconnect(peer));
+        loop.submitInput(() -> loop.handleDisconnect(peer));
       }
     }
   }

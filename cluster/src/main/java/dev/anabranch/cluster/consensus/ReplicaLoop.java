@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Drives the replicas of one event loop in cycles, so that they share their costs.
  *
  * <p>An input only changes a replica's state and queues the replica. The cycle runs after the tasks
- * that are already waiting. For all queued replicas together it makes one write to the store, one
- * message per peer and one sync of the log. One timer ticks all replicas.
+ * that are already waiting, or before them if the input is a peer's message or a finished sync. For
+ * all queued replicas together it makes one write to the store, one message per peer and one sync
+ * of the log. One timer ticks all replicas.
  */
 final class ReplicaLoop {
   /** Keeps a cycle short while many followers have entries to apply, as during a catch-up. */
@@ -35,6 +36,7 @@ final class ReplicaLoop {
   private final Executor bulkReadExecutor;
   private final SortedMap<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
   private List<Replica> queuedReplicas = new ArrayList<>();
+  private boolean isUrgentCycleQueued;
   private long tickNumber;
   private int remainingFollowerBatches;
 
@@ -97,6 +99,20 @@ final class ReplicaLoop {
     }
   }
 
+  /**
+   * Runs {@code input} and then a cycle, both ahead of waiting requests. Any thread can call it.
+   */
+  void submitInput(Runnable input) {
+    loop.executeUrgently(
+        () -> {
+          input.run();
+          if (!isUrgentCycleQueued) {
+            isUrgentCycleQueued = true;
+            loop.executeUrgently(this::runUrgentCycle);
+          }
+        });
+  }
+
   void handleMessages(NodeId source, List<RaftMessage> messages) {
     for (RaftMessage message : messages) {
       getOrAddReplica(message.getGroup()).handleMessage(source, message);
@@ -146,7 +162,15 @@ final class ReplicaLoop {
         });
   }
 
+  private void runUrgentCycle() {
+    isUrgentCycleQueued = false;
+    runCycle();
+  }
+
   private void runCycle() {
+    if (queuedReplicas.isEmpty()) {
+      return;
+    }
     List<Replica> cycleReplicas = queuedReplicas;
     queuedReplicas = new ArrayList<>();
     cycleReplicas.removeIf(Replica::isClosed);
@@ -161,7 +185,7 @@ final class ReplicaLoop {
     outbox.sendMessages();
     if (!unsyncedReplicas.isEmpty()) {
       host.writeAheadLog()
-          .sync(() -> loop.execute(() -> unsyncedReplicas.forEach(Replica::requestCycle)));
+          .sync(() -> submitInput(() -> unsyncedReplicas.forEach(Replica::requestCycle)));
     }
   }
 

@@ -8,6 +8,14 @@ import java.util.concurrent.Executor;
  * task halts the node. Any thread can submit.
  */
 public interface EventLoop extends Executor {
+  /**
+   * Like {@link #execute}, for a short task that other nodes wait for. It can overtake ordinary
+   * tasks, and what it sends can leave before they run.
+   */
+  default void executeUrgently(Runnable task) {
+    execute(task);
+  }
+
   ScheduledTask schedule(Duration delay, Runnable task);
 
   /**

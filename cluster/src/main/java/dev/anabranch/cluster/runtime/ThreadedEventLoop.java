@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An event loop on its own thread, which also serves sockets. A cycle reads the sockets that are
- * ready, runs timers and tasks, and then writes what they have sent, once per socket. It blocks
- * while idle, and only the first submission after that pays for a wake-up.
+ * ready, runs urgent tasks, writes what they have sent, runs timers and other tasks, and writes
+ * again. It blocks while idle, and only the first submission after that pays for a wake-up.
  *
  * <p>No wake-up is lost: the loop sets {@code isParked} before its last check of the queue, and a
  * submitter reads {@code isParked} after it has added its task. Admission control at the sources of
@@ -44,6 +44,7 @@ final class ThreadedEventLoop implements EventLoop {
       System.nanoTime() - ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_SIZE);
+  private final Queue<Runnable> urgentTasks = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_SIZE);
   private final TimerHeap<Timer> timers = new TimerHeap<>();
   private final AtomicBoolean isParked = new AtomicBoolean();
   private final Thread thread;
@@ -61,7 +62,7 @@ final class ThreadedEventLoop implements EventLoop {
         new ManualIoEventLoop(thread, SystemSockets.createHandlerFactory()) {
           @Override
           protected boolean canBlock() {
-            return tasks.isEmpty() && !isStopped;
+            return tasks.isEmpty() && urgentTasks.isEmpty() && !isStopped;
           }
         };
   }
@@ -92,15 +93,24 @@ final class ThreadedEventLoop implements EventLoop {
   }
 
   int getQueuedTaskCount() {
-    return tasks.size();
+    return tasks.size() + urgentTasks.size();
   }
 
   @Override
   public void execute(Runnable task) {
+    submitTask(tasks, task);
+  }
+
+  @Override
+  public void executeUrgently(Runnable task) {
+    submitTask(urgentTasks, task);
+  }
+
+  private void submitTask(Queue<Runnable> queue, Runnable task) {
     if (isStopped) {
       return;
     }
-    tasks.add(task);
+    queue.add(task);
     if (isParked.get() && isParked.compareAndSet(true, false)) {
       socketLoop.wakeup();
     }
@@ -160,8 +170,13 @@ final class ThreadedEventLoop implements EventLoop {
     while (!isStopped) {
       long cycleStartNanos = System.nanoTime();
       readSockets(cycleStartNanos);
+      if (!urgentTasks.isEmpty()) {
+        runTasks(urgentTasks);
+        socketLoop.runNonBlockingTasks(MAX_WRITE_PHASE_NANOS);
+      }
       runDueTimers();
-      runTasks();
+      runTasks(tasks);
+      runTasks(urgentTasks);
       socketLoop.runNonBlockingTasks(MAX_WRITE_PHASE_NANOS);
       LockSupport.parkNanos(pacer.finishCycle(cycleStartNanos, System.nanoTime()));
     }
@@ -192,9 +207,9 @@ final class ThreadedEventLoop implements EventLoop {
     }
   }
 
-  private void runTasks() {
+  private void runTasks(Queue<Runnable> queue) {
     for (int taskCount = 0; taskCount < MAX_BATCH_SIZE && !isStopped; taskCount++) {
-      Runnable task = tasks.poll();
+      Runnable task = queue.poll();
       if (task == null) {
         return;
       }

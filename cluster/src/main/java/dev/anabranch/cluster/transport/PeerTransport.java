@@ -78,7 +78,11 @@ public final class PeerTransport implements Transport {
    */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callWithKey(
       NodeId target, PeerMethod<Q, R> method, int routingKey, Q request, Duration timeout) {
-    int stripeIndex = Math.floorMod(routingKey, dataLoops.size());
+    int loopIndex = Math.floorMod(routingKey, dataLoops.size());
+    int stripeIndex =
+        target.site().equals(localNode.site()) && findCallerLoop() < 0
+            ? DataStripes.getForwardingStripe(localNode, target, loopIndex)
+            : DataStripes.getOrdinaryStripe(loopIndex);
     return sendCall(target, method, routingKey, stripeIndex, request, timeout);
   }
 
@@ -165,14 +169,18 @@ public final class PeerTransport implements Transport {
     return call.response();
   }
 
-  /** Returns the index of the calling data loop, or 0 in any other thread. */
   private int getCallerStripe() {
-    for (int index = 1; index < dataLoops.size(); index++) {
+    return DataStripes.getOrdinaryStripe(Math.max(0, findCallerLoop()));
+  }
+
+  /** Returns the index of the calling data loop, or -1 in any other thread. */
+  private int findCallerLoop() {
+    for (int index = 0; index < dataLoops.size(); index++) {
       if (dataLoops.get(index).isCurrent()) {
         return index;
       }
     }
-    return 0;
+    return -1;
   }
 
   private void failUndeliveredCall(long callId, NodeId target) {

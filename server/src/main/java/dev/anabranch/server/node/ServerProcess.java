@@ -33,6 +33,7 @@ import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.EventLoopGroup;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -97,6 +98,8 @@ public final class ServerProcess implements Closeable {
             runtime,
             getThreadCount(config.resources().networkThreads(), 8, 4));
     resources.register(network::close);
+    EventLoopGroup clientLoops = runtime.startSocketLoops("grpc", getThreadCount(0, 3, 8));
+    network.setClientLoops(clientLoops);
 
     node =
         Node.start(
@@ -111,7 +114,7 @@ public final class ServerProcess implements Closeable {
                 FormatVersions.CURRENT));
     nodeFiles.register(node::close);
     node.getApi().addFilter(security.getCallFilter());
-    grpcListener = startGrpcListener(security);
+    grpcListener = startGrpcListener(security, clientLoops);
     resources.register(grpcListener::close);
     httpListener = resources.register(HttpListener.start(config.listen().http(), security));
     StatusRoutes.addRoutes(httpListener, node::isReady, registry::scrape);
@@ -208,11 +211,12 @@ public final class ServerProcess implements Closeable {
     }
   }
 
-  private GrpcListener startGrpcListener(NodeSecurity security) throws IOException {
+  private GrpcListener startGrpcListener(NodeSecurity security, EventLoopGroup clientLoops)
+      throws IOException {
     try {
       return GrpcListener.start(
           config.listen().client().resolveHost(),
-          runtime.startSocketLoops("grpc", getThreadCount(0, 3, 8)),
+          clientLoops,
           security.createGrpcContext(),
           node.getApi(),
           runtime.getClock(),
@@ -283,7 +287,7 @@ public final class ServerProcess implements Closeable {
     int processorCount = Runtime.getRuntime().availableProcessors();
     return configuredCount > 0
         ? configuredCount
-        : Math.clamp(processorCount / processorsPerThread, 1, maxCount);
+        : Math.clamp((processorCount + 1) / processorsPerThread, 1, maxCount);
   }
 
   private static TcpOptions createTcpOptions(NodeConfig config, NodeSecurity security)

@@ -124,7 +124,8 @@ public final class LocalCluster implements AutoCloseable {
         Math.max(2, 3 * Runtime.getRuntime().availableProcessors() / (2 * state.nodes().size()));
     List<String> jvmOptions = new ArrayList<>(List.of("-Xms128m", "-Xmx1g"));
     jvmOptions.add("-XX:ActiveProcessorCount=" + Math.min(processorCount, 8));
-    if (state.nodes().size() > Runtime.getRuntime().availableProcessors()) {
+    if (state.options().firstSiteCores().isEmpty()
+        && state.nodes().size() > Runtime.getRuntime().availableProcessors()) {
       // With less than a processor each, compiler and collector threads would starve the nodes.
       jvmOptions.addAll(ClusterOptions.SHORT_RUN_JVM_OPTIONS);
     } else if (!state.options().jvmOptions().containsAll(ClusterOptions.SHORT_RUN_JVM_OPTIONS)) {

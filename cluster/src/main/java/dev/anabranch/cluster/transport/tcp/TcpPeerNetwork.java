@@ -22,6 +22,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -101,6 +102,11 @@ public final class TcpPeerNetwork implements PeerNetwork {
     }
     this.serverChannel = binding.channel();
     channels.add(serverChannel);
+  }
+
+  /** Serves this node's end of its forwarding stripes on {@code clientLoops}. */
+  public void setClientLoops(EventLoopGroup clientLoops) {
+    loops.setClientLoops(clientLoops);
   }
 
   public InetSocketAddress getListenAddress() {
@@ -191,7 +197,7 @@ public final class TcpPeerNetwork implements PeerNetwork {
     if (address == null) {
       return null;
     }
-    EventLoop loop = selectLoop(link.getTrafficClass(), link.getStripeIndex());
+    EventLoop loop = loops.selectDialingLoop(link.getTrafficClass(), link.getStripeIndex());
     PeerConnection connection = new PeerConnection(loop, link.getTrafficClass(), this, link);
     // Name resolution blocks, so it runs neither on the sender's loop nor on Netty's.
     Thread.startVirtualThread(
