@@ -42,6 +42,9 @@ public record BenchOptions(
     @Nullable Duration maxP99,
     @Nullable Path timelineFile) {
 
+  /** The poller count that leaves all options of SDK workers at their defaults. */
+  static final int SDK_DEFAULT_POLLERS = 0;
+
   /** The implementation of the workers. */
   public enum Driver {
     SDK,
@@ -113,7 +116,14 @@ public record BenchOptions(
     checkArgument(size >= 0, "size must not be negative: %s", size);
     checkArgument(duration.isPositive(), "duration must be positive: %s", duration);
     checkArgument(phasesPerRate > 0, "the phase count must be positive: %s", phasesPerRate);
-    checkArgument(pollerCount >= 2, "the poller count must be at least 2: %s", pollerCount);
+    checkArgument(
+        pollerCount >= 2 || (pollerCount == SDK_DEFAULT_POLLERS && driver != Driver.PROTOCOL),
+        "the poller count must be at least 2, or 0 with SDK workers: %s",
+        pollerCount);
+    checkArgument(
+        pollerCount != SDK_DEFAULT_POLLERS || cold.workerCacheSize() == 0,
+        "a poller count of 0 keeps the SDK's cache size, so it excludes a worker cache size: %s",
+        cold.workerCacheSize());
   }
 
   int getSizeOrDefault() {

@@ -42,30 +42,9 @@ public final class SdkWorker implements BenchWorker {
   private final WorkerFactory factory;
 
   SdkWorker(SiteClient client, StepLedger ledger, Settings settings, boolean scalesPollers) {
-    factory =
-        WorkerFactory.newInstance(
-            client.getWorkflowClient(),
-            WorkerFactoryOptions.newBuilder()
-                .setUsingVirtualWorkflowThreads(true)
-                .setWorkflowCacheSize(settings.cacheSize())
-                .setMaxWorkflowThreadCount(settings.cacheSize() + 2 * TASK_SLOT_COUNT)
-                .build());
-    PollerBehavior pollers =
-        scalesPollers
-            ? new PollerBehaviorAutoscaling(2, TASK_SLOT_COUNT, settings.pollerCount())
-            : new PollerBehaviorSimpleMaximum(settings.pollerCount());
+    factory = WorkerFactory.newInstance(client.getWorkflowClient(), createFactoryOptions(settings));
     Worker worker =
-        factory.newWorker(
-            settings.taskQueue(),
-            WorkerOptions.newBuilder()
-                .setUsingVirtualThreads(true)
-                .setWorkflowTaskPollersBehavior(pollers)
-                .setActivityTaskPollersBehavior(pollers)
-                .setMaxConcurrentWorkflowTaskExecutionSize(TASK_SLOT_COUNT)
-                .setMaxConcurrentActivityExecutionSize(TASK_SLOT_COUNT)
-                // The default of 1 s fails tasks when the load generator is short of CPU.
-                .setDefaultDeadlockDetectionTimeout(Script.STEP_TIMEOUT.toMillis())
-                .build());
+        factory.newWorker(settings.taskQueue(), createWorkerOptions(settings, scalesPollers));
     worker.registerWorkflowImplementationTypes(ScriptRunner.class);
     worker.registerActivitiesImplementations(new LedgerActivity(ledger));
     factory.start();
@@ -74,6 +53,44 @@ public final class SdkWorker implements BenchWorker {
   @Override
   public void close() {
     factory.shutdownNow();
+  }
+
+  private static WorkerFactoryOptions createFactoryOptions(Settings settings) {
+    WorkerFactoryOptions.Builder options = WorkerFactoryOptions.newBuilder();
+    if (settings.pollerCount() == BenchOptions.SDK_DEFAULT_POLLERS) {
+      return options.build();
+    }
+    return options
+        .setUsingVirtualWorkflowThreads(true)
+        .setWorkflowCacheSize(settings.cacheSize())
+        .setMaxWorkflowThreadCount(settings.cacheSize() + 2 * TASK_SLOT_COUNT)
+        .build();
+  }
+
+  private static WorkerOptions createWorkerOptions(Settings settings, boolean scalesPollers) {
+    WorkerOptions.Builder options = WorkerOptions.newBuilder();
+    if (settings.pollerCount() == BenchOptions.SDK_DEFAULT_POLLERS) {
+      if (scalesPollers) {
+        setPollers(options, new PollerBehaviorAutoscaling());
+      }
+      return options.build();
+    }
+    setPollers(
+        options,
+        scalesPollers
+            ? new PollerBehaviorAutoscaling(2, TASK_SLOT_COUNT, settings.pollerCount())
+            : new PollerBehaviorSimpleMaximum(settings.pollerCount()));
+    return options
+        .setUsingVirtualThreads(true)
+        .setMaxConcurrentWorkflowTaskExecutionSize(TASK_SLOT_COUNT)
+        .setMaxConcurrentActivityExecutionSize(TASK_SLOT_COUNT)
+        // The default of 1 s fails tasks when the load generator is short of CPU.
+        .setDefaultDeadlockDetectionTimeout(Script.STEP_TIMEOUT.toMillis())
+        .build();
+  }
+
+  private static void setPollers(WorkerOptions.Builder options, PollerBehavior pollers) {
+    options.setWorkflowTaskPollersBehavior(pollers).setActivityTaskPollersBehavior(pollers);
   }
 
   private record LedgerActivity(StepLedger ledger) implements StepActivity {
