@@ -1,5 +1,11 @@
 package dev.anabranch.tools.bench;
 
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.FutureCallback;
+import com.google.common.util.concurrent.Futures;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import io.temporal.api.common.v1.WorkflowExecution;
+import java.util.concurrent.Semaphore;
 import com.google.common.base.Throwables;
 import dev.anabranch.tools.client.Parallel;
 import dev.anabranch.tools.client.SiteClient;
@@ -38,8 +44,8 @@ record SignalBurst(SiteClient site, ScriptClient client, PhaseMeter meter) {
                     .build());
     workflow.start();
     BenchReport.Phase steady = meter.measurePhase(stepsPerSecond, pause);
-    FutureTask<Boolean> burst = new FutureTask<>(() -> sendSignals(workflow, signalCount), true);
-    Thread.startVirtualThread(burst);
+    FutureTask<Boolean> burst = new FutureTask<>(() -> sendSignals(workflowId, signalCount), true);
+    Thread.ofPlatform().daemon().start(burst);
     BenchReport.Phase disturbed = meter.measurePhase(stepsPerSecond, burst::isDone);
     long storedCount =
         site.readHistory(workflowId, "").stream()
@@ -53,18 +59,41 @@ record SignalBurst(SiteClient site, ScriptClient client, PhaseMeter meter) {
     return List.of(steady, disturbed);
   }
 
-  private void sendSignals(WorkflowStub workflow, int signalCount) {
+  /**
+   * Uses one platform thread. A virtual thread per call would fill the scheduler's queue, and the
+   * workers' wait in that queue would count as latency of the server.
+   */
+  private void sendSignals(String workflowId, int signalCount) {
+    var request =
+        SignalWorkflowExecutionRequest.newBuilder()
+            .setNamespace(site.getNamespace())
+            .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId))
+            .setSignalName(Script.SIGNAL_NAME)
+            .setInput(ScriptReplayer.encodePayloads(PAYLOAD));
+    Semaphore permits = new Semaphore(CONCURRENCY);
     long startMicros = StepLedger.getWallTimeMicros();
-    try {
-      Parallel.runForRange(
-          signalCount,
-          CONCURRENCY,
-          _ -> {
-            workflow.signal(Script.SIGNAL_NAME, (Object) PAYLOAD);
+    FutureCallback<Object> callback =
+        new FutureCallback<>() {
+          @Override
+          public void onSuccess(Object response) {
             client.recordCall(startMicros);
-          });
-    } catch (IOException | RuntimeException exception) {
-      client.recordFailure("a signal failed: " + Throwables.getRootCause(exception));
+            permits.release();
+          }
+
+          @Override
+          public void onFailure(Throwable failure) {
+            client.recordFailure("a signal failed: " + Throwables.getRootCause(failure));
+            permits.release();
+          }
+        };
+    for (int index = 0; index < signalCount; index++) {
+      permits.acquireUninterruptibly();
+      request.setRequestId(UUID.randomUUID().toString());
+      Futures.addCallback(
+          site.getFutureService().signalWorkflowExecution(request.build()),
+          callback,
+          MoreExecutors.directExecutor());
     }
+    permits.acquireUninterruptibly(CONCURRENCY);
   }
 }

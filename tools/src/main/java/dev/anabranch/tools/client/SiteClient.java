@@ -1,5 +1,7 @@
 package dev.anabranch.tools.client;
 
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceFutureStub;
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
 import dev.anabranch.examples.shipment.ShipmentMain;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
@@ -66,6 +68,13 @@ public final class SiteClient implements AutoCloseable {
   /** Returns a stub without the SDK's headers and compression, for bulk requests. */
   public WorkflowServiceBlockingStub getUncompressedService() {
     return WorkflowServiceGrpc.newBlockingStub(service.getRawChannel())
+        .withDeadlineAfter(CALL_TIMEOUT);
+  }
+
+  /** Like {@link #getUncompressedService}, for many concurrent calls from one thread. */
+  public WorkflowServiceFutureStub getFutureService() {
+    return WorkflowServiceGrpc.newFutureStub(service.getRawChannel())
+        .withExecutor(MoreExecutors.directExecutor())
         .withDeadlineAfter(CALL_TIMEOUT);
   }
 
