@@ -141,7 +141,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--pollers",
       paramLabel = "N",
-      description = 
+      description =
           "Concurrent polls per worker and task kind. 0 leaves all options of SDK workers at their"
               + " defaults. Default: ${DEFAULT-VALUE}.")
   private int pollerCount = 32;

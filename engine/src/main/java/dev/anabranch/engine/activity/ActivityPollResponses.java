@@ -2,6 +2,8 @@ package dev.anabranch.engine.activity;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.DecisionContext;
 import dev.anabranch.engine.state.Priorities;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.TaskTokens;
@@ -19,25 +21,31 @@ public final class ActivityPollResponses {
 
   /** Returns the response for the running attempt of the activity {@code scheduledEventId}. */
   public static PollActivityTaskQueueResponse buildResponse(
-      String namespaceId, String namespaceName, WorkflowState state, long scheduledEventId) {
+      Decision decision, long scheduledEventId) {
+    DecisionContext context = decision.getContext();
+    WorkflowState state = decision.getState();
     RunState run = state.getRun();
     PendingActivity activity = requireNonNull(Activities.findActivity(run, scheduledEventId));
     var attributes = activity.getAttributes();
-    TaskToken token =
-        TaskTokens.createToken(namespaceId, state.getWorkflowId(), run)
+    TaskToken.Builder token =
+        TaskTokens.createToken(context.namespaceId(), state.getWorkflowId(), run)
             .setScheduledEventId(scheduledEventId)
             .setAttempt(activity.getAttempt())
-            .setStartTransitionId(activity.getStartTransitionId())
-            .setWorkflowTaskQueue(
-                run.hasStickyQueue()
-                    ? run.getStickyQueue().getName()
-                    : run.getStart().getTaskQueue().getName())
-            .setWorkflowTaskQueueIsSticky(run.hasStickyQueue())
-            .build();
+            .setStartTransitionId(activity.getStartTransitionId());
+    // With this hint, the next workflow task travels in the reply to the result. A multi-site
+    // step's reply waits for a second site, which would add a round trip to the next step.
+    if (!MultiSiteSteps.isMultiSite(context.settings(), attributes.getActivityType())) {
+      token
+          .setWorkflowTaskQueue(
+              run.hasStickyQueue()
+                  ? run.getStickyQueue().getName()
+                  : run.getStart().getTaskQueue().getName())
+          .setWorkflowTaskQueueIsSticky(run.hasStickyQueue());
+    }
     var response =
         PollActivityTaskQueueResponse.newBuilder()
-            .setTaskToken(TokenCodec.encodeToken(token))
-            .setWorkflowNamespace(namespaceName)
+            .setTaskToken(TokenCodec.encodeToken(token.build()))
+            .setWorkflowNamespace(context.namespaceName())
             .setActivityType(attributes.getActivityType())
             .setActivityId(attributes.getActivityId())
             .setHeader(attributes.getHeader())

@@ -5,7 +5,6 @@ import static io.temporal.api.enums.v1.RetryState.RETRY_STATE_IN_PROGRESS;
 
 import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.state.Decision;
-import dev.anabranch.engine.state.DecisionContext;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
@@ -59,10 +58,7 @@ public final class ActivityTaskHandler {
                     .setScheduledEventId(scheduledEventId)
                     .setIdentity(identity)
                     .setRequestId(requestId)));
-    DecisionContext context = decision.getContext();
-    return Optional.of(
-        ActivityPollResponses.buildResponse(
-            context.namespaceId(), context.namespaceName(), decision.getState(), scheduledEventId));
+    return Optional.of(ActivityPollResponses.buildResponse(decision, scheduledEventId));
   }
 
   /** Undoes the start of an attempt that no worker received. */

@@ -7,7 +7,6 @@ import dev.anabranch.engine.activity.ActivityPollResponses;
 import dev.anabranch.engine.activity.ActivityTaskHandler;
 import dev.anabranch.engine.activity.MultiSiteSteps;
 import dev.anabranch.engine.state.Decision;
-import dev.anabranch.engine.state.DecisionContext;
 import dev.anabranch.engine.state.DispatchableTask;
 import dev.anabranch.engine.state.DispatchableTasks;
 import dev.anabranch.engine.state.Runs;
@@ -234,17 +233,12 @@ final class TaskStarter {
 
   /** Returns the running activities that were started under {@code requestId}. */
   static List<PollActivityTaskQueueResponse> findActivities(Decision decision, String requestId) {
-    DecisionContext context = decision.getContext();
     return decision.getRun().getActivitiesList().stream()
         .filter(activity -> activity.getRequestId().equals(requestId))
         .filter(activity -> isCurrentVersion(decision, activity.getStartTransitionId()))
         .map(
             activity ->
-                ActivityPollResponses.buildResponse(
-                    context.namespaceId(),
-                    context.namespaceName(),
-                    decision.getState(),
-                    activity.getScheduledEventId()))
+                ActivityPollResponses.buildResponse(decision, activity.getScheduledEventId()))
         .toList();
   }
 

@@ -1,15 +1,13 @@
 package dev.anabranch.tools.bench;
 
-import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.FutureCallback;
 import com.google.common.util.concurrent.Futures;
-import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
-import io.temporal.api.common.v1.WorkflowExecution;
-import java.util.concurrent.Semaphore;
-import com.google.common.base.Throwables;
-import dev.anabranch.tools.client.Parallel;
+import com.google.common.util.concurrent.MoreExecutors;
 import dev.anabranch.tools.client.SiteClient;
+import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.client.WorkflowOptions;
 import io.temporal.client.WorkflowStub;
 import java.io.IOException;
@@ -17,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 
 /**
  * Sends a burst of signals to one workflow that has no worker, while another load runs steps.

@@ -132,6 +132,29 @@ class MultiSiteDurabilityTest extends PaymentFixture {
     finishScenario();
   }
 
+  @Test
+  void consecutiveStepsOverlapTheirConfirmations() {
+    markSteps(Step.ACTIVITY_TYPE);
+    Duration roundTrip = Duration.ofMillis(80);
+    Step step = new Step.RunActivities(1, Duration.ofMillis(1), 0, false);
+    startReplicated(AWAIT_RELEASE, step, step, step, step);
+    central.killNodes();
+    east.startWorker(WorkerOptions.JAVA);
+    scenario.runFor(SHORT_OUTAGE);
+
+    sendSignal(east, "release");
+    east.getClient().awaitResult(WORKFLOW_ID);
+
+    List<Long> completionMillis =
+        getEvents(east, EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED).stream()
+            .map(event -> Timestamps.toMillis(event.getEventTime()))
+            .toList();
+    assertThat(completionMillis).hasSize(4);
+    assertThat(Duration.ofMillis(completionMillis.getLast() - completionMillis.getFirst()))
+        .isBetween(roundTrip.multipliedBy(3), roundTrip.multipliedBy(4));
+    finishScenario();
+  }
+
   @ParameterizedTest
   @CsvSource({"east,false", "east,true", "west,false", "west,true"})
   void resultIsAcknowledgedOnlyOnceItIsConfirmed(String calledSite, boolean isById) {
