@@ -163,7 +163,9 @@ wiped node, killed workers, held replication, and graceful and forced failovers.
    parent starts the same workflow ID again. Both runs are on the child's winning branch, so their steps are not matched, and the
    parent can get a signal from each. The namespace's report says `INCOMPLETE`, but the child's says only "No repeated steps."
    In the first run a marked step completed twice in this way. Since 9470971, only namespaces with default durability and no marked type showed it.
+   **Fixed:** steps are [matched through the starts of children](repeated-steps.md#a-definition-of-one-step). `OrphanStepsTest` covers it.
 2. **A `repeated` row can include another step.** A lost step that ran once, with another input, makes it "repeated x3" instead of x2.
+   **Fixed:** a `repeated` row has one input. `repeatedStepExcludesALostStepWithAnotherInput` covers it.
 3. **Three signals got `NOT_FOUND` in an open lag window, and were delivered later.** The likely cause is a first attempt that the
    old site had stored. Fixed, except where the start is stranded too: see [refusals-after-retries.md](refusals-after-retries.md).
 4. **A parent can adopt a child that no longer exists.** After two failovers, the starts of two orphans had rolled back too. The

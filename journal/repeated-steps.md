@@ -25,7 +25,7 @@ counts attempts. The open question was which attempts belong to one step.
 | Position (the step key) | The fault itself. |
 | Activity ID | Differs between branches. The Java SDK gave one payment two UUIDs in one run. |
 | Type and input | A loop with one input would be one step, repeated thousands of times. |
-| The n-th step with that type and input since the first fork | Chosen. |
+| The n-th step with that type and input since the first fork | Chosen at first. See "A definition of one step". |
 | The same, and then unmatched steps of one type in order | Added, as "possibly". Otherwise a timestamp in the input, or an encrypting codec, hides every repetition. |
 
 The first plan listed a timeout only if the failover version had changed. A site that restarts before
@@ -99,9 +99,38 @@ Three sites, 40 to 150 ms with 1% loss, Java workers in their own processes, on 
 | `salvage`, 400 completed payments stranded | 1 | 750 | 0 | 0 | 0 |
 | The same, with confirmed history | 3 | 750 | 0 | 0 | 0 |
 
-## Equal steps on one losing branch
+## A definition of one step
 
-If a losing branch ran one type and input twice and the winner once, the report pairs the winner's execution with the first lost one.
-The simulator identifies steps more exactly, and in about one seed in 50,000 the second was the repeated one. Listing both in the row
-(b949b73) made `rollback list` call two steps repeated where one was, so it was removed. Preferring an execution of the same run
-ID is the next thing to try.
+The second audit and two simulator seeds showed three wrong answers of matching by ordinal while reading:
+
+| Case | Reported | Cause |
+| --- | --- | --- |
+| An orphan's step, and that of the child that replaces it: 21 of 533 repeated steps | nothing | Both are on the child's winning branch. The fork is in the parent's tree. |
+| A losing branch has an equal step in runs A and B, and the winner in B only (seeds 12502 and 89699) | A with B | The ordinal ignores better evidence. |
+| A lost step, and another input that two other branches completed | one `repeated` row of three | Pairing by type merged the steps, and the row took the strongest outcome. |
+
+Listing every equal lost step in the row (b949b73) made `rollback list` call two steps repeated where one was, and was removed in 125dc76.
+
+Reading and matching are now separate. An *instance* is one Scheduled event with its attempts. Two instances *exclude* each other if no
+branch has both, or no branch of a common ancestor started both workflows. A step is a set of instances that all exclude each other.
+Sets are merged by the strongest evidence first: position in one run, workflow ID and input, input, type. The result is maximal, so two equal
+steps that exclude each other are never both unlisted. The outcome belongs to the instances with one workflow ID and input, not to the set.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How does the report learn of an orphan? | Mark the child's tree when the parent terminates it; or follow the parent's initiations when reading | Reading. A mark cannot match another workflow ID, is missing from stored history, and can roll back itself. |
+| Are equal inputs in different workflow IDs `repeated`? | Yes; only if the children's inputs are equal; never | Never. An activity can take its subject from the workflow ID, so they are `possibly-repeated`. |
+| A child's own row, from a timeout, overlaps the row that its parent adds | Walk to the ancestors of every listed child and suppress its rows; or let the larger row supersede | Supersede, in the CLI and the console. Suppression loses the row whenever the parent's read hits a limit. |
+| How much of a long winning branch is kept? | All; or what the lost steps select | A first pass reads the lost steps. Children are read until each lost step has a match in its own workflow ID. |
+| A step with two equal instances, and a third with another input | Pair them; do not | Do not: its input is evidently stable. One instance that completed on two branches proves nothing, so there the other input gets a second row. |
+
+A wrong guess: that actions under `AllowAll` need no record, because a repeated start has the same workflow ID. A trigger that is sent to both sites
+gets two nominal times, and an update that rolls back changes the ID. Such a start now has a record that only the report reads. Making it an input would have
+suspended the workflow as an orphan.
+
+In the `payments` scenario children now make two thirds of the payments, with an input that prevents adoption. One node per site, 4 kills:
+
+| Report | Payments | Ran twice, by the workers' logs | Of those, missing from a site's report | Rows in each report |
+| --- | --- | --- | --- | --- |
+| By ordinal | 1,217 | 57 | 14 | 51 |
+| By exclusion | 1,473 | 61 | 0 | 71 |

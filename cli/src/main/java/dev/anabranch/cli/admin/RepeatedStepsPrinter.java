@@ -40,7 +40,8 @@ final class RepeatedStepsPrinter {
           "status",
           "input",
           "result",
-          "truncated");
+          "truncated",
+          "workflow_id");
 
   /** Text that a spreadsheet would evaluate, other than a signed number. */
   private static final Pattern FORMULA = Pattern.compile("(?![+-][0-9.]+\\z)[=+@\\t\\r-]");
@@ -65,7 +66,9 @@ final class RepeatedStepsPrinter {
         StepExecution execution = step.getExecutions(index);
         String outcome = formatEnum(step.getOutcome()) + " x" + step.getExecutionCount();
         table.addRow(
-            index == 0 ? removeControls(step.getWorkflowId()) : "",
+            index == 0
+                ? removeControls(step.getWorkflowId())
+                : formatOtherWorkflowId(step, execution),
             index == 0 ? removeControls(step.getActivityType()) : "",
             index == 0 ? outcome : "",
             abbreviateText(formatPayloads(execution.getInput())),
@@ -126,10 +129,10 @@ final class RepeatedStepsPrinter {
           "%d local activities rolled back, and can have run again"
               .formatted(report.getLostLocalActivityCount()));
     }
-    if (report.getLostChildCount() > 0) {
+    if (report.getUnreadWorkflowCount() > 0) {
       omissions.add(
-          "the starts of %d children rolled back; `anabranch rollback list` shows their steps"
-              .formatted(report.getLostChildCount()));
+          "%d children or parents of affected workflows are deleted, or exceed a read limit"
+              .formatted(report.getUnreadWorkflowCount()));
     }
     return omissions;
   }
@@ -155,9 +158,15 @@ final class RepeatedStepsPrinter {
           formatEnum(execution.getStatus()),
           formatPayloads(execution.getInput()),
           formatResult(execution),
-          Boolean.toString(execution.getTruncated()));
+          Boolean.toString(execution.getTruncated()),
+          execution.getWorkflowId());
     }
     return cells;
+  }
+
+  private static String formatOtherWorkflowId(RepeatedStep step, StepExecution execution) {
+    String workflowId = execution.getWorkflowId();
+    return workflowId.equals(step.getWorkflowId()) ? "" : removeControls(workflowId);
   }
 
   private static String formatResult(StepExecution execution) {

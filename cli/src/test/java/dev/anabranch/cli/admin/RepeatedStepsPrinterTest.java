@@ -46,7 +46,8 @@ class RepeatedStepsPrinterTest {
         .containsEntry("workflow_id", "'=1+1")
         .containsEntry("input", INPUT)
         .containsEntry("result_1", "-950")
-        .containsEntry("site_2", "west");
+        .containsEntry("site_2", "west")
+        .containsEntry("workflow_id_2", "child-at-west");
   }
 
   @Test
@@ -55,7 +56,8 @@ class RepeatedStepsPrinterTest {
 
     assertThat(output.toString())
         .hasLineCount(3)
-        .containsSubsequence("ChargeCard", "repeated x2", "east", "west", "receipt");
+        .containsSubsequence(
+            "ChargeCard", "repeated x2", "east", "child-at-west", "west", "receipt");
   }
 
   @Test
@@ -75,6 +77,7 @@ class RepeatedStepsPrinterTest {
   private static StepExecution createExecution(String site, String result) {
     return StepExecution.newBuilder()
         .setSite(site)
+        .setWorkflowId("child-at-" + site)
         .setStatus(ExecutionStatus.EXECUTION_STATUS_COMPLETED)
         .setInput(TextPayloads.encodeText(INPUT))
         .setResult(TextPayloads.encodeText(result))

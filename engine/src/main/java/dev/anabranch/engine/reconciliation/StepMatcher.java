@@ -1,76 +1,102 @@
 package dev.anabranch.engine.reconciliation;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multiset;
-import dev.anabranch.engine.history.Branch;
-import dev.anabranch.engine.state.Fingerprints;
-import io.temporal.api.history.v1.ActivityTaskScheduledEventAttributes;
+import dev.anabranch.protocol.reconciliation.ScheduledStep;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.SequencedSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
- * Decides which steps of different branches are the same step. Activity IDs, event IDs and run IDs
- * differ between branches, so it compares what the steps do.
+ * Decides which instances are the same step. Activity IDs, event IDs and run IDs can differ between
+ * branches, so it compares what the steps do.
  *
- * <p>After the first fork, the n-th step of one branch with some type and input is the n-th such
- * step of every other branch. A step that the winner then still lacks is paired with the first
- * unmatched step of its type on another branch, because a timestamp or an encrypting codec makes
- * the inputs of one step differ.
+ * <p>Two instances can be one step only if they exclude each other: no branch has both, or no
+ * branch of a common ancestor started the workflows of both. Such instances are matched one to one
+ * and in order, by the strongest evidence first. When it ends, no two steps that exclude each other
+ * have the same workflow ID, type and input.
  */
-final class StepMatcher {
-  private final SequencedSet<TrackedStep> steps = new LinkedHashSet<>();
-  private final ListMultimap<Long, TrackedStep> stepsByInputKey = ArrayListMultimap.create();
+public final class StepMatcher {
+  /** What two instances have in common, strongest first. */
+  private enum Evidence {
+    POSITION_IN_RUN,
+    WORKFLOW_ID_AND_INPUT,
+    INPUT,
+    WORKFLOW_ID_AND_TYPE,
+    TYPE;
 
-  /** One element per step of an earlier version. It bounds the steps kept of the last version. */
-  private final Multiset<String> earlierTypes = HashMultiset.create();
-
-  /**
-   * Returns the step that {@code activity} is.
-   *
-   * @param seenInputKeys the input keys of the branch's earlier steps, to which this one is added
-   * @param isLastVersion whether no further branch is visited after this one
-   */
-  TrackedStep matchStep(
-      ActivityTaskScheduledEventAttributes activity,
-      Multiset<Long> seenInputKeys,
-      boolean isLastVersion) {
-    long inputKey = Fingerprints.getInputKey(activity);
-    List<TrackedStep> candidates = stepsByInputKey.get(inputKey);
-    int ordinal = seenInputKeys.count(inputKey);
-    if (ordinal == candidates.size()) {
-      String activityType = activity.getActivityType().getName();
-      TrackedStep step = new TrackedStep(activityType);
-      if (!isLastVersion) {
-        earlierTypes.add(activityType);
-      } else if (!earlierTypes.remove(activityType)) {
-        return step;
-      }
-      candidates.add(step);
-      steps.add(step);
+    /** The workflows of different times of a schedule never repeat each other. */
+    List<?> getKey(StepInstance instance) {
+      ScheduledStep step = instance.step();
+      return switch (this) {
+        case POSITION_IN_RUN -> List.of(instance.getWorkflowId(), step.getPositionKey());
+        case WORKFLOW_ID_AND_INPUT -> List.of(instance.getWorkflowId(), step.getInputKey());
+        case INPUT -> List.of(instance.nominalTimeMillis(), step.getInputKey());
+        case WORKFLOW_ID_AND_TYPE -> List.of(instance.getWorkflowId(), step.getActivityType());
+        case TYPE -> List.of(instance.nominalTimeMillis(), step.getActivityType());
+      };
     }
-    seenInputKeys.add(inputKey);
-    return candidates.get(ordinal);
+
+    /**
+     * The type alone is evidence because a timestamp or an encrypting codec gives each instance
+     * another input. A step that already has two instances with one input is not of that kind.
+     */
+    boolean appliesToStep(TrackedStep step) {
+      return (this != WORKFLOW_ID_AND_TYPE && this != TYPE)
+          || step.instances().stream().map(each -> each.step().getInputKey()).distinct().count()
+              == step.instances().size();
+    }
   }
 
-  void retainStep(TrackedStep step) {
-    steps.add(step);
-  }
+  private StepMatcher() {}
 
-  /** Pairs the steps whose inputs differ, and returns the matched and the retained steps. */
-  List<TrackedStep> finishMatching(Branch winner) {
-    for (TrackedStep step : List.copyOf(steps)) {
-      if (!step.occursOn(winner)) {
-        Optional<TrackedStep> rival = steps.stream().filter(step::isRivalOf).findFirst();
-        if (rival.isPresent()) {
-          rival.get().mergeStep(step);
-          steps.remove(step);
+  /** Partitions {@code instances}, which are in the order of their starts on each branch. */
+  public static List<TrackedStep> matchInstances(Collection<StepInstance> instances) {
+    List<TrackedStep> steps =
+        instances.stream().map(each -> new TrackedStep(List.of(each))).toList();
+    for (Evidence evidence : Evidence.values()) {
+      List<TrackedStep> merged = new ArrayList<>();
+      Map<List<?>, List<TrackedStep>> stepsByKey = new LinkedHashMap<>();
+      for (TrackedStep step : steps) {
+        if (evidence.appliesToStep(step)) {
+          List<?> key = evidence.getKey(step.instances().getFirst());
+          stepsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(step);
+        } else {
+          merged.add(step);
         }
       }
+      stepsByKey.values().forEach(candidates -> merged.addAll(mergeSteps(candidates)));
+      steps = merged;
     }
-    return List.copyOf(steps);
+    return steps;
+  }
+
+  /** Merges each lost step with the first candidate of each branch that excludes it. */
+  private static List<TrackedStep> mergeSteps(List<TrackedStep> candidates) {
+    List<TrackedStep> merged = new ArrayList<>();
+    Set<Integer> unmatchedIndexes =
+        IntStream.range(0, candidates.size())
+            .boxed()
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    for (int index = 0; index < candidates.size(); index++) {
+      TrackedStep step = candidates.get(index);
+      if (step.isLost() && unmatchedIndexes.remove(index)) {
+        for (Iterator<Integer> others = unmatchedIndexes.iterator(); others.hasNext(); ) {
+          TrackedStep other = candidates.get(others.next());
+          if (step.excludesStep(other)) {
+            step = step.mergeStep(other);
+            others.remove();
+          }
+        }
+        merged.add(step);
+      }
+    }
+    unmatchedIndexes.forEach(index -> merged.add(candidates.get(index)));
+    return merged;
   }
 }

@@ -14,24 +14,28 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_TIMED_
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Multiset;
+import com.google.common.hash.Hasher;
 import dev.anabranch.engine.activity.Activities;
+import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.task.EventReferences;
 import dev.anabranch.protocol.UnknownKinds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.reconciliation.ExecutionStatus;
+import dev.anabranch.protocol.reconciliation.ReadStepsRequest;
+import dev.anabranch.protocol.reconciliation.ScheduledStep;
 import dev.anabranch.protocol.reconciliation.StepExecution;
 import dev.anabranch.protocol.reconciliation.StepExecutionOrBuilder;
+import dev.anabranch.protocol.reconciliation.WorkflowSteps;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.ActivityAttemptFailed;
-import dev.anabranch.protocol.transition.InputDisposition;
-import dev.anabranch.protocol.transition.RunStarted;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.failure.v1.Failure;
@@ -39,8 +43,7 @@ import io.temporal.api.history.v1.ActivityTaskCompletedEventAttributes;
 import io.temporal.api.history.v1.ActivityTaskScheduledEventAttributes;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -57,49 +60,64 @@ public final class StepTracker {
   private final HistoryTree tree;
   private final Branch winner;
   private final TransitionId firstForkId;
-  private final StepMatcher matcher = new StepMatcher();
+  private final ReadStepsRequest request;
+  private final StepSelector selector;
+  private final ChildTracker children;
+  private final Set<TrackedActivity> retainedActivities = new LinkedHashSet<>();
   private final Map<TransitionId, PathState> statesByForkId = new HashMap<>();
-  private final Set<String> lostChildIds = new HashSet<>();
-  private final Set<String> chainRunIds = new HashSet<>();
-  private final @Nullable String chainStartId;
-  private PathState path = new PathState();
+  private final WorkflowSteps.Builder result = WorkflowSteps.newBuilder();
+  private PathState path;
   private Transition transition;
-  private int lostLocalActivityCount;
 
+  /**
+   * @param hasOccurred whether the path has an attempt, even a released one
+   */
   private record OpenActivity(
       ActivityTaskScheduledEventAttributes attributes,
+      TrackedActivity tracked,
       int attempt,
-      @Nullable TrackedStep step,
-      @Nullable TrackedExecution running) {}
+      boolean hasOccurred,
+      @Nullable TrackedExecution running) {
+    OpenActivity withAttempt(int nextAttempt, @Nullable TrackedExecution execution) {
+      return new OpenActivity(attributes, tracked, nextAttempt, /* hasOccurred= */ true, execution);
+    }
+  }
 
-  /** What is known on the path to one transition. Activities are keyed by scheduled event ID. */
-  private record PathState(Map<Long, OpenActivity> activities, Multiset<Long> inputKeys) {
-    PathState() {
-      this(new HashMap<>(), HashMultiset.create());
+  /**
+   * What is known of the current run on the path to one transition.
+   *
+   * @param startId the message or request that started the run's chain
+   * @param activities by scheduled event ID
+   */
+  private record PathState(
+      String startId, Map<Long, OpenActivity> activities, Multiset<Long> inputKeys) {
+    PathState(String startId) {
+      this(startId, new HashMap<>(), HashMultiset.create());
     }
 
     PathState copyState() {
-      return new PathState(new HashMap<>(activities), HashMultiset.create(inputKeys));
+      return new PathState(startId, new HashMap<>(activities), HashMultiset.create(inputKeys));
     }
   }
 
   /**
    * @param baseState a state at or before the first fork, whose activities are in their first
    *     attempt
-   * @param chainStartId if not null, selects all steps of the runs that this message or request
-   *     started
    */
-  public StepTracker(HistoryTree tree, WorkflowState baseState, @Nullable String chainStartId) {
-    this.chainStartId = chainStartId;
+  public StepTracker(HistoryTree tree, WorkflowState baseState, ReadStepsRequest request) {
     this.tree = tree;
+    this.request = request;
     this.winner = tree.getWinningBranch();
     this.firstForkId = getFirstForkId(tree);
+    this.selector = new StepSelector(request.getLostStepsList());
+    this.children = new ChildTracker(tree);
+    this.path = new PathState(Suspensions.getStartId(baseState.getRun()));
     this.transition = Transition.newBuilder().setId(baseState.getTipId()).build();
     tree.getSegments()
-        .forEach(segment -> statesByForkId.put(segment.getParentId(), new PathState()));
+        .forEach(segment -> statesByForkId.put(segment.getParentId(), new PathState("")));
     RunState run = baseState.getRun();
     for (PendingActivity activity : run.getActivitiesList()) {
-      scheduleActivity(activity.getScheduledEventId(), activity.getAttributes());
+      scheduleActivity(run.getRunId(), activity.getScheduledEventId(), activity.getAttributes());
       if (Activities.isRunning(activity)) {
         startAttempt(
             StepExecution.newBuilder()
@@ -125,13 +143,9 @@ public final class StepTracker {
    * Returns whether {@code record} starts an activity attempt or a child, or is a local activity.
    */
   public static boolean isExecution(TransitionRecord record) {
-    return record.hasActivityAttemptStarted() || isLocalActivity(record) || isChildStart(record);
-  }
-
-  private static boolean isChildStart(TransitionRecord record) {
-    return record.hasInput()
-        && record.getInput().getDisposition() == InputDisposition.INPUT_DISPOSITION_DELIVERED
-        && Transitions.getEvent(record).hasStartChildWorkflowExecutionInitiatedEventAttributes();
+    return record.hasActivityAttemptStarted()
+        || isLocalActivity(record)
+        || ChildTracker.isInitiation(record);
   }
 
   private static boolean isLocalActivity(TransitionRecord record) {
@@ -142,40 +156,27 @@ public final class StepTracker {
   /** Adds the stored transition with the next higher ID, whatever its branch. */
   public void addTransition(Transition next) {
     if (!next.getParentId().equals(transition.getId())) {
-      path = statesByForkId.getOrDefault(next.getParentId(), new PathState()).copyState();
+      path = statesByForkId.getOrDefault(next.getParentId(), new PathState("")).copyState();
+    }
+    if (statesByForkId.containsKey(next.getParentId())) {
+      selector.resetCounts();
     }
     transition = next;
     Transitions.visitRecords(transition, this::addRecord);
     saveStateAtFork();
   }
 
-  /** Returns at least the steps that have several executions, or any record on a losing branch. */
-  public List<TrackedStep> listSteps() {
-    return matcher.finishMatching(winner).stream().filter(this::isSelected).toList();
-  }
-
-  public int getLostLocalActivityCount() {
-    return lostLocalActivityCount;
-  }
-
-  /** Returns the number of children that only losing branches have started. */
-  public int getLostChildCount() {
-    return lostChildIds.size();
-  }
-
-  private boolean isSelected(TrackedStep step) {
-    return chainStartId == null
-        || step.listExecutions().stream()
-            .map(StepExecution::getRunId)
-            .anyMatch(chainRunIds::contains);
-  }
-
-  private void startRun(RunStarted started) {
-    path.activities().clear();
-    if (started.getParentMessageId().equals(chainStartId)
-        || started.getRequestId().equals(chainStartId)) {
-      chainRunIds.add(started.getRunId());
-    }
+  /** Returns what {@code request} selects of the added transitions, without the parents. */
+  public WorkflowSteps buildSteps() {
+    WorkflowSteps.Builder steps = result.clone();
+    retainedActivities.stream()
+        .map(activity -> activity.buildStep(tree))
+        .filter(step -> step.getExecutionsCount() > 0 || step.getStepKeysCount() > 0)
+        .forEach(steps::addSteps);
+    return steps
+        .addAllChildren(children.listChildren())
+        .setTruncated(children.isTruncated())
+        .build();
   }
 
   private void saveStateAtFork() {
@@ -183,16 +184,28 @@ public final class StepTracker {
   }
 
   private void addRecord(String runId, TransitionRecord record) {
-    if (isLocalActivity(record) && !isOnWinner()) {
-      lostLocalActivityCount++;
-    } else if (isChildStart(record) && isOnWinner()) {
-      lostChildIds.remove(record.getInput().getInputId());
-    } else if (isChildStart(record)) {
-      lostChildIds.add(record.getInput().getInputId());
+    if (record.hasRunStarted()) {
+      RunState run = RunState.newBuilder().setOrigin(record.getRunStarted()).build();
+      path = new PathState(Suspensions.getStartId(run));
+    }
+    boolean selectsChain = !request.getStartId().isEmpty();
+    if (selectsChain && !path.startId().equals(request.getStartId())) {
+      return;
+    }
+    if (selectsChain || isAfterFork()) {
+      children.addRecord(transition.getId(), record);
+    }
+    if (isLocalActivity(record) && isOnWinner()) {
+      result.setWinningLocalActivityCount(result.getWinningLocalActivityCount() + 1);
+    } else if (isLocalActivity(record)) {
+      result.setLostLocalActivityCount(result.getLostLocalActivityCount() + 1);
     }
     switch (record.getKindCase()) {
-      case RUN_STARTED -> startRun(record.getRunStarted());
-      case EVENT, BUFFERED_EVENT, INHERITED_EVENT -> addEvent(Transitions.getEvent(record), record);
+      case RUN_STARTED ->
+          result.setChainFound(
+              result.getChainFound() || record.getRunStarted().getLineage().getRunIndex() == 0);
+      case EVENT, BUFFERED_EVENT, INHERITED_EVENT ->
+          addEvent(runId, Transitions.getEvent(record), record);
       case ACTIVITY_ATTEMPT_STARTED ->
           startAttempt(
               StepExecution.newBuilder()
@@ -214,10 +227,11 @@ public final class StepTracker {
     }
   }
 
-  private void addEvent(HistoryEvent event, TransitionRecord record) {
+  private void addEvent(String runId, HistoryEvent event, TransitionRecord record) {
     switch (event.getEventType()) {
       case EVENT_TYPE_ACTIVITY_TASK_SCHEDULED ->
-          scheduleActivity(event.getEventId(), event.getActivityTaskScheduledEventAttributes());
+          scheduleActivity(
+              runId, event.getEventId(), event.getActivityTaskScheduledEventAttributes());
       case EVENT_TYPE_ACTIVITY_TASK_COMPLETED ->
           completeActivity(event.getActivityTaskCompletedEventAttributes(), record);
       case EVENT_TYPE_ACTIVITY_TASK_FAILED ->
@@ -232,8 +246,21 @@ public final class StepTracker {
     }
   }
 
-  private void scheduleActivity(long eventId, ActivityTaskScheduledEventAttributes attributes) {
-    path.activities().put(eventId, new OpenActivity(attributes, 1, null, null));
+  private void scheduleActivity(
+      String runId, long eventId, ActivityTaskScheduledEventAttributes attributes) {
+    long inputKey = Fingerprints.getInputKey(attributes);
+    int ordinal = path.inputKeys().add(inputKey, 1);
+    Hasher position = Fingerprints.putString(Fingerprints.createHasher(), runId);
+    ScheduledStep.Builder step =
+        ScheduledStep.newBuilder()
+            .setActivityType(attributes.getActivityType().getName())
+            .setInputKey(inputKey)
+            .setPositionKey(position.putLong(inputKey).putInt(ordinal).hash().asLong());
+    path.activities()
+        .put(
+            eventId,
+            new OpenActivity(
+                attributes, new TrackedActivity(step), 1, /* hasOccurred= */ false, null));
   }
 
   private void startAttempt(StepExecution.Builder start) {
@@ -242,17 +269,15 @@ public final class StepTracker {
     if (activity == null) {
       return;
     }
-    start.setAttempt(activity.attempt()).setWinning(isOnWinner());
+    start
+        .setWorkflowId(request.getWorkflowId())
+        .setAttempt(activity.attempt())
+        .setWinning(isOnWinner());
     TrackedExecution execution = new TrackedExecution(start, activity.attributes());
-    TrackedStep step = resolveStep(activity);
-    step.addExecution(execution);
-    if (step.hasSeveralExecutions() || chainRunIds.contains(start.getRunId())) {
-      matcher.retainStep(step);
-    }
+    activity.tracked().addExecution(execution);
+    recordOccurrence(activity);
     path.activities()
-        .put(
-            start.getScheduledEventId(),
-            new OpenActivity(activity.attributes(), activity.attempt(), step, execution));
+        .put(start.getScheduledEventId(), activity.withAttempt(activity.attempt(), execution));
   }
 
   private void endAttempt(long scheduledEventId, StepExecutionOrBuilder end) {
@@ -260,10 +285,7 @@ public final class StepTracker {
     if (activity != null && activity.running() != null) {
       activity.running().recordEnd(end, isOnWinner());
       int nextAttempt = activity.attempt() + (end.getStatus() == EXECUTION_STATUS_RELEASED ? 0 : 1);
-      path.activities()
-          .put(
-              scheduledEventId,
-              new OpenActivity(activity.attributes(), nextAttempt, activity.step(), null));
+      path.activities().put(scheduledEventId, activity.withAttempt(nextAttempt, null));
     }
   }
 
@@ -272,11 +294,8 @@ public final class StepTracker {
     long scheduledEventId = completion.getScheduledEventId();
     OpenActivity activity = path.activities().get(scheduledEventId);
     if (activity != null && record.hasStep()) {
-      TrackedStep step = resolveStep(activity);
-      step.recordCompletion(record.getStep().getStepKey(), isOnWinner());
-      if (isAfterFork() && !isLastVersion()) {
-        matcher.retainStep(step);
-      }
+      activity.tracked().recordCompletion(record.getStep().getStepKey(), isOnWinner());
+      recordOccurrence(activity);
       if (!record.getStep().getSalvaged()) {
         endAttempt(
             scheduledEventId,
@@ -292,16 +311,18 @@ public final class StepTracker {
     path.activities().remove(scheduledEventId);
   }
 
-  private TrackedStep resolveStep(OpenActivity activity) {
-    if (activity.step() != null) {
-      return activity.step();
+  /** Call it when the current transition starts or completes {@code activity}. */
+  private void recordOccurrence(OpenActivity activity) {
+    TrackedActivity tracked = activity.tracked();
+    boolean isRetained = request.getOrphaned() || !isOnWinner() || tracked.hasSeveralExecutions();
+    if (!activity.hasOccurred()) {
+      tracked.addOccurrence(transition.getId());
+      boolean canRepeatLostStep = isAfterFork() || !request.getStartId().isEmpty();
+      isRetained = isRetained || (canRepeatLostStep && selector.selectStep(tracked.getKeys()));
     }
-    TrackedStep step =
-        isAfterFork()
-            ? matcher.matchStep(activity.attributes(), path.inputKeys(), isLastVersion())
-            : new TrackedStep(activity.attributes().getActivityType().getName());
-    step.addOccurrence(tree.getBranch(transition.getId()));
-    return step;
+    if (isRetained) {
+      retainedActivities.add(tracked);
+    }
   }
 
   private StepExecution.Builder createFailedEnd(Failure failure) {
@@ -322,9 +343,5 @@ public final class StepTracker {
 
   private boolean isAfterFork() {
     return TransitionIds.isAfter(transition.getId(), firstForkId);
-  }
-
-  private boolean isLastVersion() {
-    return transition.getId().getFailoverVersion() == winner.getTipId().getFailoverVersion();
   }
 }

@@ -5,7 +5,14 @@ public final class ReservedIds {
   /** The prefix of every reserved workflow ID. */
   public static final String PREFIX = "temporal-sys-";
 
+  public static final String SCHEDULE_PREFIX = PREFIX + "scheduler";
+
   private ReservedIds() {}
+
+  /** Returns the workflow ID of the job {@code jobId}, whose type has {@code prefix}. */
+  public static String getJobWorkflowId(String prefix, String jobId) {
+    return prefix + ":" + jobId;
+  }
 
   /** Throws {@code INVALID_ARGUMENT} if {@code workflowId} starts with {@link #PREFIX}. */
   public static void checkNotReserved(String workflowId) {

@@ -157,7 +157,7 @@ public final class TransitionApplier {
       case SUSPENSION_CHANGED -> Suspensions.applyChanged(state, record.getSuspensionChanged());
       case CHILDREN_RESTORED -> Suspensions.applyRestored(state, record.getChildrenRestored());
       case CHILD_DETACHED -> Suspensions.applyDetached(state, record.getChildDetached());
-      case UNDELIVERED_EVENT, VERSION_CLAIMED -> {}
+      case UNDELIVERED_EVENT, VERSION_CLAIMED, SCHEDULE_ACTION_STARTED -> {}
       case KIND_NOT_SET ->
           throw new IllegalStateException(
               "Workflow %s has a record of a kind that this release does not know"

@@ -8,6 +8,7 @@ import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.reconciliation.StepTracker;
 import dev.anabranch.engine.testing.TestBranch;
+import dev.anabranch.protocol.reconciliation.ReadStepsRequest;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.ChildModeMessage;
 import dev.anabranch.protocol.transition.Transition;
@@ -43,7 +44,9 @@ class UnknownKindTest {
             .build();
     HistoryTree tree =
         HistoryTree.EMPTY.addTransition(transition.getId(), transition.getParentId());
-    StepTracker tracker = new StepTracker(tree, WorkflowState.getDefaultInstance(), null);
+    StepTracker tracker =
+        new StepTracker(
+            tree, WorkflowState.getDefaultInstance(), ReadStepsRequest.getDefaultInstance());
 
     assertFailsWith(Code.UNIMPLEMENTED, () -> tracker.addTransition(transition));
   }

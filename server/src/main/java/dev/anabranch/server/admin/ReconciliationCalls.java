@@ -26,11 +26,17 @@ import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.reconciliation.ReconciliationControl;
+import io.temporal.api.enums.v1.ResourceExhaustedCause;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 
 /** The admin calls for rollbacks, branches, late signals and stalled steps, at the local site. */
 final class ReconciliationCalls {
+  /** Each report of repeated steps can hold as much memory as its {@link StepReader} reads. */
+  private static final int MAX_CONCURRENT_STEP_REPORTS = 4;
+
+  private final Semaphore stepReportPermits = new Semaphore(MAX_CONCURRENT_STEP_REPORTS);
   private final Topology topology;
   private final NamespaceDirectory directory;
   private final ReconciliationControl control;
@@ -80,8 +86,15 @@ final class ReconciliationCalls {
     String namespaceId = getNamespaceId(request.getNamespace());
     RepeatedStepLister lister =
         new RepeatedStepLister(topology, control, namespaceId, request, context);
-    return listGapsOfPage(request.getNamespace(), request.getPageToken())
-        .thenCompose(lister::readPage);
+    CompletableFuture<List<ReportGap>> gaps =
+        listGapsOfPage(request.getNamespace(), request.getPageToken());
+    if (!stepReportPermits.tryAcquire()) {
+      throw Errors.createResourceExhausted(
+          ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_CONCURRENT_LIMIT,
+          "This node is already reading %d reports of repeated steps."
+              .formatted(MAX_CONCURRENT_STEP_REPORTS));
+    }
+    return gaps.thenCompose(lister::readPage).whenComplete((_, _) -> stepReportPermits.release());
   }
 
   private CompletableFuture<List<ReportGap>> listGapsOfPage(

@@ -9,6 +9,7 @@ import dev.anabranch.protocol.admin.PartitionPageToken;
 import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
 import dev.anabranch.protocol.reconciliation.RepeatedStep;
 import dev.anabranch.protocol.reconciliation.RepeatedStepPageToken;
+import dev.anabranch.protocol.reconciliation.RepeatedStepPageToken.Stage;
 import dev.anabranch.protocol.reconciliation.ReportGap;
 import dev.anabranch.protocol.reconciliation.ReportGapKind;
 import dev.anabranch.protocol.reconciliation.StepExecution;
@@ -72,19 +73,51 @@ final class RepeatedStepLister {
   }
 
   private CompletableFuture<ListRepeatedStepsResponse> readPartition(PartitionPageToken token) {
+    RepeatedStepPageToken position =
+        PageTokens.parseToken(RepeatedStepPageToken.parser(), token.getPageToken());
+    String site = topology.getLocalNode().site();
+    if (position.getStage() == Stage.STAGE_DESCENDANT_STEPS) {
+      StepReader reader = new StepReader(control, site, namespaceId, context);
+      CompletableFuture<ListRepeatedStepsResponse> report =
+          request.getWorkflowId().isEmpty()
+              ? new DescendantStepReport(reader, position.getWorkflowId()).readReport()
+              : new AncestorStepReport(reader, request.getWorkflowId()).readReport();
+      return report.thenCompose(steps -> addPage(token, selectPage(steps, position)));
+    }
     var partitionRequest =
         dev.anabranch.protocol.reconciliation.ListRepeatedStepsRequest.newBuilder()
             .setNamespaceId(namespaceId)
             .setWorkflowId(request.getWorkflowId())
             .setSinceMillis(Timestamps.toMillis(request.getSinceTime()))
-            .setPageToken(
-                PageTokens.parseToken(RepeatedStepPageToken.parser(), token.getPageToken()))
+            .setPageToken(position)
             .build();
-    String site = topology.getLocalNode().site();
     return control
         .listRepeatedSteps(
             site, token.getPartitionIndex(), partitionRequest, context.getReplyTime())
         .thenCompose(page -> addPage(token, page));
+  }
+
+  /**
+   * Each page of {@code report} counts the unread workflows, because each is read under a timeout.
+   */
+  private ListRepeatedStepsResponse selectPage(
+      ListRepeatedStepsResponse report, RepeatedStepPageToken position) {
+    ListRepeatedStepsResponse.Builder page = report.toBuilder().clearSteps();
+    int pageBytes = 0;
+    for (int index = Math.max(0, position.getStepIndex());
+        index < report.getStepsCount();
+        index++) {
+      if (pageBytes >= MIN_FULL_PAGE_BYTES) {
+        RepeatedStepPageToken next = position.toBuilder().setStepIndex(index).build();
+        return page.clearLostLocalActivityCount().setNextPageToken(next.toByteString()).build();
+      }
+      page.addSteps(report.getSteps(index));
+      pageBytes += report.getSteps(index).getSerializedSize();
+    }
+    if (request.getWorkflowId().isEmpty()) {
+      page.setNextPageToken(position.toBuilder().setStage(Stage.STAGE_DONE).build().toByteString());
+    }
+    return page.build();
   }
 
   private CompletableFuture<ListRepeatedStepsResponse> addPage(
@@ -93,7 +126,7 @@ final class RepeatedStepLister {
     response
         .setDeletedWorkflowCount(
             response.getDeletedWorkflowCount() + page.getDeletedWorkflowCount())
-        .setLostChildCount(response.getLostChildCount() + page.getLostChildCount())
+        .setUnreadWorkflowCount(response.getUnreadWorkflowCount() + page.getUnreadWorkflowCount())
         .setLostLocalActivityCount(
             response.getLostLocalActivityCount() + page.getLostLocalActivityCount());
     byteCount += page.getSerializedSize();

@@ -64,7 +64,7 @@ public final class AttributeValues {
   }
 
   /** Returns no element for null, and a missing node for a payload that is not JSON. */
-  static List<JsonNode> parseElements(Payload payload) {
+  public static List<JsonNode> parseElements(Payload payload) {
     if (payload.getData().isEmpty()) {
       return List.of();
     }

@@ -24,6 +24,9 @@ public final class SearchAttributeTypes {
   /** A run that has this attribute appears only in queries that name its value. */
   public static final String DIVISION = "TemporalNamespaceDivision";
 
+  /** The ID of the schedule that started a workflow. */
+  public static final String SCHEDULED_BY_ID = "TemporalScheduledById";
+
   /** Set on the run that stores a schedule. A query can name it without registration. */
   public static final String SCHEDULE_ID = "ScheduleId";
 
@@ -48,7 +51,7 @@ public final class SearchAttributeTypes {
           .put("TemporalPauseInfo", INDEXED_VALUE_TYPE_KEYWORD_LIST)
           .put("TemporalReportedProblems", INDEXED_VALUE_TYPE_KEYWORD_LIST)
           .put("TemporalSchedulePaused", INDEXED_VALUE_TYPE_BOOL)
-          .put("TemporalScheduledById", INDEXED_VALUE_TYPE_KEYWORD)
+          .put(SCHEDULED_BY_ID, INDEXED_VALUE_TYPE_KEYWORD)
           .put("TemporalScheduledStartTime", INDEXED_VALUE_TYPE_DATETIME)
           .put("TemporalUsedWorkerDeploymentVersions", INDEXED_VALUE_TYPE_KEYWORD_LIST)
           .put("TemporalWorkerDeployment", INDEXED_VALUE_TYPE_KEYWORD)

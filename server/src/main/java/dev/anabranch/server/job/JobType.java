@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The kinds of job, with the names that Temporal's tools know them by. */
 public enum JobType {
-  SCHEDULE("temporal-sys-scheduler", "TemporalScheduler"),
+  SCHEDULE(ReservedIds.SCHEDULE_PREFIX, "TemporalScheduler"),
   BATCH("temporal-sys-batch", "TemporalBatcher");
 
   /** The run of a job has the longest possible start delay. */
@@ -37,7 +37,7 @@ public enum JobType {
   }
 
   public String getWorkflowId(String jobId) {
-    return prefix + ":" + jobId;
+    return ReservedIds.getJobWorkflowId(prefix, jobId);
   }
 
   /** Returns a list query for the runs of this type that also match {@code condition}. */

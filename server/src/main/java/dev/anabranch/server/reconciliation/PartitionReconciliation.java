@@ -15,10 +15,12 @@ import dev.anabranch.protocol.reconciliation.ListRollbacksResponse;
 import dev.anabranch.protocol.reconciliation.LostChild;
 import dev.anabranch.protocol.reconciliation.ReadBranchRequest;
 import dev.anabranch.protocol.reconciliation.ReadBranchResponse;
+import dev.anabranch.protocol.reconciliation.ReadStepsRequest;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatusRequest;
 import dev.anabranch.protocol.reconciliation.RetryStepsRequest;
 import dev.anabranch.protocol.reconciliation.RetryStepsResponse;
+import dev.anabranch.protocol.reconciliation.WorkflowSteps;
 import dev.anabranch.server.partition.LateSignals;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.replication.PeerBranches;
@@ -85,6 +87,12 @@ public final class PartitionReconciliation {
   public CompletableFuture<ListRepeatedStepsResponse> listRepeatedSteps(
       ListRepeatedStepsRequest request) {
     return readLongReport(reader -> new RepeatedStepReport(reader, request).readPage());
+  }
+
+  public CompletableFuture<WorkflowSteps> readSteps(ReadStepsRequest request) {
+    WorkflowKey key = new WorkflowKey(request.getNamespaceId(), request.getWorkflowId());
+    return readLongReport(
+        reader -> StepHistory.readSelectedSteps(new WorkflowRows(reader, key), request));
   }
 
   public CompletableFuture<LostChild> describeLostChild(DescribeLostChildRequest request) {

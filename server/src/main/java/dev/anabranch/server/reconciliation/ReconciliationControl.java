@@ -23,10 +23,12 @@ import dev.anabranch.protocol.reconciliation.ListRollbacksResponse;
 import dev.anabranch.protocol.reconciliation.LostChild;
 import dev.anabranch.protocol.reconciliation.ReadBranchRequest;
 import dev.anabranch.protocol.reconciliation.ReadBranchResponse;
+import dev.anabranch.protocol.reconciliation.ReadStepsRequest;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatus;
 import dev.anabranch.protocol.reconciliation.ReconciliationStatusRequest;
 import dev.anabranch.protocol.reconciliation.RetryStepsRequest;
 import dev.anabranch.protocol.reconciliation.RetryStepsResponse;
+import dev.anabranch.protocol.reconciliation.WorkflowSteps;
 import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +44,8 @@ public final class ReconciliationControl {
               "listRepeatedSteps",
               ListRepeatedStepsRequest.parser(),
               ListRepeatedStepsResponse.parser());
+  private static final PeerMethod<ReadStepsRequest, WorkflowSteps> READ_STEPS =
+      createMethod("readSteps", ReadStepsRequest.parser(), WorkflowSteps.parser());
   private static final PeerMethod<DescribeLostChildRequest, LostChild> DESCRIBE_LOST_CHILD =
       createMethod("describeLostChild", DescribeLostChildRequest.parser(), LostChild.parser());
   private static final PeerMethod<DescribeBranchesRequest, DescribeBranchesResponse>
@@ -90,6 +94,7 @@ public final class ReconciliationControl {
     endpoint.register(
         DESCRIBE_LOST_CHILD,
         (leader, request) -> accessor.apply(leader).describeLostChild(request));
+    endpoint.register(READ_STEPS, (leader, request) -> accessor.apply(leader).readSteps(request));
     endpoint.register(READ_BRANCH, (leader, request) -> accessor.apply(leader).readBranch(request));
     endpoint.register(GET_STATUS, (leader, request) -> accessor.apply(leader).getStatus(request));
     endpoint.register(
@@ -112,6 +117,13 @@ public final class ReconciliationControl {
       String site, int partitionIndex, ListRepeatedStepsRequest request, Duration timeout) {
     GroupId group = GroupId.forPartition(partitionIndex);
     return router.callLeader(site, group, LIST_REPEATED_STEPS, request, timeout);
+  }
+
+  /** Returns the steps and the children of one workflow ID that {@code request} selects. */
+  public CompletableFuture<WorkflowSteps> readSteps(
+      String site, ReadStepsRequest request, Duration timeout) {
+    GroupId group = getGroupId(request.getNamespaceId(), request.getWorkflowId());
+    return router.callLeader(site, group, READ_STEPS, request, timeout);
   }
 
   /** Returns the child of {@code request} with its steps. */

@@ -8,6 +8,7 @@ import dev.anabranch.protocol.reconciliation.ListRepeatedStepsRequest;
 import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
 import dev.anabranch.protocol.reconciliation.RepeatedStep;
 import dev.anabranch.protocol.reconciliation.RepeatedStepPageToken;
+import dev.anabranch.protocol.reconciliation.RepeatedStepPageToken.Stage;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.RepetitionRisk;
 import dev.anabranch.server.store.WorkflowKey;
@@ -17,7 +18,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Reads one page of a partition's repeated steps. Blocking. */
+/**
+ * Reads one page of a partition's repeated steps. A page ends after a workflow whose steps the
+ * caller must match with those of other workflows. Blocking.
+ */
 final class RepeatedStepReport {
   private static final int MAX_WORKFLOW_COUNT = 1000;
   private static final int MAX_PAGE_BYTES = 1 << 20;
@@ -46,8 +50,12 @@ final class RepeatedStepReport {
     int workflowCount = 0;
     for (List<RepetitionRisk> risks : readRisksByWorkflow()) {
       WorkflowKey key = risks.getFirst().key();
-      if (++workflowCount >= MAX_WORKFLOW_COUNT || readCost >= MAX_READ_COST) {
-        setNextPage(key.workflowId(), 0);
+      workflowCount++;
+      if (token.getStage() == Stage.STAGE_DONE && key.workflowId().equals(token.getWorkflowId())) {
+        continue;
+      }
+      if (workflowCount >= MAX_WORKFLOW_COUNT || readCost >= MAX_READ_COST) {
+        setNextPage(key.workflowId(), Stage.STAGE_OWN_STEPS, 0);
       } else if (risks.stream().anyMatch(risk -> risk.timeMillis() >= request.getSinceMillis())) {
         addWorkflow(
             new WorkflowRows(reader, key), risks.stream().map(RepetitionRisk::cause).toList());
@@ -86,30 +94,39 @@ final class RepeatedStepReport {
             : StepHistory.readForkedSteps(rows);
     boolean isReclaimed =
         causes.contains(RepetitionRisk.Cause.ROLLBACK)
-            ? history.tree().getLosingBranches().isEmpty()
-            : history.tree().isEmpty();
+            ? history.getTree().getLosingBranches().isEmpty()
+            : history.getTree().isEmpty();
     addSteps(rows.getKey().workflowId(), history, isReclaimed || hasPurgedRuns(rows));
   }
 
   private void addSteps(String workflowId, StepHistory history, boolean isPartial) {
-    readCost += history.readCost();
-    List<TrackedStep> steps = history.steps().stream().filter(TrackedStep::isRepeated).toList();
+    readCost += history.getReadCost();
+    List<TrackedStep> matchedSteps = history.matchSteps();
+    List<RepeatedStep> steps = TrackedStep.listRows(matchedSteps);
     int firstIndex =
         workflowId.equals(token.getWorkflowId()) ? Math.max(0, token.getStepIndex()) : 0;
     for (int index = firstIndex; index < steps.size(); index++) {
       if (byteCount >= MAX_PAGE_BYTES) {
-        setNextPage(workflowId, index);
+        setNextPage(workflowId, Stage.STAGE_OWN_STEPS, index);
         return;
       }
-      RepeatedStep step = steps.get(index).describeRepetition().setWorkflowId(workflowId).build();
+      RepeatedStep step = steps.get(index);
       response.addSteps(step);
       byteCount += step.getSerializedSize();
     }
     response
         .setDeletedWorkflowCount(response.getDeletedWorkflowCount() + (isPartial ? 1 : 0))
-        .setLostChildCount(response.getLostChildCount() + history.lostChildCount())
         .setLostLocalActivityCount(
-            response.getLostLocalActivityCount() + history.lostLocalActivityCount());
+            response.getLostLocalActivityCount() + history.getSteps().getLostLocalActivityCount());
+    if (!request.getWorkflowId().isEmpty() || canMatchChildren(history, matchedSteps)) {
+      setNextPage(workflowId, Stage.STAGE_DESCENDANT_STEPS, 0);
+    }
+  }
+
+  private static boolean canMatchChildren(StepHistory history, List<TrackedStep> steps) {
+    boolean hasLostStep = steps.stream().anyMatch(TrackedStep::isLost);
+    return history.getSteps().getChildrenList().stream()
+        .anyMatch(child -> hasLostStep || !child.getOccurrences().getWinning());
   }
 
   private static boolean hasPurgedRuns(WorkflowRows rows) {
@@ -117,10 +134,11 @@ final class RepeatedStepReport {
     return head != null && head.hasPurgeBoundaryId();
   }
 
-  private void setNextPage(String workflowId, int stepIndex) {
+  private void setNextPage(String workflowId, Stage stage, int stepIndex) {
     response.setNextPageToken(
         RepeatedStepPageToken.newBuilder()
             .setWorkflowId(workflowId)
+            .setStage(stage)
             .setStepIndex(stepIndex)
             .build()
             .toByteString());

@@ -5,6 +5,7 @@ import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.history.TransitionRange;
+import dev.anabranch.engine.reconciliation.StepInstance;
 import dev.anabranch.engine.reconciliation.TrackedStep;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -107,12 +108,17 @@ final class RollbackReport {
         stepsByWorkflowId.computeIfAbsent(report.getWorkflowId(), _ -> readSteps(rows));
     Map<Long, StepOutcome> outcomesByStepKey = new HashMap<>();
     for (TrackedStep step : steps) {
-      step.getStepKeys().forEach(stepKey -> outcomesByStepKey.put(stepKey, step.getOutcome()));
-      step.listExecutions().stream()
-          .filter(execution -> isLost(report, execution.getStartId()))
-          .reduce((_, later) -> later)
-          .filter(execution -> execution.getStatus() != ExecutionStatus.EXECUTION_STATUS_COMPLETED)
-          .ifPresent(execution -> report.addUnfinishedSteps(describeStep(step, execution)));
+      for (StepInstance instance : step.instances()) {
+        StepOutcome outcome = step.getOutcome(instance);
+        instance.step().getStepKeysList().forEach(key -> outcomesByStepKey.put(key, outcome));
+        instance.step().getExecutionsList().stream()
+            .filter(execution -> isLost(report, execution.getStartId()))
+            .reduce((_, later) -> later)
+            .filter(
+                execution -> execution.getStatus() != ExecutionStatus.EXECUTION_STATUS_COMPLETED)
+            .ifPresent(
+                execution -> report.addUnfinishedSteps(describeStep(step, execution, outcome)));
+      }
     }
     WorkflowHead head = rows.findHead();
     boolean isPurged =
@@ -129,8 +135,8 @@ final class RollbackReport {
 
   private List<TrackedStep> readSteps(WorkflowRows rows) {
     StepHistory history = StepHistory.readForkedSteps(rows);
-    readRowCount += history.readCost();
-    return history.steps();
+    readRowCount += history.getReadCost();
+    return history.matchSteps();
   }
 
   private static boolean isLost(RollbackRecordOrBuilder record, TransitionId id) {
@@ -142,13 +148,14 @@ final class RollbackReport {
         .anyMatch(range -> range.contains(id));
   }
 
-  private static RolledBackStep describeStep(TrackedStep step, StepExecution execution) {
+  private static RolledBackStep describeStep(
+      TrackedStep step, StepExecution execution, StepOutcome outcome) {
     return RolledBackStep.newBuilder()
         .setRunId(execution.getRunId())
         .setScheduledEventId(execution.getScheduledEventId())
         .setActivityId(execution.getActivityId())
         .setActivityType(step.getActivityType())
-        .setOutcome(step.getOutcome())
+        .setOutcome(outcome)
         .build();
   }
 

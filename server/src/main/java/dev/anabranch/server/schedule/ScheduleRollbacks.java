@@ -15,6 +15,7 @@ import dev.anabranch.protocol.job.ScheduleProgress;
 import dev.anabranch.protocol.job.ScheduledAction;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.ChildOrphaned;
+import dev.anabranch.protocol.transition.ScheduleActionStarted;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -58,12 +59,23 @@ record ScheduleRollbacks(Decision decision, ScheduleEditor schedule) {
     }
   }
 
-  /** Records that {@code action} will start, as an input that a winning branch learns of. */
+  /**
+   * Records that {@code action} will start. Unless it allows any overlap, the record is an input
+   * that a winning branch learns of.
+   */
   void recordInitiation(ScheduledAction action) {
     String requestId = schedule.getStartRequestId(action);
-    if (action.getOverlapPolicy() == SCHEDULE_OVERLAP_POLICY_ALLOW_ALL
-        || !Suspensions.isSupported(decision)
+    if (!Suspensions.isSupported(decision)
         || Orphans.findOrphan(decision.getState(), requestId) != null) {
+      return;
+    }
+    if (action.getOverlapPolicy() == SCHEDULE_OVERLAP_POLICY_ALLOW_ALL) {
+      ScheduleActionStarted.Builder start =
+          ScheduleActionStarted.newBuilder()
+              .setWorkflowId(getWorkflowId(action))
+              .setRequestId(requestId)
+              .setScheduledAction(action.toByteString());
+      decision.appendRecord(TransitionRecord.newBuilder().setScheduleActionStarted(start));
       return;
     }
     HistoryEvent.Builder event =

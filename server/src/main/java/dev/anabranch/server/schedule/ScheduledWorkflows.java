@@ -91,7 +91,7 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
     request
         .getSearchAttributesBuilder()
         .putIndexedFields(
-            "TemporalScheduledById",
+            SearchAttributeTypes.SCHEDULED_BY_ID,
             SearchAttributeTypes.createPayload(INDEXED_VALUE_TYPE_KEYWORD, scheduleId))
         .putIndexedFields(
             "TemporalScheduledStartTime",

@@ -36,7 +36,8 @@ export const repeatedStepsPage = {
       createElement("h1", {}, `Repeated steps known at ${view.site}`),
       createNote(
         "A repeated step completed twice. A possibly repeated step was handed to workers twice, " +
-          `but a result is missing or the inputs differ. Read at ${formatTime(new Date().toISOString())}.`,
+          "but a result is missing, or the inputs or workflow IDs differ. " +
+          `Read at ${formatTime(new Date().toISOString())}.`,
       ),
       createElement(
         "p",
@@ -64,11 +65,17 @@ async function createStepList(view, periodMillis) {
   const notes = createElement("div", {});
   const emptyNote = createNote("No repeated step has been found.");
   const sinceTime = periodMillis ? new Date(Date.now() - periodMillis).toISOString() : undefined;
+  /** @type {Map<HTMLElement, Set<string>>} */
+  const executionKeysByRow = new Map();
   let pageToken = "";
   const pager = await createPager(async () => {
     const request = { namespace: view.namespace, sinceTime, pageToken };
     const page = await callSite(view.site, "ListRepeatedSteps", request);
-    table.tBodies[0]?.append(...page.steps.map((step) => createStepRow(view, step)));
+    for (const step of page.steps) {
+      const row = createStepRow(view, step);
+      table.tBodies[0]?.append(row);
+      removeSupersededRows(executionKeysByRow, row, step);
+    }
     notes.append(...createIncompleteNotes(listOmissions(page)));
     table.hidden = table.rows.length === 1;
     emptyNote.hidden = !table.hidden;
@@ -78,13 +85,39 @@ async function createStepList(view, periodMillis) {
   return [notes, table, emptyNote, pager];
 }
 
+/**
+ * Registers `row`, and removes each row whose executions another row includes.
+ *
+ * @param {Map<HTMLElement, Set<string>>} executionKeysByRow
+ * @param {HTMLElement} row
+ * @param {RepeatedStep} step
+ */
+function removeSupersededRows(executionKeysByRow, row, step) {
+  const keys = new Set(
+    step.executions.map(({ workflowId, startId, scheduledEventId }) =>
+      JSON.stringify([workflowId, startId, scheduledEventId]),
+    ),
+  );
+  for (const [otherRow, otherKeys] of executionKeysByRow) {
+    if ([...keys].every((key) => otherKeys.has(key))) {
+      row.remove();
+      return;
+    }
+    if ([...otherKeys].every((key) => keys.has(key))) {
+      otherRow.remove();
+      executionKeysByRow.delete(otherRow);
+    }
+  }
+  executionKeysByRow.set(row, keys);
+}
+
 /** @param {RepeatedStepList} page */
 function listOmissions(page) {
   /** @type {[count: string, noun: string, predicate: string][]} */
   const counts = [
     [page.deletedWorkflowCount, "affected workflow", "had runs deleted"],
     [page.lostLocalActivityCount, "local activity result", "rolled back"],
-    [page.lostChildCount, "child workflow start", "rolled back; Rollbacks shows their steps"],
+    [page.unreadWorkflowCount, "related workflow", "could not be read"],
   ];
   const reasons = counts
     .filter(([count]) => Number(count) > 0)
@@ -100,9 +133,14 @@ function createStepRow(view, step) {
   const outcome = formatConstant(step.outcome);
   const badge = createBadge(outcome, outcome === "repeated" ? "bad" : "warning");
   const inputs = new Set(step.executions.map((execution) => formatPayloads(execution.input)));
+  const workflowIds = new Set(step.executions.map((execution) => execution.workflowId));
   const omittedCount = step.executionCount - step.executions.length;
   return createRow([
-    createWorkflowLink(view, step.workflowId),
+    createElement(
+      "div",
+      {},
+      ...[...workflowIds].map((id) => createElement("div", {}, createWorkflowLink(view, id))),
+    ),
     createElement("div", {}, `${step.activityType} `, badge),
     createElement(
       "div",

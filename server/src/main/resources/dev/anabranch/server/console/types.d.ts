@@ -179,6 +179,9 @@ interface Payloads {
 }
 
 interface StepExecution {
+  workflowId: string;
+  startId: TransitionId;
+  scheduledEventId: string;
   site: string;
   workerIdentity: string;
   startTime: string;
@@ -203,7 +206,7 @@ interface RepeatedStepList {
   gaps: ReportGap[];
   deletedWorkflowCount: string;
   lostLocalActivityCount: string;
-  lostChildCount: string;
+  unreadWorkflowCount: string;
 }
 
 interface HistoryPage {

@@ -26,7 +26,7 @@ public interface AccountWorkflow {
   record AccountStatement(Map<String, String> receiptsByPaymentId) {}
 
   @WorkflowMethod
-  AccountStatement chargePayments();
+  AccountStatement chargePayments(ChargeMode mode);
 
   @SignalMethod(name = PAYMENT_SIGNAL)
   void addPayment(String paymentId);

@@ -14,6 +14,7 @@ import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
 import io.temporal.client.WorkflowStub;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -25,11 +26,18 @@ public final class PaymentClient {
   private static final int CLOSE_CONCURRENCY = 16;
 
   private final CheckRun run;
+  private final List<ChargeMode> modes;
   private final AtomicInteger paymentCount = new AtomicInteger();
   private final Map<String, String> workflowIdsByPaymentId = new ConcurrentHashMap<>();
 
   public PaymentClient(CheckRun run) {
+    this(run, List.of(ChargeMode.ACCOUNT));
+  }
+
+  /** The accounts use {@code modes} in rotation. */
+  public PaymentClient(CheckRun run, List<ChargeMode> modes) {
     this.run = run;
+    this.modes = List.copyOf(modes);
   }
 
   /** Signals the account's workflow, starting it if necessary, and returns once a site accepts. */
@@ -42,6 +50,7 @@ public final class PaymentClient {
             .setWorkflowType(
                 WorkflowType.newBuilder().setName(AccountWorkflow.class.getSimpleName()))
             .setTaskQueue(TaskQueue.newBuilder().setName(AccountWorkflow.TASK_QUEUE))
+            .setInput(SdkPayloads.encodeValue(modes.get(accountIndex % modes.size())))
             .setRequestId(paymentId)
             .setSignalName(AccountWorkflow.PAYMENT_SIGNAL)
             .setSignalInput(SdkPayloads.encodeValue(paymentId))

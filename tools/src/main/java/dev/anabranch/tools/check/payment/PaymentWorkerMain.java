@@ -21,7 +21,8 @@ public final class PaymentWorkerMain {
     SiteClient client = new SiteClient(arguments[0], LocalCluster.NAMESPACE, new AttemptLog());
     WorkerFactory workers = WorkerFactory.newInstance(client.getWorkflowClient());
     Worker worker = workers.newWorker(AccountWorkflow.TASK_QUEUE);
-    worker.registerWorkflowImplementationTypes(AccountWorkflowRunner.class);
+    worker.registerWorkflowImplementationTypes(
+        AccountWorkflowRunner.class, ChargeWorkflowRunner.class);
     worker.registerActivitiesImplementations(new LoggingCardProcessor());
     workers.start();
     System.out.println(READY_LINE);

@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import dev.anabranch.protocol.reconciliation.ExecutionStatus;
 import dev.anabranch.protocol.reconciliation.RepeatedStep;
 import dev.anabranch.protocol.reconciliation.StepExecution;
+import dev.anabranch.protocol.reconciliation.StepOutcome;
 import dev.anabranch.tools.check.CheckRun;
 import dev.anabranch.tools.check.record.SdkPayloads;
 import dev.anabranch.tools.cluster.Polling;
@@ -13,7 +14,7 @@ import java.util.List;
 
 /** Compares the workers' logs with each site's report of repeated steps. */
 public record RepetitionCheck(CheckRun run, Multiset<String> charges) {
-  /** Adds an error for each payment that the workers ran more often than a site reports. */
+  /** Adds an error for each payment that the workers ran more or less often than a site reports. */
   public void checkReports() throws IOException {
     List<String> repeatedIds =
         charges.elementSet().stream().filter(paymentId -> charges.count(paymentId) > 1).toList();
@@ -35,15 +36,17 @@ public record RepetitionCheck(CheckRun run, Multiset<String> charges) {
   private void checkReport(String site, List<RepeatedStep> steps, List<String> repeatedIds) {
     Multiset<String> dispatches = HashMultiset.create();
     Multiset<String> completions = HashMultiset.create();
-    for (RepeatedStep step : steps) {
-      for (StepExecution execution : step.getExecutionsList()) {
-        String paymentId = SdkPayloads.decodeText(execution.getInput());
-        dispatches.add(paymentId);
-        if (execution.getStatus() == ExecutionStatus.EXECUTION_STATUS_COMPLETED) {
-          completions.add(paymentId);
-        }
+    List<StepExecution> executions =
+        steps.stream().flatMap(step -> step.getExecutionsList().stream()).distinct().toList();
+    for (StepExecution execution : executions) {
+      dispatches.add(getPaymentId(execution));
+      if (execution.getStatus() == ExecutionStatus.EXECUTION_STATUS_COMPLETED) {
+        completions.add(getPaymentId(execution));
       }
     }
+    steps.stream()
+        .filter(step -> step.getOutcome() == StepOutcome.STEP_OUTCOME_REPEATED)
+        .forEach(step -> checkRepeatedStep(site, step));
     for (String paymentId : repeatedIds) {
       if (dispatches.count(paymentId) < charges.count(paymentId)) {
         addMismatch(paymentId, site, dispatches.count(paymentId) + " executions");
@@ -54,6 +57,18 @@ public record RepetitionCheck(CheckRun run, Multiset<String> charges) {
         addMismatch(paymentId, site, completions.count(paymentId) + " completions");
       }
     }
+  }
+
+  private void checkRepeatedStep(String site, RepeatedStep step) {
+    List<String> paymentIds =
+        step.getExecutionsList().stream().map(RepetitionCheck::getPaymentId).distinct().toList();
+    if (paymentIds.size() > 1 || charges.count(paymentIds.getFirst()) < 2) {
+      addMismatch(paymentIds.getFirst(), site, "a repeated step with the inputs " + paymentIds);
+    }
+  }
+
+  private static String getPaymentId(StepExecution execution) {
+    return SdkPayloads.decodeText(execution.getInput());
   }
 
   private void addMismatch(String paymentId, String site, String reported) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.anabranch.tools.check.CheckRun;
 import dev.anabranch.tools.check.Scenario;
+import dev.anabranch.tools.check.payment.ChargeMode;
 import dev.anabranch.tools.check.payment.PaymentClient;
 import dev.anabranch.tools.check.payment.PaymentTraffic;
 import dev.anabranch.tools.check.payment.PaymentWorkers;
@@ -12,10 +13,12 @@ import dev.anabranch.tools.cluster.ClusterOptions;
 import dev.anabranch.tools.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * Kills the active site and its worker under payment traffic, {@code killCount} times. Every
  * payment that the workers' logs show twice must be in every site's report of repeated steps.
+ * Children make two thirds of the payments.
  *
  * @param directory receives the workers' logs
  */
@@ -36,7 +39,7 @@ public record PaymentScenario(int killCount, Path directory) implements Scenario
 
   @Override
   public void injectFaults(LocalCluster cluster, CheckRun run) throws IOException {
-    PaymentClient payments = new PaymentClient(run);
+    PaymentClient payments = new PaymentClient(run, List.of(ChargeMode.values()));
     try (PaymentWorkers workers = new PaymentWorkers(cluster, directory)) {
       for (String site : run.getDeployment().getSites()) {
         workers.startWorker(site);

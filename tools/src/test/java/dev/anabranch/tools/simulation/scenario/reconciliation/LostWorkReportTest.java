@@ -38,7 +38,7 @@ class LostWorkReportTest extends PaymentFixture {
         .map(LostChildStep::getStatus)
         .hasSize(2)
         .containsOnly(ExecutionStatus.EXECUTION_STATUS_COMPLETED);
-    assertThat(west.getClient().listRepeatedSteps().getLostChildCount()).isOne();
+    assertThat(west.getClient().listRepeatedSteps().getUnreadWorkflowCount()).isZero();
   }
 
   @Test

@@ -3,9 +3,13 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
 
 import com.google.protobuf.util.Durations;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.ListRepeatedStepsRequest;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
 import dev.anabranch.protocol.reconciliation.RepeatedStep;
 import dev.anabranch.protocol.reconciliation.RolledBackStep;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
+import dev.anabranch.tools.client.ReportPages;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.scenario.Scenario;
@@ -19,6 +23,7 @@ import io.temporal.api.failure.v1.ApplicationFailureInfo;
 import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
@@ -30,6 +35,7 @@ import java.util.List;
 abstract class PaymentFixture extends ThreeSiteFixture {
   static final String ACTIVITY_TYPE = "charge";
   static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(45);
+  private static final Duration MESSAGE_DELIVERY_TIME = Duration.ofSeconds(1);
 
   private int activityCount;
 
@@ -75,6 +81,57 @@ abstract class PaymentFixture extends ThreeSiteFixture {
                 .setTaskToken(pollWorkflowTask(site).getTaskToken())
                 .addCommands(command)
                 .build());
+  }
+
+  /** Signals {@code workflowId}, and completes its next task. Other tasks get no commands. */
+  void issueCommand(SimulatedSite site, String workflowId, Command command) {
+    site.getClient().signalWorkflow(workflowId, "command");
+    boolean isIssued = false;
+    while (!isIssued) {
+      PollWorkflowTaskQueueResponse task = pollWorkflowTask(site);
+      isIssued = task.getWorkflowExecution().getWorkflowId().equals(workflowId);
+      site.getClient()
+          .call(
+              WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(),
+              RespondWorkflowTaskCompletedRequest.newBuilder()
+                  .setNamespace(Scenario.NAMESPACE)
+                  .setTaskToken(task.getTaskToken())
+                  .addAllCommands(isIssued ? List.of(command) : List.of())
+                  .build());
+    }
+    scenario.runFor(MESSAGE_DELIVERY_TIME);
+  }
+
+  void startChild(SimulatedSite site, String parentId, String childId, String childInput) {
+    Command.Builder command =
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_START_CHILD_WORKFLOW_EXECUTION);
+    command
+        .getStartChildWorkflowExecutionCommandAttributesBuilder()
+        .setWorkflowId(childId)
+        .setWorkflowType(RequestFactory.WORKFLOW_TYPE)
+        .setInput(TextPayloads.encodeText(childInput));
+    issueCommand(site, parentId, command.build());
+  }
+
+  void runChargeIn(SimulatedSite site, String workflowId, String input) {
+    issueCommand(site, workflowId, createCharge(++activityCount, TextPayloads.encodeText(input)));
+    completeCharge(site, startCharge(site));
+  }
+
+  /** Starts a child that runs one charge and completes. */
+  void runChargingChild(
+      SimulatedSite site, String parentId, String childId, String childInput, String chargeInput) {
+    startChild(site, parentId, childId, childInput);
+    runChargeIn(site, childId, chargeInput);
+    completeWorkflow(site, childId);
+  }
+
+  void completeWorkflow(SimulatedSite site, String workflowId) {
+    Command.Builder completion =
+        Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION);
+    completion.getCompleteWorkflowExecutionCommandAttributesBuilder();
+    issueCommand(site, workflowId, completion.build());
   }
 
   void runCharge(SimulatedSite site, String input) {
@@ -134,6 +191,15 @@ abstract class PaymentFixture extends ThreeSiteFixture {
         .flatMap(rollback -> rollback.getStepsList().stream())
         .map(RolledBackStep::getOutcome)
         .toList();
+  }
+
+  static ListRepeatedStepsResponse readReport(SimulatedSite site, String workflowId) {
+    return ReportPages.readRepeatedSteps(
+        ListRepeatedStepsRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setWorkflowId(workflowId)
+            .build(),
+        request -> site.getClient().call(AdminServiceGrpc.getListRepeatedStepsMethod(), request));
   }
 
   static List<RepeatedStep> listRepeatedSteps(SimulatedSite site) {

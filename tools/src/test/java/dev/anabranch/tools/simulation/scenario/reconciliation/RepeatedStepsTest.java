@@ -11,6 +11,7 @@ import static dev.anabranch.protocol.reconciliation.StepOutcome.STEP_OUTCOME_SAL
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
@@ -22,13 +23,17 @@ import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.reconciliation.RolledBackStep;
 import dev.anabranch.protocol.reconciliation.StepExecution;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
+import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -209,6 +214,58 @@ class RepeatedStepsTest extends PaymentFixture {
   }
 
   @Test
+  void equalStepOfTheSameRunIsMatchedBeforeThatOfAnotherRun() {
+    east.holdReplication();
+    runChargingChild(east, WORKFLOW_ID, "payment", "first start", "x");
+    runChargingChild(east, WORKFLOW_ID, "payment", "second start", "x");
+    central.getClient().failOverByForce();
+    runChargingChild(central, WORKFLOW_ID, "payment", "second start", "x");
+    finishScenario();
+
+    assertRepetition(STEP_OUTCOME_REPEATED, EXECUTION_STATUS_COMPLETED, EXECUTION_STATUS_COMPLETED);
+    List<StepExecution> executions = listRepeatedSteps(west).getFirst().getExecutionsList();
+    assertThat(executions.getFirst().getRunId()).isEqualTo(executions.getLast().getRunId());
+  }
+
+  @Test
+  void repeatedStepExcludesALostStepWithAnotherInput() {
+    east.holdReplication();
+    runCharge(east, "y");
+    central.getClient().failOverByForce();
+    central.holdReplication();
+    runCharge(central, "x");
+    west.getClient().failOverByForce();
+    runCharge(west, "x");
+    finishScenario();
+
+    assertRepetition(STEP_OUTCOME_REPEATED, EXECUTION_STATUS_COMPLETED, EXECUTION_STATUS_COMPLETED);
+    assertThat(listStepOutcomes(west))
+        .containsExactlyInAnyOrder(STEP_OUTCOME_ROLLED_BACK, STEP_OUTCOME_REPEATED);
+  }
+
+  @Test
+  void otherInputOfARepeatedStepThatWasScheduledOnceHasItsOwnRow() {
+    east.holdReplication();
+    runCharge(east, "ciphertext 1");
+    central.getClient().failOverByForce();
+    scheduleCharges(central, "ciphertext 2");
+    scenario.runFor(Duration.ofSeconds(1));
+    central.holdReplication();
+    completeCharge(central, startCharge(central));
+    west.getClient().failOverByForce();
+    completeCharge(west, startCharge(west));
+    finishScenario();
+
+    assertThat(listRepeatedSteps(west))
+        .map(
+            RepeatedStep::getOutcome,
+            step -> Lists.transform(step.getExecutionsList(), StepExecution::getSite))
+        .containsExactly(
+            tuple(STEP_OUTCOME_POSSIBLY_REPEATED, List.of("east", "west")),
+            tuple(STEP_OUTCOME_REPEATED, List.of("central", "west")));
+  }
+
+  @Test
   void largeReportIsPagedAndItsPayloadsAreTruncated() {
     String[] inputs =
         IntStream.range(0, 100).mapToObj(index -> index + "x".repeat(5_000)).toArray(String[]::new);
@@ -257,6 +314,25 @@ class RepeatedStepsTest extends PaymentFixture {
             "the deletion",
             () -> readFirstPage(request),
             page -> page.getDeletedWorkflowCount() == 1);
+  }
+
+  @Test
+  void concurrentReportsOfOneNodeAreLimited() {
+    var request = ListRepeatedStepsRequest.newBuilder().setNamespace(Scenario.NAMESPACE).build();
+    ApiChannel channel = central.getClient().getChannel();
+    List<CompletableFuture<ListRepeatedStepsResponse>> calls =
+        Stream.generate(
+                () ->
+                    channel.call(
+                        AdminServiceGrpc.getListRepeatedStepsMethod(), request, ATTEMPT_TIMEOUT))
+            .limit(500)
+            .toList();
+    scenario.runFor(Duration.ofSeconds(1));
+
+    assertThat(calls)
+        .allMatch(CompletableFuture::isDone)
+        .anyMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(listRepeatedSteps(central)).isEmpty();
   }
 
   private ListRepeatedStepsResponse readFirstPage(ListRepeatedStepsRequest.Builder request) {
