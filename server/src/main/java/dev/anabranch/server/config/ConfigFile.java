@@ -38,7 +38,12 @@ public final class ConfigFile {
   }
 
   public static void writeConfig(Path file, NodeConfig config) throws IOException {
-    Files.writeString(file, formatConfig(config));
+    // Defaults are omitted, because an older release refuses a key that it does not know.
+    NodeConfig defaults =
+        new NodeConfigBuilder(config.deployment(), config.getNodeId(), config.dataDirectory(), config.sites())
+            .setValue("replicas", config.replicas())
+            .build();
+    Files.writeString(file, YamlCodec.formatWithoutDefaults(config, defaults));
   }
 
   /** Formats a {@link NodeConfig}, or a part of one. */

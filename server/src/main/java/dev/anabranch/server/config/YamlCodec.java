@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -61,6 +62,18 @@ final class YamlCodec {
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("cannot format " + value.getClass() + " as YAML", e);
     }
+  }
+
+  /** Omits each key of a top-level mapping that has the same value in {@code defaults}. */
+  static String formatWithoutDefaults(Object value, Object defaults) {
+    JsonNode tree = MAPPER.valueToTree(value);
+    JsonNode defaultTree = MAPPER.valueToTree(defaults);
+    for (Map.Entry<String, JsonNode> section : tree.properties()) {
+      JsonNode defaultSection = defaultTree.path(section.getKey());
+      section.getValue().properties()
+          .removeIf(entry -> entry.getValue().equals(defaultSection.get(entry.getKey())));
+    }
+    return formatYaml(tree);
   }
 
   private static ConfigTree convertNode(Node node, String sourceName, String origin, int depth) {

@@ -44,6 +44,16 @@ final class ConfigFileTest {
   }
 
   @Test
+  void writesNoDefaultThatAnOlderReleaseCouldRefuse() throws IOException {
+    NodeConfig config = readConfig(MINIMAL_CONFIG + "resources: {event-loops: 3}", Map.of());
+    Path file = directory.resolve("written.yaml");
+
+    ConfigFile.writeConfig(file, config);
+
+    assertThat(file).content().contains("event-loops: 3").doesNotContain("log-segment-size");
+  }
+
+  @Test
   void readsWhatItWrites() throws IOException {
     NodeConfig.SiteNode node = new NodeConfig.SiteNode("n1", new Address("::1", 9), null);
     SecurityConfig.ApiKey key =
