@@ -143,7 +143,7 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(
       names = "--site",
       paramLabel = "NAME=ADDRESS[,ADDRESS]",
-      description = "external, overload: a site and its client addresses.")
+      description = "external, failover-at-peak, overload: a site and its client addresses.")
   private Map<String, String> sites = new LinkedHashMap<>();
 
   @Option(names = "--namespace", paramLabel = "NAME", description = "external: default 'default'.")
@@ -188,8 +188,9 @@ public final class CheckCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     checkArgument(workflowCount > 0, "--load is %s, expected at least 1", workflowCount);
     checkArgument(
-        scenario == ScenarioName.OVERLOAD || sites.isEmpty() != (scenario == ScenarioName.EXTERNAL),
-        "--site is required for the scenario external, optional for overload, and not allowed for the others");
+        scenario == ScenarioName.OVERLOAD
+            || scenario == ScenarioName.FAILOVER_AT_PEAK || sites.isEmpty() != (scenario == ScenarioName.EXTERNAL),
+        "--site is required for the scenario external, optional for failover-at-peak, overload, and not allowed for the others");
     checkArgument(
         nodesPerSite == DEFAULT_NODES_PER_SITE
             || scenario == ScenarioName.FAILOVER
@@ -224,7 +225,13 @@ public final class CheckCommand implements Callable<Integer> {
     List<NodeFault> faults = nodeFaults.isEmpty() ? List.of(NodeFault.values()) : nodeFaults;
     return switch (scenario) {
       case FAILOVER -> checkLocally(checker, new FailoverScenario());
-      case FAILOVER_AT_PEAK -> checkLocally(checker, new FailoverAtPeakScenario(stepsPerSecond));
+      case FAILOVER_AT_PEAK -> {
+        FailoverAtPeakScenario failover = new FailoverAtPeakScenario(stepsPerSecond);
+        yield sites.isEmpty()
+            ? checkLocally(checker, failover)
+            : checker.runCheck(
+                failover.getName(), parseDeployment(), clockTolerance, failover::applyLoad);
+      }
       case SLOW_NODE ->
           checkLocally(checker, new SlowNodeScenario(nodesPerSite, stepsPerSecond, duration));
       case STRANDED_STORM -> checkLocally(checker, new StrandedStormScenario(scale));

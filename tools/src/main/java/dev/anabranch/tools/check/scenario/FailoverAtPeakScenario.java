@@ -2,16 +2,22 @@ package dev.anabranch.tools.check.scenario;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.EvictingQueue;
 import dev.anabranch.tools.bench.FailoverLoad;
 import dev.anabranch.tools.check.CheckRun;
 import dev.anabranch.tools.check.Scenario;
 import dev.anabranch.tools.check.workload.Deployment;
 import dev.anabranch.tools.client.LatencySummary;
 import dev.anabranch.tools.cluster.ClusterOptions;
+import dev.anabranch.tools.cluster.HealthProbe;
 import dev.anabranch.tools.cluster.LocalCluster;
 import dev.anabranch.tools.cluster.Polling;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Queue;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -26,6 +32,8 @@ public record FailoverAtPeakScenario(int stepsPerSecond) implements Scenario {
   private static final int RECOVERY_TARGET_SECONDS = 20;
   private static final int PERIOD_SECONDS = 10;
   private static final int OBSERVED_SECONDS = 60;
+  private static final String STEADY_PERIOD = "before the kill";
+  private static final Duration RESTART_TIMEOUT = Duration.ofMinutes(10);
 
   public FailoverAtPeakScenario {
     checkArgument(stepsPerSecond > 0, "the rate is %s, expected at least 1", stepsPerSecond);
@@ -44,31 +52,75 @@ public record FailoverAtPeakScenario(int stepsPerSecond) implements Scenario {
   @Override
   public void injectFaults(LocalCluster cluster, CheckRun run) throws IOException {
     String site = run.waitForActiveSite();
-    Deployment deployment = run.getDeployment();
-    int workflowCount = WAKE_INTERVAL_SECONDS * stepsPerSecond;
-    try (FailoverLoad load =
-        new FailoverLoad(
-            deployment.addressesBySite(), site, deployment.namespace(), workflowCount)) {
-      run.getLog().printLine("Writing the histories of %d workflows", workflowCount);
-      load.startSignals(stepsPerSecond);
-      Polling.sleepFor(Duration.ofSeconds(STEADY_SECONDS));
-      load.takeStepLatencyMicros();
-      measurePeriod(run, load, "before the kill", STEADY_SECONDS);
+    try (FailoverLoad load = createLoad(run, site)) {
+      startSignals(run, load);
+      measurePeriod(run, load, STEADY_PERIOD, STEADY_SECONDS);
 
-      measureFailover(cluster, run, load, site);
+      long killMillis = System.currentTimeMillis();
+      load.suspendRouting();
+      cluster.kill(site);
+      measureFailover(run, load, site, killMillis);
 
       cluster.start(site);
       cluster.waitUntilReady(site);
-      run.getReports().waitUntilReconciled();
-      load.checkResults().forEach(run::addError);
+      checkResults(run, load);
+    }
+  }
+
+  /** Runs the scenario on any deployment, whose operator kills and restarts the active site. */
+  public void applyLoad(CheckRun run) throws IOException {
+    String site = run.waitForActiveSite();
+    try (FailoverLoad load = createLoad(run, site);
+        HealthProbe probe = new HealthProbe(run.getDeployment().getAddresses(site).getFirst())) {
+      startSignals(run, load);
+      run.getLog().printLine("Kill all nodes of %s at once, at any time from now", site);
+      long killMillis = measureUntilKill(run, load, probe);
+      load.suspendRouting();
+      measureFailover(run, load, site, killMillis);
+
+      run.getLog().printLine("Start the nodes of %s again", site);
+      Polling.waitUntil(site + " to restart", RESTART_TIMEOUT, probe::isServing);
+      checkResults(run, load);
+    }
+  }
+
+  private FailoverLoad createLoad(CheckRun run, String site) {
+    Deployment deployment = run.getDeployment();
+    return new FailoverLoad(
+        deployment.addressesBySite(), site, deployment.namespace(), WAKE_INTERVAL_SECONDS * stepsPerSecond);
+  }
+
+  private void startSignals(CheckRun run, FailoverLoad load) throws IOException {
+    run.getLog().printLine("Writing the histories of the workflows");
+    load.startSignals(stepsPerSecond);
+    Polling.sleepFor(Duration.ofSeconds(STEADY_SECONDS));
+    load.takeStepLatencyMicros();
+  }
+
+  private static void checkResults(CheckRun run, FailoverLoad load) throws IOException {
+    run.getReports().waitUntilReconciled();
+    load.checkResults().forEach(run::addError);
+  }
+
+  /** Reports the last seconds before {@code probe} fails, and returns the time of its last success. */
+  private static long measureUntilKill(CheckRun run, FailoverLoad load, HealthProbe probe)
+      throws IOException {
+    Queue<Histogram> seconds = EvictingQueue.create(STEADY_SECONDS);
+    seconds.add(measureSecond(run, load, STEADY_PERIOD));
+    long servingMillis = System.currentTimeMillis();
+    while (true) {
+      Histogram second = measureSecond(run, load, STEADY_PERIOD);
+      if (!probe.isServing()) {
+        reportPeriod(run, STEADY_PERIOD, seconds);
+        return servingMillis;
+      }
+      servingMillis = System.currentTimeMillis();
+      seconds.add(second);
     }
   }
 
   private static void measureFailover(
-      LocalCluster cluster, CheckRun run, FailoverLoad load, String site) throws IOException {
-    long killMillis = System.currentTimeMillis();
-    load.suspendRouting();
-    cluster.kill(site);
+      CheckRun run, FailoverLoad load, String site, long killMillis) throws IOException {
     String newSite = run.getReports().waitForActiveSite(run.getOtherSites(site));
     load.routeTo(newSite);
     long takeoverMillis = System.currentTimeMillis() - killMillis;
@@ -84,20 +136,34 @@ public record FailoverAtPeakScenario(int stepsPerSecond) implements Scenario {
     }
   }
 
-  /** Logs each second, and reports the rate and the p99 of the whole period. */
-  private static void measurePeriod(CheckRun run, FailoverLoad load, String name, int seconds)
+  private static void measurePeriod(CheckRun run, FailoverLoad load, String name, int secondCount)
       throws IOException {
-    Histogram periodMicros = new Histogram(3);
-    for (int second = 0; second < seconds; second++) {
-      Polling.sleepFor(Duration.ofSeconds(1));
-      Histogram micros = load.takeStepLatencyMicros();
-      periodMicros.add(micros);
-      LatencySummary latency = LatencySummary.summarizeMicros(micros);
-      run.getLog()
-          .printLine("%s: %d steps/s, %s", name, latency.count(), latency.formatPercentiles());
+    List<Histogram> seconds = new ArrayList<>();
+    while (seconds.size() < secondCount) {
+      seconds.add(measureSecond(run, load, name));
     }
-    LatencySummary latency = LatencySummary.summarizeMicros(periodMicros);
-    run.addMeasurement("throughput " + name, (double) latency.count() / seconds, "steps/s");
+    reportPeriod(run, name, seconds);
+  }
+
+  private static Histogram measureSecond(CheckRun run, FailoverLoad load, String name)
+      throws IOException {
+    long startMillis = System.currentTimeMillis();
+    Polling.sleepFor(Duration.ofSeconds(1));
+    Histogram micros = load.takeStepLatencyMicros();
+    micros.setStartTimeStamp(startMillis);
+    micros.setEndTimeStamp(System.currentTimeMillis());
+    LatencySummary latency = LatencySummary.summarizeMicros(micros);
+    run.getLog()
+        .printLine("%s: %d steps/s, %s", name, latency.count(), latency.formatPercentiles());
+    return micros;
+  }
+
+  private static void reportPeriod(CheckRun run, String name, Collection<Histogram> seconds) {
+    Histogram micros = new Histogram(3);
+    seconds.forEach(micros::add);
+    LatencySummary latency = LatencySummary.summarizeMicros(micros);
+    long periodMillis = micros.getEndTimeStamp() - micros.getStartTimeStamp();
+    run.addMeasurement("throughput " + name, 1000.0 * latency.count() / periodMillis, "steps/s");
     run.addMeasurement("step p99 " + name, latency.p99Millis(), "ms");
   }
 }
