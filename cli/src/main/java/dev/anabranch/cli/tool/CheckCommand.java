@@ -189,7 +189,8 @@ public final class CheckCommand implements Callable<Integer> {
     checkArgument(workflowCount > 0, "--load is %s, expected at least 1", workflowCount);
     checkArgument(
         scenario == ScenarioName.OVERLOAD
-            || scenario == ScenarioName.FAILOVER_AT_PEAK || sites.isEmpty() != (scenario == ScenarioName.EXTERNAL),
+            || scenario == ScenarioName.FAILOVER_AT_PEAK
+            || sites.isEmpty() != (scenario == ScenarioName.EXTERNAL),
         "--site is required for the scenario external, optional for failover-at-peak, overload, and not allowed for the others");
     checkArgument(
         nodesPerSite == DEFAULT_NODES_PER_SITE

@@ -40,6 +40,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   private final AtomicBoolean isHalted = new AtomicBoolean();
   private final SystemUtilization utilization =
       new SystemUtilization(task -> getBackgroundExecutor().execute(task));
+  private final String threadNamePrefix;
   private final MeterRegistry meterRegistry;
   private final BiConsumer<String, Throwable> haltHandler;
   private final ThreadPoolExecutor backgroundPool;
@@ -73,7 +74,11 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   }
 
   private ThreadedRuntime(
-      Settings settings, MeterRegistry meterRegistry, BiConsumer<String, Throwable> haltHandler) {
+      String threadNamePrefix,
+      Settings settings,
+      MeterRegistry meterRegistry,
+      BiConsumer<String, Throwable> haltHandler) {
+    this.threadNamePrefix = threadNamePrefix;
     this.meterRegistry = meterRegistry;
     this.haltHandler = haltHandler;
     this.minLoopCycle = settings.minLoopCycle();
@@ -87,7 +92,16 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   /** Starts the threads. {@code haltHandler} is called at most once, and must end the node. */
   public static ThreadedRuntime start(
       Settings settings, MeterRegistry meterRegistry, BiConsumer<String, Throwable> haltHandler) {
-    return new ThreadedRuntime(settings, meterRegistry, haltHandler);
+    return start("", settings, meterRegistry, haltHandler);
+  }
+
+  /** Starts another runtime in a process, whose threads {@code threadNamePrefix} identifies. */
+  public static ThreadedRuntime start(
+      String threadNamePrefix,
+      Settings settings,
+      MeterRegistry meterRegistry,
+      BiConsumer<String, Throwable> haltHandler) {
+    return new ThreadedRuntime(threadNamePrefix, settings, meterRegistry, haltHandler);
   }
 
   @Override
@@ -231,7 +245,7 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
 
   /** Netty's buffer pools have per-thread caches only in threads of its own class. */
   private Thread createThread(String name, Runnable task) {
-    Thread thread = new FastThreadLocalThread(task, name);
+    Thread thread = new FastThreadLocalThread(task, threadNamePrefix + name);
     thread.setDaemon(true);
     thread.setUncaughtExceptionHandler(
         (_, cause) -> halt("uncaught exception in thread " + name, cause));

@@ -40,7 +40,8 @@ public final class ConfigFile {
   public static void writeConfig(Path file, NodeConfig config) throws IOException {
     // Defaults are omitted, because an older release refuses a key that it does not know.
     NodeConfig defaults =
-        new NodeConfigBuilder(config.deployment(), config.getNodeId(), config.dataDirectory(), config.sites())
+        new NodeConfigBuilder(
+                config.deployment(), config.getNodeId(), config.dataDirectory(), config.sites())
             .setValue("replicas", config.replicas())
             .build();
     Files.writeString(file, YamlCodec.formatWithoutDefaults(config, defaults));

@@ -67,7 +67,8 @@ public record NodeConfig(
       ByteSize logSegmentSize,
       ByteSize retainedLogSize,
       ByteSize transferRate,
-      int replicationConnections) {}
+      int replicationConnections,
+      boolean standbyWarmUp) {}
 
   /**
    * Both switches are on by default, and exist to measure their gains: journal/paced-rebuilds.md.

@@ -70,7 +70,9 @@ final class YamlCodec {
     JsonNode defaultTree = MAPPER.valueToTree(defaults);
     for (Map.Entry<String, JsonNode> section : tree.properties()) {
       JsonNode defaultSection = defaultTree.path(section.getKey());
-      section.getValue().properties()
+      section
+          .getValue()
+          .properties()
           .removeIf(entry -> entry.getValue().equals(defaultSection.get(entry.getKey())));
     }
     return formatYaml(tree);

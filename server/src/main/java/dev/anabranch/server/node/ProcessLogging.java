@@ -7,6 +7,8 @@ import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.encoder.Encoder;
+import ch.qos.logback.core.filter.Filter;
+import ch.qos.logback.core.spi.FilterReply;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.security.AuditLog;
 import org.slf4j.Logger;
@@ -35,6 +37,7 @@ final class ProcessLogging {
     appender.setContext(context);
     appender.setTarget("System.err");
     appender.setEncoder(encoder);
+    appender.addFilter(new WarmUpFilter());
     appender.start();
     context.getLogger(Logger.ROOT_LOGGER_NAME).addAppender(appender);
     // Libraries stay at WARN, because their debug output can contain payloads and credentials.
@@ -62,5 +65,14 @@ final class ProcessLogging {
     encoder.setWithNanoseconds(false);
     encoder.setWithMDC(false);
     return encoder;
+  }
+
+  private static final class WarmUpFilter extends Filter<ILoggingEvent> {
+    @Override
+    public FilterReply decide(ILoggingEvent event) {
+      return StandbyWarmUp.isSyntheticEvent(event.getThreadName(), event.getLoggerName())
+          ? FilterReply.DENY
+          : FilterReply.NEUTRAL;
+    }
   }
 }

@@ -23,9 +23,11 @@ import dev.anabranch.server.frontend.grpc.GrpcListener;
 import dev.anabranch.server.http.HttpListener;
 import dev.anabranch.server.http.StatusRoutes;
 import dev.anabranch.server.partition.DiskCacheDirectory;
+import dev.anabranch.server.partition.PartitionMetrics;
 import dev.anabranch.server.partition.PartitionOptions;
 import dev.anabranch.server.security.NodeSecurity;
 import dev.anabranch.server.store.HistoryExtents;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
@@ -77,16 +79,7 @@ public final class ServerProcess implements Closeable {
     }
     resources.register(DataDirectory.openDirectory(config));
     PrometheusMeterRegistry registry = createMeterRegistry(config);
-    RocksStore rocksStore =
-        RocksStore.open(
-            config.dataDirectory().resolve("store"), config.resources().storeMemory().bytes());
-    resources.register(rocksStore::close);
-    BufferedStore store =
-        new BufferedStore(
-            ExtentStore.open(rocksStore, HistoryExtents.LAYOUT),
-            BufferedStore.DEFAULT_BUFFER_BYTES);
-    resources.register(store::close);
-    rocksStore.bindTo(registry);
+    BufferedStore store = openStore(config, registry, resources);
     Closer nodeFiles = resources.register(Closer.create());
     runtime =
         ThreadedRuntime.start(createRuntimeSettings(config.resources()), registry, haltHandler);
@@ -128,6 +121,7 @@ public final class ServerProcess implements Closeable {
         .execute(() -> namespaces.addListener(grpcListener::setNamespaceActive));
     ConsoleRoutes.addRoutes(httpListener, node.getConsoleGateway(), config);
     runtime.getControlLoop().execute(this::checkReadiness);
+    startWarmUp(registry);
   }
 
   /** Returns once the node listens. It becomes ready later; see {@link #getReadiness}. */
@@ -193,6 +187,36 @@ public final class ServerProcess implements Closeable {
     // A thread that a failing disk blocks could still change the files of the next node.
     if (!runtime.isTerminated()) {
       throw new IOException("a thread of the halted node is still running");
+    }
+  }
+
+  /** Opens the layers of the node's store, and registers them with {@code resources}. */
+  static BufferedStore openStore(NodeConfig config, MeterRegistry registry, Closer resources)
+      throws IOException {
+    RocksStore rocksStore =
+        RocksStore.open(
+            config.dataDirectory().resolve("store"), config.resources().storeMemory().bytes());
+    resources.register(rocksStore::close);
+    BufferedStore store =
+        new BufferedStore(
+            ExtentStore.open(rocksStore, HistoryExtents.LAYOUT),
+            BufferedStore.DEFAULT_BUFFER_BYTES);
+    resources.register(store::close);
+    rocksStore.bindTo(registry);
+    return store;
+  }
+
+  private void startWarmUp(MeterRegistry registry) throws IOException {
+    var load =
+        new StandbyWarmUp.NodeLoad(
+            registry.counter(PartitionMetrics.DECIDED_TRANSITIONS)::count,
+            registry.counter(PartitionMetrics.REPLICATED_TRANSITIONS)::count,
+            runtime::getUtilization);
+    StandbyWarmUp warmUp =
+        resources.register(
+            new StandbyWarmUp(config.dataDirectory(), load, StandbyWarmUp.STEP_COUNT));
+    if (config.resources().standbyWarmUp()) {
+      warmUp.start();
     }
   }
 

@@ -31,11 +31,13 @@ public record PartitionMetrics(
     AtomicLong rebuildingWorkflows,
     AtomicLong pendingInputs,
     AtomicLong stalledSteps) {
+  public static final String DECIDED_TRANSITIONS = "anabranch.partition.transitions.decided";
+  public static final String REPLICATED_TRANSITIONS = "anabranch.partition.transitions.replicated";
 
   PartitionMetrics(MeterRegistry registry) {
     this(
-        registry.counter("anabranch.partition.transitions.decided"),
-        registry.counter("anabranch.partition.transitions.replicated"),
+        registry.counter(DECIDED_TRANSITIONS),
+        registry.counter(REPLICATED_TRANSITIONS),
         registry.counter("anabranch.partition.loads"),
         registry.counter("anabranch.partition.disk.cache.hits"),
         registry.counter("anabranch.partition.disk.cache.errors"),

@@ -24,6 +24,7 @@ resources:
   retained-log-size: 4GiB
   transfer-rate: 64MiB
   replication-connections: 4
+  standby-warm-up: true
 reconciliation:
   pacing: true
   rebuild-from-checkpoints: true

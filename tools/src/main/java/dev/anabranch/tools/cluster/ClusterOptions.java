@@ -60,7 +60,8 @@ public record ClusterOptions(
           "-XX:+UnlockExperimentalVMOptions",
           "-XX:G1NewSizePercent=25",
           "-XX:FreqInlineSize=100",
-          "-XX:InlineSmallCode=1000");
+          "-XX:InlineSmallCode=1000",
+          "-XX:NmethodSweepActivity=0");
 
   public ClusterOptions {
     checkArgument(

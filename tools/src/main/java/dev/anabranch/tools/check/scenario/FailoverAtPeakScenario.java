@@ -87,7 +87,10 @@ public record FailoverAtPeakScenario(int stepsPerSecond) implements Scenario {
   private FailoverLoad createLoad(CheckRun run, String site) {
     Deployment deployment = run.getDeployment();
     return new FailoverLoad(
-        deployment.addressesBySite(), site, deployment.namespace(), WAKE_INTERVAL_SECONDS * stepsPerSecond);
+        deployment.addressesBySite(),
+        site,
+        deployment.namespace(),
+        WAKE_INTERVAL_SECONDS * stepsPerSecond);
   }
 
   private void startSignals(CheckRun run, FailoverLoad load) throws IOException {
@@ -102,7 +105,9 @@ public record FailoverAtPeakScenario(int stepsPerSecond) implements Scenario {
     load.checkResults().forEach(run::addError);
   }
 
-  /** Reports the last seconds before {@code probe} fails, and returns the time of its last success. */
+  /**
+   * Reports the last seconds before {@code probe} fails, and returns the time of its last success.
+   */
   private static long measureUntilKill(CheckRun run, FailoverLoad load, HealthProbe probe)
       throws IOException {
     Queue<Histogram> seconds = EvictingQueue.create(STEADY_SECONDS);
@@ -119,8 +124,8 @@ public record FailoverAtPeakScenario(int stepsPerSecond) implements Scenario {
     }
   }
 
-  private static void measureFailover(
-      CheckRun run, FailoverLoad load, String site, long killMillis) throws IOException {
+  private static void measureFailover(CheckRun run, FailoverLoad load, String site, long killMillis)
+      throws IOException {
     String newSite = run.getReports().waitForActiveSite(run.getOtherSites(site));
     load.routeTo(newSite);
     long takeoverMillis = System.currentTimeMillis() - killMillis;
