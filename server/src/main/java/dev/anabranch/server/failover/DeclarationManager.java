@@ -15,6 +15,7 @@ import dev.anabranch.protocol.admin.DeclareSitesLostResponse;
 import dev.anabranch.protocol.namespace.DirectoryCommand;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SurvivorDeclaration;
+import dev.anabranch.server.namespace.DirectoryClient;
 import dev.anabranch.server.namespace.DirectorySnapshot;
 import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.server.namespace.MetadataTable;
@@ -35,6 +36,7 @@ final class DeclarationManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeclarationManager.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+  private static final Duration RECHECK_INTERVAL = Duration.ofSeconds(2);
 
   /**
    * The voters must know of this site's lease before the commit. Otherwise an automatic failover
@@ -93,20 +95,56 @@ final class DeclarationManager {
             namespace -> SurvivorDeclarations.canTakeOver(namespace, site, directory.getRevision()))
         .forEach(namespace -> response.addNamespaces(namespace.toBuilder().clearFailovers()));
     if (request.getConfirmed()) {
-      SurvivorDeclaration declaration = createDeclaration(request, directory);
-      LOGGER.warn(
-          "Site {} becomes active without a lease at failover version {}: {}",
-          site,
-          declaration.getFailoverVersion(),
-          declaration.getReason());
-      staged = declaration;
-      session.put(MetadataTable.SURVIVOR_DECLARATION.startKey().build(), declaration.toByteArray());
-      return session
-          .awaitCommit()
-          .thenRun(() -> publishDeclaration(declaration))
-          .thenApply(_ -> response.build());
+      String reason = "an operator declared the sites " + request.getLostSitesList() + " lost";
+      SurvivorDeclaration declaration =
+          createDeclaration(directory)
+              .setReason(
+                  request.getReason().isEmpty() ? reason : reason + ": " + request.getReason())
+              .build();
+      return storeDeclaration(declaration).thenApply(_ -> response.build());
     }
     return session.confirmLeadership().thenApply(_ -> response.build());
+  }
+
+  /** See {@link DirectoryClient#renewDeclaration}. */
+  CompletableFuture<SurvivorDeclaration> renewDeclaration(SurvivorDeclaration previous) {
+    if (!previous.equals(staged) || !siteDirectory.isSiteRegistered()) {
+      return confirmDeclaration();
+    }
+    DirectorySnapshot directory = context.cache().getSnapshot();
+    if (SurvivorDeclarations.declaresSitesLost(staged)
+        && SurvivorDeclarations.isPending(directory, staged)) {
+      return storeDeclaration(createDeclaration(directory).setReason(staged.getReason()).build());
+    }
+    String site = context.getLocalSite();
+    List<String> localNamespaceIds =
+        directory.listLiveNamespaces().stream()
+            .filter(
+                namespace -> !namespace.getReplicated() && namespace.getActiveSite().equals(site))
+            .map(NamespaceRecord::getId)
+            .toList();
+    if (localNamespaceIds.isEmpty()) {
+      return confirmDeclaration();
+    }
+    return storeDeclaration(
+        createDeclaration(directory)
+            .addAllLocalNamespaceIds(localNamespaceIds)
+            .setReason("partitions of site " + site + " restarted without the other sites")
+            .build());
+  }
+
+  private CompletableFuture<SurvivorDeclaration> storeDeclaration(SurvivorDeclaration declaration) {
+    LOGGER.warn(
+        "Site {} becomes active without a lease at failover version {}: {}",
+        declaration.getSite(),
+        declaration.getFailoverVersion(),
+        declaration.getReason());
+    staged = declaration;
+    session.put(MetadataTable.SURVIVOR_DECLARATION.startKey().build(), declaration.toByteArray());
+    return session
+        .awaitCommit()
+        .thenRun(() -> publishDeclaration(declaration))
+        .thenApply(_ -> declaration);
   }
 
   private void validateRequest(DeclareSitesLostRequest request, DirectorySnapshot directory) {
@@ -142,8 +180,7 @@ final class DeclarationManager {
     }
   }
 
-  private SurvivorDeclaration createDeclaration(
-      DeclareSitesLostRequest request, DirectorySnapshot directory) {
+  private SurvivorDeclaration.Builder createDeclaration(DirectorySnapshot directory) {
     String site = context.getLocalSite();
     long highestVersion =
         directory.listNamespaces().stream()
@@ -151,16 +188,13 @@ final class DeclarationManager {
             .reduce(staged.getFailoverVersion(), Math::max);
     int siteIndex = context.topology().getSites().indexOf(site);
     long nowMillis = context.runtime().getClock().getWallClockMillis();
-    String reason = "an operator declared the sites " + request.getLostSitesList() + " lost";
     return SurvivorDeclaration.newBuilder()
         .setSite(site)
         .setIncarnation(directory.getSite(site).getIncarnation())
         .setFailoverVersion(
             FailoverVersions.getDeclaredVersion(highestVersion, siteIndex, nowMillis))
         .setRevision(directory.getRevision())
-        .setDeclareTime(Timestamps.fromMillis(nowMillis))
-        .setReason(request.getReason().isEmpty() ? reason : reason + ": " + request.getReason())
-        .build();
+        .setDeclareTime(Timestamps.fromMillis(nowMillis));
   }
 
   private void publishDeclaration(SurvivorDeclaration declaration) {
@@ -169,13 +203,18 @@ final class DeclarationManager {
   }
 
   private void submitDeclaration(SurvivorDeclaration declaration) {
-    if (!declaration.equals(staged)
-        || !SurvivorDeclarations.isPending(context.cache().getSnapshot(), declaration)) {
+    if (!declaration.equals(staged)) {
+      return;
+    }
+    if (!SurvivorDeclarations.isPending(context.cache().getSnapshot(), declaration)) {
+      // It is pending again if old copies of the disks register its incarnation a second time.
+      session.getLoop().scheduleTick(RECHECK_INTERVAL, () -> submitDeclaration(declaration));
       return;
     }
     Runnable scheduleRetry =
         () -> session.getLoop().schedule(RETRY_INTERVAL, () -> submitDeclaration(declaration));
-    if (leaseHolder.getStatus().getHeldMillis() < MIN_LEASE_AGE.toMillis()) {
+    if (SurvivorDeclarations.declaresSitesLost(declaration)
+        && leaseHolder.getStatus().getHeldMillis() < MIN_LEASE_AGE.toMillis()) {
       scheduleRetry.run();
       return;
     }

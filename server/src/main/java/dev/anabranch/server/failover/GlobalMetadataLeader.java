@@ -142,6 +142,8 @@ final class GlobalMetadataLeader implements GroupLeader {
           stageChange(change -> siteEditor.registerSite(change, command.getRegisterSite()));
       case RENEW_VERSIONS ->
           stageChange(change -> siteEditor.renewVersions(change, command.getRenewVersions()));
+      case RAISE_VERSION ->
+          stageChange(change -> siteEditor.raiseVersion(change, command.getRaiseVersion()));
       case RETIRE_SITE ->
           stageChange(change -> siteEditor.retireSite(change, command.getRetireSite().getSite()));
       case COMMIT_DECLARATION ->

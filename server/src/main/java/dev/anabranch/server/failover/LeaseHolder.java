@@ -189,7 +189,8 @@ final class LeaseHolder {
     }
     registering = true;
     DirectoryCommand.Builder command = DirectoryCommand.newBuilder();
-    if (context.cache().hasPendingDeclaration()) {
+    if (SurvivorDeclarations.isPending(
+        context.cache().getSnapshot(), context.cache().getDeclaration())) {
       // A registration would discard the declaration, whose version this site's logs can contain.
       command.setCommitDeclaration(context.cache().getDeclaration());
     } else {

@@ -70,7 +70,9 @@ final class SiteChangeCoordinator {
   void advanceDetachment(NamespaceRecord namespace) {
     if (canStartAttempt(namespace)) {
       List<String> attachedSites = NamespaceSites.listAttachedSites(namespace);
-      new Attempt(namespace, attachedSites, NamespaceSites::completeDetachment).start();
+      UnaryOperator<NamespaceRecord> completion =
+          current -> NamespaceSites.completeDetachment(current, namespace.getRevision());
+      new Attempt(namespace, attachedSites, completion).start();
     }
   }
 

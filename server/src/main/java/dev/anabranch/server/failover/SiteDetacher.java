@@ -13,9 +13,6 @@ import java.util.List;
 final class SiteDetacher {
   private static final Duration MIN_LAPSE = Duration.ofSeconds(3);
 
-  /** With fewer sites, none would remain from which a restarted site can catch up. */
-  private static final int MIN_SITE_COUNT = 3;
-
   /** Each detachment calls every partition of the remaining sites, which can be failing over. */
   private static final int MAX_INCOMPLETE_COUNT = 8;
 
@@ -68,8 +65,7 @@ final class SiteDetacher {
   }
 
   private static boolean canDetach(NamespaceRecord namespace, Inputs inputs) {
-    return namespace.getSitesCount() >= MIN_SITE_COUNT
-        && !namespace.hasSiteChange()
+    return !namespace.hasSiteChange()
         && !namespace.hasPendingFailover()
         && !inputs.lapsedSites().contains(namespace.getActiveSite());
   }

@@ -9,11 +9,14 @@ import com.google.rpc.Code;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.namespace.RaiseVersionCommand;
 import dev.anabranch.protocol.namespace.RegisterSiteCommand;
 import dev.anabranch.protocol.namespace.RenewVersionsCommand;
 import dev.anabranch.protocol.namespace.SiteRecord;
 import dev.anabranch.server.namespace.DirectoryChange;
+import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.server.namespace.NamespaceEditor;
+import dev.anabranch.server.namespace.NamespaceSites;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +74,19 @@ final class SiteEditor {
         startRenewal(change, namespace, "partitions of site " + site + " restarted");
         failoverEditor.completeAttempt(change, namespace.getId(), site);
       }
+    }
+  }
+
+  /** See {@link RaiseVersionCommand}. */
+  void raiseVersion(DirectoryChange change, RaiseVersionCommand command) {
+    NamespaceRecord namespace = change.getBase().findById(command.getNamespaceId());
+    if (namespace != null
+        && !namespace.getDeleted()
+        && namespace.getFailoverVersion() < command.getStoredVersion()
+        && NamespaceSites.isOnlySite(namespace, namespace.getActiveSite())) {
+      int siteIndex = FailoverVersions.getSiteIndex(namespace.getFailoverVersion());
+      long version = FailoverVersions.getNextVersion(command.getStoredVersion(), siteIndex);
+      change.putNamespace(namespace.toBuilder().setFailoverVersion(version));
     }
   }
 

@@ -40,8 +40,11 @@ public final class DirectoryCache implements NamespaceDirectory {
     return declaration;
   }
 
+  /** Returns whether the global group has yet to commit that the other sites were declared lost. */
   public boolean hasPendingDeclaration() {
-    return SurvivorDeclarations.isPending(snapshot, declaration);
+    SurvivorDeclaration current = declaration;
+    return SurvivorDeclarations.declaresSitesLost(current)
+        && SurvivorDeclarations.isPending(snapshot, current);
   }
 
   /** Applies a declaration that the site has stored. Call it on the control loop. */

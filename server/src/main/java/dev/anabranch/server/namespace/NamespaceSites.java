@@ -28,6 +28,11 @@ public final class NamespaceSites {
         || namespace.getRetiredSitesList().contains(site);
   }
 
+  /** Returns whether no site but {@code site} can become active for {@code namespace}. */
+  public static boolean isOnlySite(NamespaceRecord namespace, String site) {
+    return namespace.getActiveSite().equals(site) && !cancelChange(namespace).getReplicated();
+  }
+
   /** Returns whether {@code site} must be sent no log entries of {@code namespace}. */
   public static boolean isDetached(NamespaceRecord namespace, String site) {
     return namespace.getDetachment().getSite().equals(site);
@@ -37,9 +42,13 @@ public final class NamespaceSites {
     return namespace.getSitesList().stream().filter(site -> !isDetached(namespace, site)).toList();
   }
 
-  public static NamespaceRecord completeDetachment(NamespaceRecord namespace) {
+  public static NamespaceRecord completeDetachment(
+      NamespaceRecord namespace, long barrierRevision) {
     return namespace.toBuilder()
-        .setDetachment(namespace.getDetachment().toBuilder().setComplete(true))
+        .setDetachment(
+            namespace.getDetachment().toBuilder()
+                .setComplete(true)
+                .setBarrierRevision(barrierRevision))
         .build();
   }
 

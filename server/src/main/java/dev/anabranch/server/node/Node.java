@@ -98,7 +98,8 @@ public final class Node implements AutoCloseable {
             failover.getDirectoryClient(),
             failover.getAuthority(),
             new ReplicationMetrics(runtime.getMeterRegistry()),
-            config.replication().logLimit().bytes());
+            config.replication().logLimit().bytes(),
+            environment.consensusOptions().restored());
     PartitionHost partitionHost =
         new PartitionHost(
             replication, createPartitionOptions(config, environment), environment.disk());

@@ -4,9 +4,11 @@ import com.google.common.collect.Maps;
 import com.google.rpc.Code;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.namespace.SiteDetachment;
 import dev.anabranch.protocol.replication.LogStatus;
 import dev.anabranch.protocol.replication.VersionFenceResponse;
 import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.server.namespace.NamespaceSites;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -77,7 +79,9 @@ final class ActivationQuorum {
       return !fences.isRecoveringFromDiskLoss(namespace.getId());
     }
     return current != null
-        && SiteQuorums.isActivationQuorum(current, caughtUpSites, this::isIntact);
+        && (!needsStrandedTails() || caughtUpSites.containsAll(responsesBySite.keySet()))
+        && SiteQuorums.isActivationQuorum(
+            current, caughtUpSites, this::isIntact, isDetachedSiteCovered(current));
   }
 
   /** Starts to pull from the fenced site that brings the quorum closest with the fewest entries. */
@@ -91,8 +95,7 @@ final class ActivationQuorum {
     responsesBySite.entrySet().stream()
         .filter(entry -> countMissingEntries(entry.getValue()) > 0)
         .min(Map.Entry.comparingByValue(order))
-        .ifPresent(
-            entry -> fetchFrom(entry.getKey(), entry.getValue(), this::getConfirmableSequence));
+        .ifPresent(entry -> fetchFrom(entry.getKey(), entry.getValue(), this::getRequiredSequence));
   }
 
   /** Fetches each log of {@code response} up to {@code endSequence}, earliest version first. */
@@ -121,6 +124,40 @@ final class ActivationQuorum {
         });
   }
 
+  /**
+   * Returns whether the attached sites together have all that the detached site has accepted.
+   *
+   * <p>A recovering site can have sent it entries and lost them since, if the detachment has ended.
+   * That site's record is then newer than {@code current}.
+   */
+  private boolean isDetachedSiteCovered(NamespaceRecord current) {
+    SiteDetachment detachment = current.getDetachment();
+    boolean isRecordStale =
+        responsesBySite.values().stream()
+            .filter(VersionFenceResponse::getRecovering)
+            .anyMatch(response -> response.getNamespaceRevision() > current.getRevision());
+    return detachment.getComplete()
+        && !isRecordStale
+        && NamespaceSites.listAttachedSites(current).stream()
+            .anyMatch(site -> isIntact(site) || hasCompletedBarrier(site, detachment));
+  }
+
+  /** Returns false if the disks of {@code site} are copies from before {@code detachment}. */
+  private boolean hasCompletedBarrier(String site, SiteDetachment detachment) {
+    long completedRevision =
+        site.equals(session.getLocalSite())
+            ? fences.getCompletedBarrierRevision(namespace.getId())
+            : responsesBySite
+                .getOrDefault(site, VersionFenceResponse.getDefaultInstance())
+                .getCompletedBarrierRevision();
+    return completedRevision >= detachment.getBarrierRevision();
+  }
+
+  /** A recovering partition can have shown a stranded tail that only other sites still store. */
+  private boolean needsStrandedTails() {
+    return fences.isRecovering(namespace.getId());
+  }
+
   private boolean isIntact(String site) {
     if (site.equals(session.getLocalSite())) {
       return !fences.isRecovering(namespace.getId());
@@ -133,9 +170,12 @@ final class ActivationQuorum {
     return response.getLogsList().stream()
         .map(LogStatus::getWatermark)
         .mapToLong(
-            position ->
-                Math.max(0, getConfirmableSequence(position) - getCommittedSequence(position)))
+            position -> Math.max(0, getRequiredSequence(position) - getCommittedSequence(position)))
         .sum();
+  }
+
+  private long getRequiredSequence(Watermark position) {
+    return needsStrandedTails() ? position.getSequence() : getConfirmableSequence(position);
   }
 
   /** Excludes a tail that an earlier failover stranded, by the lag windows that any site knows. */

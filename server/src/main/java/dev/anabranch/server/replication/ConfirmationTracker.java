@@ -91,6 +91,11 @@ final class ConfirmationTracker {
     return fences.isAttached(namespaceId, site);
   }
 
+  /** See {@link VersionFences#getDetachedFenceVersion}. */
+  long getDetachedFenceVersion(String namespaceId) {
+    return fences.getDetachedFenceVersion(namespaceId);
+  }
+
   /** Stages the confirmed sequences, for a later leader that cannot reach the other sites. */
   void storeConfirmedSequences(List<String> namespaceIds) {
     for (String namespaceId : namespaceIds) {

@@ -30,6 +30,7 @@ final class LogReceivers {
   }
 
   CompletableFuture<ShipResponse> receiveSegment(ShipRequest request) {
+    fences.raiseFence(request.getNamespaceId(), request.getFenceVersion());
     LogSegment segment =
         MessageCodec.decompressMessage(LogSegment.parser(), request.getCompressedSegment());
     OriginLog log =

@@ -139,6 +139,7 @@ final class LogShipper {
             .setNamespaceId(log.getNamespaceId())
             .setCompressedSegment(log.compressSegment(segment))
             .setHedged(isHedged)
+            .setFenceVersion(peer.getRequiredFenceVersion(log.getNamespaceId()))
             .build();
     return session.callPeer(peer.getSite(), ReplicationMethods.SHIP, request, CALL_TIMEOUT);
   }

@@ -17,6 +17,8 @@ import dev.anabranch.protocol.replication.FenceRequest;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.RestartRecord;
 import dev.anabranch.protocol.replication.SiteWatermarks;
+import dev.anabranch.protocol.replication.SnapshotTransferRequest;
+import dev.anabranch.protocol.replication.SnapshotTransferResponse;
 import dev.anabranch.protocol.replication.VersionFence;
 import dev.anabranch.server.namespace.Subscription;
 import dev.anabranch.server.partition.WriteGate;
@@ -39,6 +41,7 @@ public final class PartitionReplication implements PeerBranches {
   private final VersionFences versionFences;
   private final ConfirmationTracker confirmations;
   private final StandbyRecovery recovery;
+  private final VersionRaiser versionRaiser;
   private final PeerSites peers;
   private final PartitionWriteGate gate;
   private final StatusReporter reporter;
@@ -54,10 +57,11 @@ public final class PartitionReplication implements PeerBranches {
     this.fences = new FenceTable(session, stored.fences());
     this.versionFences = new VersionFences(session, logs, stored.versionFences());
     this.confirmations = new ConfirmationTracker(session, logs, versionFences);
-    this.recovery = new StandbyRecovery(session, logs, versionFences);
+    this.versionRaiser = new VersionRaiser(session, logs);
     this.peers = new PeerSites(session, logs);
     this.receivers = new LogReceivers(session, logs, versionFences);
     this.fetcher = new SegmentFetcher(session, logs, versionFences, receivers);
+    this.recovery = new StandbyRecovery(session, logs, versionFences, fetcher);
     Activator activator = new Activator(session, logs, peers, versionFences, fetcher);
     this.gate =
         new PartitionWriteGate(
@@ -109,8 +113,7 @@ public final class PartitionReplication implements PeerBranches {
                 .receiveKeepalive(request));
     endpoint.register(
         ReplicationMethods.TRANSFER_SNAPSHOT,
-        (leader, request) ->
-            requireNonNull(accessor.apply(leader).snapshotTransferReceiver).receivePage(request));
+        (leader, request) -> accessor.apply(leader).receiveSnapshotPage(request));
     endpoint.register(
         ReplicationMethods.FETCH_BRANCH,
         (leader, request) -> requireNonNull(accessor.apply(leader).sink).readBranchPage(request));
@@ -145,7 +148,7 @@ public final class PartitionReplication implements PeerBranches {
     subscriptions.add(
         context.directory().addListener(namespace -> submitNamespaceChange(namespace.getId())));
     submitAllNamespaces();
-    new RestartRecovery(session, versionFences, this::submitAllNamespaces).startAttempt();
+    new RestartRecovery(session, versionFences, this::submitAllNamespaces).start();
   }
 
   /** Returns the lag window that {@code failoverVersion} reported, if this site has it. */
@@ -198,7 +201,14 @@ public final class PartitionReplication implements PeerBranches {
   private void handleNamespaceChange(String namespaceId) {
     logs.notifyChange(namespaceId);
     recovery.handleNamespaceChange(namespaceId);
+    versionRaiser.handleNamespaceChange(namespaceId);
     gate.handleNamespaceChange(namespaceId);
+  }
+
+  private CompletableFuture<SnapshotTransferResponse> receiveSnapshotPage(
+      SnapshotTransferRequest request) {
+    versionFences.raiseFence(request.getNamespaceId(), request.getFenceVersion());
+    return requireNonNull(snapshotTransferReceiver).receivePage(request);
   }
 
   private CompletableFuture<SiteWatermarks> exchangeWatermarks(SiteWatermarks request) {

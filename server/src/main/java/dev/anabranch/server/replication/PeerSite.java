@@ -121,6 +121,11 @@ final class PeerSite {
         && !session.hasPendingDeclaration(namespaceId);
   }
 
+  /** Returns the version below which the peer must fence before it stores entries. */
+  long getRequiredFenceVersion(String namespaceId) {
+    return confirmations.getDetachedFenceVersion(namespaceId);
+  }
+
   LogShipper getShipper(OriginLog log) {
     return shippers.computeIfAbsent(log, key -> new LogShipper(session, log, this));
   }

@@ -12,6 +12,7 @@ import dev.anabranch.server.namespace.NamespaceDirectory;
  *
  * @param logLimitBytes the size above which an origin log is trimmed although a site still needs
  *     it; that site then receives a snapshot
+ * @param isDiskRestored whether the node was started with {@code --restored}
  */
 public record ReplicationContext(
     NodeRuntime runtime,
@@ -21,4 +22,5 @@ public record ReplicationContext(
     DirectoryClient directoryClient,
     NamespaceAuthority authority,
     ReplicationMetrics metrics,
-    long logLimitBytes) {}
+    long logLimitBytes,
+    boolean isDiskRestored) {}

@@ -42,6 +42,7 @@ record SegmentFetcher(
     if (log == null || request.getFirstSequence() > log.getCommitted().getSequence()) {
       throw createMissingEntryError(request);
     }
+    long fenceVersion = fences.getDetachedFenceVersion(request.getNamespaceId());
     return log.readSegment(request.getFirstSequence(), SEGMENT_BYTES)
         .thenApply(
             segment -> {
@@ -52,6 +53,7 @@ record SegmentFetcher(
               return ShipRequest.newBuilder()
                   .setNamespaceId(request.getNamespaceId())
                   .setCompressedSegment(log.compressSegment(segment))
+                  .setFenceVersion(fenceVersion)
                   .build();
             });
   }

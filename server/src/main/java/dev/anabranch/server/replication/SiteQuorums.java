@@ -1,8 +1,8 @@
 package dev.anabranch.server.replication;
 
 import dev.anabranch.protocol.namespace.NamespaceRecord;
-import dev.anabranch.protocol.namespace.SiteDetachment;
 import dev.anabranch.server.namespace.NamespaceSites;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * cancelled.
  *
  * <p>After a complete detachment, each other site has all that the detached site helped to confirm.
- * One intact site then also counts for it.
+ * All attached sites together are then a quorum too.
  */
 final class SiteQuorums {
   private SiteQuorums() {}
@@ -53,28 +53,28 @@ final class SiteQuorums {
    * Returns whether {@code fencedSites} together have every confirmed transition that still exists.
    *
    * @param isIntact whether a site has every entry that it has ever accepted
+   * @param isDetachedSiteCovered whether a fenced site has all that the detached site has accepted
    */
   static boolean isActivationQuorum(
-      NamespaceRecord namespace, Set<String> fencedSites, Predicate<String> isIntact) {
+      NamespaceRecord namespace,
+      Set<String> fencedSites,
+      Predicate<String> isIntact,
+      boolean isDetachedSiteCovered) {
     if (namespace.hasSiteChange()) {
-      return isActivationQuorum(NamespaceSites.cancelChange(namespace), fencedSites, isIntact);
+      return isActivationQuorum(
+          NamespaceSites.cancelChange(namespace), fencedSites, isIntact, isDetachedSiteCovered);
     }
     long intactCount =
         fencedSites.stream()
             .filter(site -> NamespaceSites.isMember(namespace, site))
             .filter(isIntact)
             .count();
-    SiteDetachment detachment = namespace.getDetachment();
-    boolean isDetachedSiteCounted =
-        fencedSites.contains(detachment.getSite()) && isIntact.test(detachment.getSite());
-    if (detachment.getComplete()
-        && !isDetachedSiteCounted
-        && intactCount > 0
-        && fencedSites.containsAll(NamespaceSites.listAttachedSites(namespace))) {
-      intactCount++;
-    }
+    List<String> requiredSites =
+        isDetachedSiteCovered
+            ? NamespaceSites.listAttachedSites(namespace)
+            : namespace.getSitesList();
     return intactCount + getMajorityCount(namespace) > getSiteCount(namespace)
-        || fencedSites.containsAll(namespace.getSitesList());
+        || fencedSites.containsAll(requiredSites);
   }
 
   private static int getMajorityCount(NamespaceRecord namespace) {

@@ -147,8 +147,9 @@ final class SnapshotTransferSender {
         .build();
   }
 
-  private void sendPage(
-      SnapshotTransferRequest request, Consumer<SnapshotTransferResponse> onStored) {
+  private void sendPage(SnapshotTransferRequest page, Consumer<SnapshotTransferResponse> onStored) {
+    long fenceVersion = peer.getRequiredFenceVersion(page.getNamespaceId());
+    SnapshotTransferRequest request = page.toBuilder().setFenceVersion(fenceVersion).build();
     session.continueWith(
         session.callPeer(
             peer.getSite(), ReplicationMethods.TRANSFER_SNAPSHOT, request, CALL_TIMEOUT),

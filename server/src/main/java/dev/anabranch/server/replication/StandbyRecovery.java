@@ -8,7 +8,9 @@ import dev.anabranch.protocol.replication.Watermark;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Ends the recovery of a standby partition after a restart, or after the loss of its site's disks.
@@ -16,19 +18,26 @@ import java.util.Set;
  * <p>An active site that has activated its version has every transition that is confirmed or can
  * still become so. The partition has therefore recovered once it stores what that site had at some
  * time after the loss. At the active site, {@link Activator} ends the recovery.
+ *
+ * <p>The partition can also have shown a stranded tail that the active site lacks. It fetches those
+ * of every other site that responds.
  */
 final class StandbyRecovery {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+  private static final Duration DETACHED_SITE_TIMEOUT = Duration.ofSeconds(1);
 
   private final ReplicationSession session;
   private final OriginLogs logs;
   private final VersionFences fences;
+  private final SegmentFetcher fetcher;
   private final Set<String> recoveringNamespaceIds = new HashSet<>();
 
-  StandbyRecovery(ReplicationSession session, OriginLogs logs, VersionFences fences) {
+  StandbyRecovery(
+      ReplicationSession session, OriginLogs logs, VersionFences fences, SegmentFetcher fetcher) {
     this.session = session;
     this.logs = logs;
     this.fences = fences;
+    this.fetcher = fetcher;
   }
 
   void handleNamespaceChange(String namespaceId) {
@@ -50,21 +59,9 @@ final class StandbyRecovery {
     List<Watermark> positions = Lists.transform(response.getLogsList(), LogStatus::getWatermark);
     if (!response.getRecovering()
         && Watermarks.hasActivation(positions, namespace.getFailoverVersion())) {
-      awaitPositions(namespace, positions);
+      new CatchUp(namespace, positions).start();
     } else {
       scheduleRestart(namespace.getId());
-    }
-  }
-
-  private void awaitPositions(NamespaceRecord namespace, List<Watermark> positions) {
-    NamespaceRecord current = session.findLiveNamespace(namespace.getId());
-    if (current == null || current.getRevision() != namespace.getRevision()) {
-      scheduleRestart(namespace.getId());
-    } else if (logs.hasCommitted(namespace.getId(), positions)) {
-      fences.recordCatchUp(namespace);
-      recoveringNamespaceIds.remove(namespace.getId());
-    } else {
-      session.schedule(RETRY_INTERVAL, () -> awaitPositions(namespace, positions));
     }
   }
 
@@ -75,5 +72,92 @@ final class StandbyRecovery {
           recoveringNamespaceIds.remove(namespaceId);
           handleNamespaceChange(namespaceId);
         });
+  }
+
+  /** One attempt, which a change of the namespace's record ends. */
+  private final class CatchUp {
+    private final NamespaceRecord namespace;
+    private final List<Watermark> activePositions;
+    private final Set<String> pendingSites;
+    private final Set<String> respondingSites = new HashSet<>();
+    private boolean hasEnded;
+
+    CatchUp(NamespaceRecord namespace, List<Watermark> activePositions) {
+      this.namespace = namespace;
+      this.activePositions = activePositions;
+      this.pendingSites = new TreeSet<>(namespace.getSitesList());
+      pendingSites.remove(session.getLocalSite());
+      pendingSites.remove(namespace.getActiveSite());
+    }
+
+    void start() {
+      List.copyOf(pendingSites).forEach(this::requestTails);
+      if (namespace.hasDetachment()) {
+        session.schedule(DETACHED_SITE_TIMEOUT, this::skipSilentDetachedSite);
+      }
+      pollPositions();
+    }
+
+    private void skipSilentDetachedSite() {
+      String site = namespace.getDetachment().getSite();
+      if (!respondingSites.contains(site)) {
+        finishSite(site);
+      }
+    }
+
+    private void pollPositions() {
+      checkCompletion();
+      if (!hasEnded) {
+        session.schedule(RETRY_INTERVAL, this::pollPositions);
+      }
+    }
+
+    private void checkCompletion() {
+      if (hasEnded) {
+        return;
+      }
+      NamespaceRecord current = session.findLiveNamespace(namespace.getId());
+      if (current == null || current.getRevision() != namespace.getRevision()) {
+        hasEnded = true;
+        scheduleRestart(namespace.getId());
+      } else if (pendingSites.isEmpty() && logs.hasCommitted(namespace.getId(), activePositions)) {
+        hasEnded = true;
+        fences.recordCatchUp(namespace);
+        recoveringNamespaceIds.remove(namespace.getId());
+      }
+    }
+
+    private void requestTails(String site) {
+      if (!hasEnded) {
+        session.continueWith(
+            fences.requestFence(site, namespace),
+            response -> fetchTails(site, response),
+            _ -> finishSite(site));
+      }
+    }
+
+    private void fetchTails(String site, VersionFenceResponse response) {
+      respondingSites.add(site);
+      Optional<Long> incompleteVersion =
+          response.getLogsList().stream()
+              .map(LogStatus::getWatermark)
+              .filter(position -> !logs.hasCommitted(namespace.getId(), List.of(position)))
+              .map(Watermark::getFailoverVersion)
+              .filter(version -> version < namespace.getFailoverVersion())
+              .findFirst();
+      if (hasEnded || incompleteVersion.isEmpty()) {
+        finishSite(site);
+        return;
+      }
+      session.continueWith(
+          fetcher.fetchNextSegment(site, namespace.getId(), incompleteVersion.orElseThrow()),
+          _ -> fetchTails(site, response),
+          _ -> session.schedule(RETRY_INTERVAL, () -> requestTails(site)));
+    }
+
+    private void finishSite(String site) {
+      pendingSites.remove(site);
+      checkCompletion();
+    }
   }
 }

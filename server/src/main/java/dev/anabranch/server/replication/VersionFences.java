@@ -85,11 +85,13 @@ final class VersionFences {
           "Site %s has not caught up with namespace %s."
               .formatted(session.getLocalSite(), namespaceId));
     }
-    VersionFence fence = getFence(namespaceId);
-    if (fence.getMinNamespaceRevision() < barrier.getRevision()) {
-      storeFence(
-          namespaceId, fence.toBuilder().setMinNamespaceRevision(barrier.getRevision()).build());
+    VersionFence.Builder fence = getFence(namespaceId).toBuilder();
+    fence.setMinNamespaceRevision(Math.max(fence.getMinNamespaceRevision(), barrier.getRevision()));
+    if (!required.isEmpty()) {
+      fence.setCompletedBarrierRevision(
+          Math.max(fence.getCompletedBarrierRevision(), barrier.getRevision()));
     }
+    storeFence(namespaceId, fence.build());
     NamespaceWatermarks.Builder response =
         NamespaceWatermarks.newBuilder().setNamespaceId(namespaceId);
     logs.listLogs(namespaceId).forEach(log -> response.addWatermarks(log.getStaged()));
@@ -101,6 +103,18 @@ final class VersionFences {
     boolean isStale = isRecordStale(namespaceId);
     NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
     return !isStale && namespace != null && !NamespaceSites.isDetached(namespace, site);
+  }
+
+  long getCompletedBarrierRevision(String namespaceId) {
+    return getFence(namespaceId).getCompletedBarrierRevision();
+  }
+
+  /**
+   * Returns the fence that must precede all entries from this site. An activation can have omitted
+   * a detached site, which would otherwise confirm a stranded tail on its return.
+   */
+  long getDetachedFenceVersion(String namespaceId) {
+    return getFence(namespaceId).getDetachedFenceVersion();
   }
 
   boolean isAccepting(String namespaceId) {
@@ -130,7 +144,11 @@ final class VersionFences {
   /** Responds once the fence and the reported positions are durable. */
   CompletableFuture<VersionFenceResponse> handleFenceRequest(VersionFenceRequest request) {
     String namespaceId = request.getNamespaceId();
-    if (!isDiskStateKnown(namespaceId)
+    // The record is read second, so that it is from after a restart.
+    boolean isDiskStateKnown = isDiskStateKnown(namespaceId);
+    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
+    if (!isDiskStateKnown
+        || namespace == null
         || !session.isStoredAt(namespaceId, session.getLocalSite())) {
       throw new ApiException(
           Code.UNAVAILABLE,
@@ -139,7 +157,10 @@ final class VersionFences {
     }
     raiseFence(namespaceId, request.getFailoverVersion());
     VersionFenceResponse.Builder response =
-        VersionFenceResponse.newBuilder().setRecovering(isRecovering(namespaceId));
+        VersionFenceResponse.newBuilder()
+            .setRecovering(isRecovering(namespaceId))
+            .setNamespaceRevision(namespace.getRevision())
+            .setCompletedBarrierRevision(getCompletedBarrierRevision(namespaceId));
     response.addAllLogs(logs.describeLogs(namespaceId));
     return session.leader().confirmLeadership().thenApply(_ -> response.build());
   }
@@ -167,7 +188,8 @@ final class VersionFences {
     return session.restartGuard().isBlocked(namespaceId) || getFence(namespaceId).getRestarted();
   }
 
-  private void raiseFence(String namespaceId, long version) {
+  /** Stages a fence of all versions below {@code version}. */
+  void raiseFence(String namespaceId, long version) {
     VersionFence fence = getFence(namespaceId);
     if (version <= fence.getFailoverVersion()) {
       return;
@@ -177,7 +199,12 @@ final class VersionFences {
         log.setFencedSequence(getAcceptedSequence(log, log.getStaged().getSequence()));
       }
     }
-    storeFence(namespaceId, fence.toBuilder().setFailoverVersion(version).build());
+    VersionFence.Builder raised = fence.toBuilder().setFailoverVersion(version);
+    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
+    if (namespace != null && namespace.hasDetachment()) {
+      raised.setDetachedFenceVersion(version);
+    }
+    storeFence(namespaceId, raised.build());
   }
 
   private boolean isDiskStateKnown(String namespaceId) {

@@ -68,11 +68,7 @@ final class PartialOutage {
    */
   private void loseSite(List<String> namespaces) {
     SimulatedSite site = survivors.remove(random.nextInt(survivors.size()));
-    NetworkFault replicationCut =
-        scenario
-            .getNetwork()
-            .cutRoutes(
-                Route.matchSite(site.getName()).and(Route.matchClass(TrafficClass.REPLICATION)));
+    NetworkFault replicationCut = cutReplication(site);
     awaitRecovery(List.of());
     if (survivors.stream().anyMatch(survivor -> isCatchingUp(survivor, namespaces))) {
       // A restarted site waits for a lost one by design: its disks could be old copies.
@@ -85,11 +81,19 @@ final class PartialOutage {
                 () -> isCatchingUp(survivor, namespaces),
                 isCatchingUp -> !isCatchingUp);
       }
+      cutReplication(site);
+      awaitRecovery(List.of());
     }
     // A restart that an earlier fault has scheduled must not end the outage.
     site.isolate();
     site.cutPower();
     coverage.addCount("outage.site", 1);
+  }
+
+  private NetworkFault cutReplication(SimulatedSite site) {
+    return scenario
+        .getNetwork()
+        .cutRoutes(Route.matchSite(site.getName()).and(Route.matchClass(TrafficClass.REPLICATION)));
   }
 
   private boolean isCatchingUp(SimulatedSite site, List<String> namespaces) {

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.util.Durations;
-import dev.anabranch.protocol.admin.AdminServiceGrpc;
-import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.worker.Step;
@@ -61,7 +59,7 @@ final class NamespaceScenarioTest {
   }
 
   @Test
-  void namespaceOfOneSiteAcceptsWritesWhileIsolatedAndAfterARestartNeedsADeclaration() {
+  void namespaceOfOneSiteAcceptsWritesWhileThatSiteIsIsolatedAndRestarts() {
     Scenario scenario = Scenario.start(SMALL);
     SimulatedSite west = scenario.getSite("west");
     west.getClient()
@@ -81,14 +79,6 @@ final class NamespaceScenarioTest {
     west.cutPower();
     west.startNodes();
     scenario.runFor(Duration.ofSeconds(10));
-    assertThat(client.describeNamespace().getWritablePartitionCount()).isZero();
-    client.call(
-        AdminServiceGrpc.getDeclareSitesLostMethod(),
-        DeclareSitesLostRequest.newBuilder()
-            .addLostSites("east")
-            .addLostSites("central")
-            .setConfirmed(true)
-            .build());
 
     assertThat(client.startWorkflow("report", AWAIT_ARRIVAL)).isNotEmpty();
   }

@@ -72,7 +72,7 @@ class LastSiteTest extends ThreeSiteFixture {
   }
 
   @Test
-  void restartedSurvivorResumesAfterAnotherDeclaration() {
+  void declarationSurvivesARestartAndARepetition() {
     startReplicated(AWAIT_RELEASE);
     killOtherSites(east);
     declareLost(east, true, "central", "west");
@@ -82,8 +82,7 @@ class LastSiteTest extends ThreeSiteFixture {
     east.cutPower();
     scenario.runFor(Duration.ofSeconds(1));
     east.startNodes();
-    scenario.runFor(RESTORE_DURATION);
-    assertThat(east.getClient().describeNamespace().getWritablePartitionCount()).isZero();
+    east.getClient().awaitActive();
     declareLost(east, true, "central", "west");
     east.startWorker();
     sendSignal(east, "release");
@@ -138,9 +137,8 @@ class LastSiteTest extends ThreeSiteFixture {
     assertThat(getSignals(east)).containsExactly(second);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void restoredCopyOfACommittedDeclarationPermitsNoWrite(boolean hasRestoredOption) {
+  @Test
+  void unmarkedCopyOfACommittedDeclarationLosesNoSignal() {
     startReplicated(AWAIT_RELEASE);
     killOtherSites(west);
     declareLost(west, true, "east", "central");
@@ -150,8 +148,38 @@ class LastSiteTest extends ThreeSiteFixture {
     finishScenario();
 
     west.isolate();
-    west.restoreDisks(images, hasRestoredOption);
+    scenario.disableInvariants();
+    west.restoreDisks(images, false);
+    String isolated = sendSignal(west, "isolated");
+
+    scenario.healFaults();
     scenario.runFor(RESTORE_DURATION);
+    finishScenario();
+    for (SimulatedSite site : scenario.getSites()) {
+      assertThat(getSignals(site)).containsExactly(copied, isolated, shipped);
+    }
+    assertThat(listRollbacks(east)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoredCopyOfACommittedDeclarationPermitsNoWrite(boolean isRestartedAgain) {
+    startReplicated(AWAIT_RELEASE);
+    killOtherSites(west);
+    declareLost(west, true, "east", "central");
+    String copied = sendSignal(west, "copied");
+    List<VirtualDisk.Image> images = west.copyDisks();
+    String shipped = sendSignal(west, "shipped");
+    finishScenario();
+
+    west.isolate();
+    west.restoreDisks(images, true);
+    scenario.runFor(RESTORE_DURATION);
+    if (isRestartedAgain) {
+      west.cutPower();
+      west.startNodes();
+      scenario.runFor(RESTORE_DURATION);
+    }
 
     assertThat(west.getClient().describeNamespace().getWritablePartitionCount()).isZero();
     finishScenario();

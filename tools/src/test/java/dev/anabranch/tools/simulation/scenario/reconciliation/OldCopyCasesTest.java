@@ -1,22 +1,32 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.membership.Membership;
+import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SiteDetachment;
+import dev.anabranch.protocol.replication.VersionFence;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
+import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OldCopyCasesTest extends ThreeSiteFixture {
   private static final Duration COPY_AGE = Duration.ofSeconds(1);
   private static final Duration SETTLING_TIME = Duration.ofSeconds(20);
+  private static final int MAX_ELECTION_COUNT = 20;
 
   private final List<NetworkFault> leaseCuts = new ArrayList<>();
 
@@ -96,14 +107,7 @@ class OldCopyCasesTest extends ThreeSiteFixture {
     restartOnCopies(images);
     scenario.runFor(SETTLING_TIME);
 
-    central
-        .getClient()
-        .getChannel()
-        .sendCall(
-            AdminServiceGrpc.getFailoverNamespaceMethod(),
-            scenario.getRequests().createFailover("central", true),
-            SETTLING_TIME);
-    scenario.runFor(SETTLING_TIME);
+    requestForcedFailover(central);
 
     assertThat(central.getClient().describeNamespace().getNamespace().getActiveSite())
         .isEqualTo("central");
@@ -188,6 +192,154 @@ class OldCopyCasesTest extends ThreeSiteFixture {
     assertThat(getSignals(central)).containsExactly(later);
   }
 
+  @Test
+  void copiesFromBeforeADetachmentWaitForTheDetachedSite() {
+    List<SimulatedNode> replicas = new ArrayList<>(listReplicas(east));
+    replicas.addAll(listReplicas(central));
+    Map<SimulatedNode, VirtualDisk.Image> images = copyImages(replicas);
+    String shipped = sendShippedSignal();
+    // The global voters of west keep running.
+    scenario
+        .getNetwork()
+        .cutRoutes(route -> !route.isBetweenSites() && route.source().site().equals("west"));
+    awaitDetachment(east);
+
+    restartOnCopies(images);
+    scenario.runFor(SETTLING_TIME.multipliedBy(3));
+
+    NamespaceRecord namespace = east.getClient().describeNamespace().getNamespace();
+    assertThat(namespace.getFailoversList()).isNotEmpty();
+    assertThat(countWritablePartitions(scenario.getSite(namespace.getActiveSite()))).isZero();
+    finishScenario();
+    assertThat(getSignals(east)).containsExactly(shipped);
+  }
+
+  @Test
+  void reattachedSiteFencesTheVersionsThatWereReplacedWithoutIt() throws IOException {
+    NetworkFault leaseCut = cutLeaseTraffic("west");
+    awaitDetachment(east);
+    east.cutPower();
+    east.startNodes();
+    sendSignal(east, "later");
+    scenario.runFor(SETTLING_TIME);
+
+    leaseCut.heal();
+    scenario.awaitReplication();
+    scenario.runFor(COPY_AGE);
+
+    ByteString row =
+        readRows(listReplicas(west).getFirst(), PartitionTable.VERSION_FENCE).getFirst();
+    assertThat(VersionFence.parseFrom(row).getFailoverVersion())
+        .isEqualTo(east.getClient().describeNamespace().getNamespace().getFailoverVersion());
+  }
+
+  @Test
+  void bothRemainingSitesResumeAfterAPowerCutWithoutADetachedSite() {
+    west.cutPower();
+    awaitDetachment(east);
+    String earlier = sendSignal(east, "earlier");
+
+    east.cutPower();
+    central.cutPower();
+    east.startNodes();
+    central.startNodes();
+
+    String later = sendSignal(east, "later");
+    scenario.checkConvergence(List.of("east", "central"));
+    assertThat(getSignals(central)).containsExactly(earlier, later);
+    finishScenario();
+  }
+
+  @Test
+  void failoverTargetWithAStaleDirectoryKeepsWhatAReattachedSiteConfirmed() {
+    NodeId leader = separateLeaders(central);
+    NetworkFault leaseCut = cutLeaseTraffic("west");
+    awaitDetachment(east);
+    holdReplication(east, central);
+    holdReplication(west, central);
+    Map<SimulatedNode, VirtualDisk.Image> images = copyImages(listReplicas(east));
+    String confirmed = sendSignal(east, "confirmed");
+    StoredTransition transition = scenario.getLedger().getTree(WORKFLOW_ID).getWinningTip();
+    Predicate<Route> controlRoutes =
+        Route.matchNode(leader).and(Route.matchClass(TrafficClass.CONTROL));
+    NetworkFault fenceCut =
+        scenario.getNetwork().cutRoutes(controlRoutes.and(Route::isBetweenSites));
+    scenario.getNodes().stream()
+        .filter(node -> !images.containsKey(node) && !central.getNodes().contains(node))
+        .map(node -> controlRoutes.and(Route.matchNode(node.getNodeId())))
+        .forEach(scenario.getNetwork()::cutRoutes);
+    requestForcedFailover(central);
+
+    leaseCut.heal();
+    scenario.waitUntil(
+        "the lease of west",
+        () -> west.getClient().describeNamespace().getLease().getRemainingMillis() > 0);
+    scenario.getNetwork().cutRoutes(controlRoutes.and(route -> !route.isBetweenSites()));
+    scenario.waitUntil("the signal at west", () -> transition.isStoredAt("west"));
+    restartOnCopies(images);
+    fenceCut.heal();
+    scenario.runFor(SETTLING_TIME);
+
+    scenario.healFaults();
+    String later = sendSignal(central, "later");
+    finishScenario();
+    assertThat(getSignals(central)).containsExactly(confirmed, later);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"central", "west"})
+  void siteOnCopiesStillShowsAStrandedTail(String siteName) {
+    SimulatedSite site = scenario.getSite(siteName);
+    NetworkFault isolation = east.isolate();
+    String stranded = sendSignal(east, "stranded");
+    central.getClient().failOverByForce();
+    scenario.runFor(SETTLING_TIME);
+    Map<SimulatedNode, VirtualDisk.Image> images = copyImages(listReplicas(site));
+    SimulatedSite otherSite = site.equals(west) ? central : west;
+    NetworkFault hold = holdReplication(site, otherSite);
+    holdReplication(east, otherSite);
+    isolation.heal();
+    site.getClient()
+        .pollUntil("the stranded tail", () -> getSignals(site), List.of(stranded)::equals);
+    east.holdReplication();
+
+    restartOnCopies(images);
+    hold.heal();
+
+    assertThat(getSignals(site)).containsExactly(stranded);
+    finishScenario();
+  }
+
+  private void requestForcedFailover(SimulatedSite target) {
+    target
+        .getClient()
+        .getChannel()
+        .sendCall(
+            AdminServiceGrpc.getFailoverNamespaceMethod(),
+            scenario.getRequests().createFailover(target.getName(), true),
+            SETTLING_TIME);
+    scenario.runFor(SETTLING_TIME);
+  }
+
+  /** Returns the partition's leader, once another node leads the site's metadata group. */
+  private NodeId separateLeaders(SimulatedSite site) {
+    for (int electionCount = 0; electionCount < MAX_ELECTION_COUNT; electionCount++) {
+      Membership membership = requireNonNull(site.getNodes().getFirst().findNode()).getMembership();
+      NodeId leader =
+          requireNonNull(
+              membership.getRouter().findLeader(site.getName(), GroupId.forPartition(0)));
+      if (!leader.equals(
+          membership.getRouter().findLeader(site.getName(), GroupId.SITE_METADATA))) {
+        return leader;
+      }
+      NetworkFault cut = scenario.getNetwork().cutRoutes(Route.matchNode(leader));
+      scenario.runFor(Duration.ofSeconds(4));
+      cut.heal();
+      scenario.runFor(Duration.ofSeconds(4));
+    }
+    throw scenario.createFailure("one node always led both groups at " + site.getName());
+  }
+
   private NetworkFault cutLeaseTraffic(String site) {
     return scenario
         .getNetwork()
@@ -216,12 +368,18 @@ class OldCopyCasesTest extends ThreeSiteFixture {
   /** The other sites see no lease renewal from now until {@link #restartOnCopies}. */
   private Map<SimulatedNode, VirtualDisk.Image> copyDisks(List<SimulatedNode> nodes) {
     leaseCuts.add(cutLeaseTraffic(nodes.getFirst().getNodeId().site()));
+    return copyImages(nodes);
+  }
+
+  private static Map<SimulatedNode, VirtualDisk.Image> copyImages(List<SimulatedNode> nodes) {
     return Maps.toMap(nodes, node -> node.getMachine().getDisk().copyImage());
   }
 
   private void restartOnCopies(Map<SimulatedNode, VirtualDisk.Image> images) {
     images.keySet().forEach(node -> node.getMachine().cutPower());
     images.forEach((node, image) -> node.getMachine().getDisk().restoreImage(image));
+    // A disk heartbeat that is still in flight would reveal the copy to a witness.
+    scenario.runFor(Duration.ofMillis(100));
     scenario.getNetwork().resetConnections(Route::isBetweenSites);
     leaseCuts.forEach(NetworkFault::heal);
     images.keySet().forEach(SimulatedNode::start);

@@ -91,7 +91,65 @@ class SiteChangeTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void restoredCopyFromBeforeAPromotionPermitsNoWrite(boolean hasRestoredOption) {
+  void unmarkedCopyFromBeforeAPromotionLosesNoSignal(boolean isIsolated) {
+    createNamespace("east");
+    SimulatedSite eastSite = scenario.getSite("east");
+    List<VirtualDisk.Image> images = eastSite.copyDisks();
+    changeSites("east", "central", "west", "north");
+    east.signalWorkflow(WORKFLOW_ID, "shipped");
+    scenario.runFor(SEVERAL_EXCHANGES);
+
+    eastSite.restoreDisks(images, false);
+    if (isIsolated) {
+      scenario.disableInvariants();
+      eastSite.isolate();
+      east.signalWorkflow(WORKFLOW_ID, "isolated");
+      scenario.healFaults();
+    }
+
+    scenario.runFor(SEVERAL_TRIMS);
+    scenario.finish();
+    assertThat(countSignals(east)).isEqualTo(isIsolated ? 2 : 1);
+    assertThat(west.getHistory(WORKFLOW_ID, "")).isEqualTo(east.getHistory(WORKFLOW_ID, ""));
+  }
+
+  @Test
+  void activeSiteOfTwoRestartsWithoutItsDetachedStandby() {
+    createNamespace("east", "west");
+    scenario.getSite("west").cutPower();
+    scenario.waitUntil(
+        "the detachment of west", () -> getNamespace().getDetachment().getComplete());
+
+    scenario.getSite("east").killNodes();
+    scenario.getSite("east").startNodes();
+    east.signalWorkflow(WORKFLOW_ID, "resumed");
+
+    scenario.healFaults();
+    scenario.waitUntil("the signal at west", () -> countSignals(west) == 1);
+  }
+
+  @Test
+  void namespaceOfOneSiteOutlivesADiscardedDeclaration() {
+    createNamespace("east");
+    SimulatedSite eastSite = scenario.getSite("east");
+    List<VirtualDisk.Image> images = eastSite.copyDisks();
+    scenario.runFor(SEVERAL_EXCHANGES);
+    eastSite.restoreDisks(images, false);
+    scenario.runFor(SEVERAL_TRIMS);
+
+    scenario.disableInvariants();
+    eastSite.isolate();
+    eastSite.restoreDisks(images, false);
+    east.signalWorkflow(WORKFLOW_ID, "isolated");
+    scenario.healFaults();
+    scenario.runFor(SEVERAL_TRIMS);
+
+    signalOnce();
+    assertThat(countSignals(east)).isEqualTo(2);
+  }
+
+  @Test
+  void restoredCopyFromBeforeAPromotionPermitsNoWrite() {
     createNamespace("east");
     SimulatedSite eastSite = scenario.getSite("east");
     List<VirtualDisk.Image> images = eastSite.copyDisks();
@@ -100,7 +158,7 @@ class SiteChangeTest {
     scenario.runFor(SEVERAL_EXCHANGES);
 
     NetworkFault isolation = eastSite.isolate();
-    eastSite.restoreDisks(images, hasRestoredOption);
+    eastSite.restoreDisks(images, true);
     scenario.runFor(SEVERAL_EXCHANGES);
 
     assertFailure(this::signalOnce, "cannot confirm");
