@@ -123,6 +123,9 @@ public final class SlotFile {
 
   /** Blocks. No slot may be allocated afterwards. Running reads can fail. */
   public synchronized void deleteFile() throws IOException {
+    if (isDeleted) {
+      return;
+    }
     isDeleted = true;
     DiskFile openFile = file;
     if (openFile != null) {

@@ -87,6 +87,7 @@ final class SlotFileTest {
     assertThat(file.allocateSlot(1, null)).isNull();
 
     file.deleteFile();
+    file.deleteFile();
     assertThat(path).doesNotExist();
     assertThat(availableBytes).hasValue(LIMIT_BYTES);
   }

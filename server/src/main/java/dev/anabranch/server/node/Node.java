@@ -45,6 +45,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /**
@@ -99,7 +100,8 @@ public final class Node implements AutoCloseable {
             failover.getAuthority(),
             new ReplicationMetrics(runtime.getMeterRegistry()),
             config.replication().logLimit().bytes(),
-            environment.consensusOptions().restored());
+            environment.consensusOptions().restored(),
+            new ConcurrentHashMap<>());
     PartitionHost partitionHost =
         new PartitionHost(
             replication, createPartitionOptions(config, environment), environment.disk());

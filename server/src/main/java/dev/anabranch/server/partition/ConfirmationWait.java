@@ -7,6 +7,7 @@ import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -20,27 +21,26 @@ public final class ConfirmationWait {
   private long elapsedNanos;
 
   /**
-   * Completes with {@code snapshot} once a reply may acknowledge the writes in it. For a reply that
-   * does not come from the update that wrote them.
+   * Completes once a reply may acknowledge the writes up to {@code tipId}. For a reply that does
+   * not come from the update that wrote them.
    */
-  public static CompletableFuture<WorkflowSnapshot> awaitDurable(
-      Partition partition, WorkflowSnapshot snapshot) {
+  public static CompletableFuture<?> awaitDurable(
+      Partition partition, WorkflowKey key, TransitionId tipId) {
     WriteGate gate = partition.getWriteGate();
-    String namespaceId = snapshot.key().namespaceId();
-    TransitionId tipId = snapshot.state().getTipId();
+    String namespaceId = key.namespaceId();
     if (!gate.hasMultiSiteDurability(namespaceId) || gate.isConfirmed(namespaceId, tipId)) {
-      return CompletableFuture.completedFuture(snapshot);
+      return CompletableFuture.completedFuture(true);
     }
     if (!gate.isWritable(namespaceId)) {
-      return gate.awaitConfirmed(namespaceId, tipId, TIMEOUT).thenApply(_ -> snapshot);
+      return gate.awaitConfirmed(namespaceId, tipId, TIMEOUT);
     }
     return partition.updateWorkflow(
-        snapshot.key(),
+        key,
         update -> {
           if (!update.isOnWinningBranch(tipId)) {
             throw new ApiException(Code.UNAVAILABLE, "The winning branch changed during the call.");
           }
-          return snapshot;
+          return true;
         });
   }
 

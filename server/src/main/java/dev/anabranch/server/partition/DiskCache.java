@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.storage.SlotFile;
 import dev.anabranch.cluster.storage.SlotFile.Slot;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.server.store.WorkflowKey;
 import java.io.IOException;
 import java.time.Duration;
@@ -41,7 +42,6 @@ final class DiskCache {
   private final LeaderSession session;
   private final PartitionContext context;
   private final SlotFile file;
-  private final Long2LongHashMap slotsByKeyHash = new Long2LongHashMap(NO_SLOT);
 
   /** The slots of the workflows that were read from the file and are still in memory. */
   private final Map<WorkflowKey, RetainedSlot> retainedSlots = new HashMap<>();
@@ -49,12 +49,22 @@ final class DiskCache {
   /** The latest write of each evicted workflow, until it has finished. */
   private final Map<WorkflowKey, Write> pendingWrites = new HashMap<>();
 
+  private Long2LongHashMap slotsByKeyHash = new Long2LongHashMap(NO_SLOT);
   private List<Write> nextBatch = new ArrayList<>();
   private long pendingBytes;
   private boolean isWriting;
 
-  /** {@code slot} starts with {@code eventBytes} of the history of the run {@code runId}. */
-  private record RetainedSlot(Slot slot, String runId, int eventBytes) {}
+  /** {@code slot} starts with {@code eventBytes} of the run {@code runId}, as of {@code tipId}. */
+  private record RetainedSlot(Slot slot, String runId, TransitionId tipId, int eventBytes) {
+    /** A branch switch keeps the run ID, but replaces events. */
+    int getUnchangedBytes(Slot nextSlot, WorkflowEntry entry) {
+      boolean isAppend =
+          slot.firstPage() == nextSlot.firstPage()
+              && runId.equals(entry.getState().getRun().getRunId())
+              && entry.getTree().getWinningBranch().contains(tipId);
+      return isAppend ? eventBytes : 0;
+    }
+  }
 
   private record Write(EncodedWorkflow workflow, ByteString value, Slot slot, int unchangedBytes) {}
 
@@ -76,12 +86,8 @@ final class DiskCache {
     }
     Slot slot = file.allocateSlot(value.size(), previous);
     if (slot != null) {
-      boolean isAppend =
-          retained != null
-              && retained.slot.firstPage() == slot.firstPage()
-              && retained.runId.equals(entry.getState().getRun().getRunId());
-      queueWrite(
-          new Write(workflow, value, slot, retained != null && isAppend ? retained.eventBytes : 0));
+      int unchangedBytes = retained == null ? 0 : retained.getUnchangedBytes(slot, entry);
+      queueWrite(new Write(workflow, value, slot, unchangedBytes));
     }
   }
 
@@ -112,7 +118,12 @@ final class DiskCache {
     return file.getFileBytes() > MAX_SPARSE_FILE_BYTES + 8 * file.getUsedBytes();
   }
 
+  /** Every later load is a miss, because the loop of a closed session would drop its completion. */
   void close() {
+    slotsByKeyHash = new Long2LongHashMap(NO_SLOT);
+    retainedSlots.clear();
+    pendingWrites.clear();
+    nextBatch.clear();
     getExecutor()
         .execute(
             () -> {
@@ -146,7 +157,7 @@ final class DiskCache {
   private Optional<EncodedWorkflow> readWorkflow(WorkflowKey key, Slot slot) {
     try {
       return EncodedWorkflow.decode(key, file.readValue(slot));
-    } catch (IOException exception) {
+    } catch (IOException | RuntimeException exception) {
       logFailure("read", exception);
       return Optional.empty();
     }
@@ -160,7 +171,9 @@ final class DiskCache {
     WorkflowEntry entry = workflow.get().createEntry();
     String runId = entry.getState().getRun().getRunId();
     retainedSlots.put(
-        entry.getKey(), new RetainedSlot(slot, runId, workflow.get().earlierEvents().size()));
+        entry.getKey(),
+        new RetainedSlot(
+            slot, runId, entry.getState().getTipId(), workflow.get().earlierEvents().size()));
     context.getMetrics().diskCacheHits().increment();
     return Optional.of(entry);
   }
@@ -186,36 +199,45 @@ final class DiskCache {
     getExecutor()
         .execute(
             () -> {
-              writeBatch(batch);
-              session.getLoop().execute(() -> finishBatch(batch));
+              boolean isWritten = tryWriteBatch(batch);
+              session.getLoop().execute(() -> finishBatch(batch, isWritten));
             });
   }
 
-  /** The slots of failed writes are indexed like the others, and then fail their checksums. */
-  private void writeBatch(List<Write> batch) {
+  private boolean tryWriteBatch(List<Write> batch) {
     try {
       for (Write write : batch) {
         file.writeValue(write.slot, write.value, write.unchangedBytes);
       }
+      return true;
     } catch (IOException exception) {
       logFailure("write", exception);
+      return false;
     }
   }
 
-  private void finishBatch(List<Write> batch) {
+  /** A failed write is not indexed: its slot can hold an old copy, and generations repeat. */
+  private void finishBatch(List<Write> batch, boolean isWritten) {
     for (Write write : batch) {
       pendingBytes -= write.value.size();
       WorkflowKey key = write.workflow.key();
       Write latest = pendingWrites.get(key);
       if (latest != null && latest.slot.equals(write.slot)) {
         pendingWrites.remove(key);
-        long replaced =
-            slotsByKeyHash.put(EncodedWorkflow.computeKeyHash(key), write.slot.encode());
-        freeSlot(replaced == NO_SLOT ? null : Slot.decode(replaced));
+        if (isWritten) {
+          indexSlot(key, write.slot);
+        } else {
+          file.freeSlot(write.slot);
+        }
       }
     }
     isWriting = false;
     scheduleBatch();
+  }
+
+  private void indexSlot(WorkflowKey key, Slot slot) {
+    long replaced = slotsByKeyHash.put(EncodedWorkflow.computeKeyHash(key), slot.encode());
+    freeSlot(replaced == NO_SLOT ? null : Slot.decode(replaced));
   }
 
   private void freeSlot(@Nullable Slot slot) {
@@ -228,7 +250,7 @@ final class DiskCache {
     return context.getRuntime().getBackgroundExecutor();
   }
 
-  private void logFailure(String operation, IOException exception) {
+  private void logFailure(String operation, Exception exception) {
     context.getMetrics().diskCacheErrors().increment();
     LOG.debug("Cannot {} the disk cache of {}", operation, session.getGroupId(), exception);
   }

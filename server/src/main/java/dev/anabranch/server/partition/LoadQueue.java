@@ -78,8 +78,7 @@ public final class LoadQueue {
             requireWaitBelow(arrivalNanos, timeoutMillis);
           }
           Futures.forwardResult(call.get(), result);
-          // The call reports a failure of its own load.
-          return cache.useEntry(key, this::chargeEntry).exceptionally(_ -> false);
+          return cache.chargeUntilCommit(key, nodeBudget);
         };
     CompletableFuture<Boolean> outcome =
         addsWork ? queueNewWork(arrivalNanos, load) : limiter.runRead(load);
@@ -112,14 +111,5 @@ public final class LoadQueue {
           ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_SYSTEM_OVERLOADED,
           "Workflows wait %d ms to load; the limit is %d ms.".formatted(waitMillis, limitMillis));
     }
-  }
-
-  /** The call holds the workflow's state until its commit, even if the cache evicts the entry. */
-  private CompletableFuture<Boolean> chargeEntry(WorkflowEntry entry) {
-    if (entry.isLarge()) {
-      MemoryBudget.Reservation charge = nodeBudget.chargeBytes(entry.getChargedBytes());
-      Futures.handleOutcome(session.confirmLeadership(), (_, _) -> charge.releaseBytes());
-    }
-    return CompletableFuture.completedFuture(true);
   }
 }

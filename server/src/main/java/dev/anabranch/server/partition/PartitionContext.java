@@ -15,6 +15,7 @@ public final class PartitionContext {
 
   private static final int MAX_HISTORY_READ_COUNT = 48;
   private static final long MAX_LARGE_LOAD_BYTES = 128 << 20;
+  private static final long MAX_BACKGROUND_LOAD_BYTES = 128 << 20;
   private static final long MIN_CACHE_EXCESS_BYTES = 2 << 20;
   private static final int MAX_REPORT_COUNT = 3;
   private static final long MAX_RESET_BYTES = 128 << 20;
@@ -31,6 +32,7 @@ public final class PartitionContext {
   private final MemoryBudget newWorkBudget =
       new MemoryBudget(MAX_NEW_WORK_LOAD_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
   private final MemoryBudget largeLoadBudget = new MemoryBudget(MAX_LARGE_LOAD_BYTES);
+  private final MemoryBudget backgroundLoadBudget = new MemoryBudget(MAX_BACKGROUND_LOAD_BYTES);
   private final MemoryBudget cacheExcessBudget;
   private final MemoryBudget queryBudget = new MemoryBudget(MAX_QUERIED_STATE_BYTES);
   private final MemoryBudget historyBudget =
@@ -95,6 +97,10 @@ public final class PartitionContext {
 
   MemoryBudget getLargeLoadBudget() {
     return largeLoadBudget;
+  }
+
+  MemoryBudget getBackgroundLoadBudget() {
+    return backgroundLoadBudget;
   }
 
   MemoryBudget getCacheExcessBudget() {

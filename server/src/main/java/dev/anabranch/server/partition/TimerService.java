@@ -116,7 +116,7 @@ final class TimerService {
     Futures.handleOrHalt(
         context.getRuntime(),
         permit.thenCompose(
-            _ -> store.getCache().useEntry(key, entry -> visitEntry(queue, row, entry))),
+            _ -> store.getBackgroundLoads().useEntry(key, entry -> visitEntry(queue, row, entry))),
         _ -> {
           queue.releaseRow(row);
           scheduleWakeup(queue);

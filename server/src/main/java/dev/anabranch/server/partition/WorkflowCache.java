@@ -3,6 +3,7 @@ package dev.anabranch.server.partition;
 import com.google.common.collect.Lists;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.server.store.Failures;
@@ -155,8 +156,8 @@ public final class WorkflowCache {
     return pending.result();
   }
 
-  /** Starts to load those of {@code keys} that are absent, several in each read. */
-  public void prefetchEntries(List<WorkflowKey> keys) {
+  /** Loads those of {@code keys} that are absent and not large, in one read. */
+  CompletableFuture<Boolean> prefetchEntries(List<WorkflowKey> keys) {
     List<WorkflowKey> absentKeys = new ArrayList<>();
     for (WorkflowKey key : keys) {
       if (!entries.containsKey(key) && !loads.containsKey(key)) {
@@ -165,7 +166,26 @@ public final class WorkflowCache {
         absentKeys.add(key);
       }
     }
-    Lists.partition(absentKeys, LOAD_BATCH_SIZE).forEach(batch -> loadBatch(batch, (_, _) -> {}));
+    CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    loadBatch(absentKeys, (_, _) -> {}, () -> completion.complete(true));
+    return completion;
+  }
+
+  /**
+   * Completes when the load of {@code key} ends. A large entry is then charged to {@code budget}
+   * until the next commit, because an operation holds its state that long, even after an eviction.
+   */
+  CompletableFuture<Boolean> chargeUntilCommit(WorkflowKey key, MemoryBudget budget) {
+    Function<WorkflowEntry, CompletableFuture<Boolean>> chargeEntry =
+        entry -> {
+          if (entry.isLarge()) {
+            MemoryBudget.Reservation charge = budget.chargeBytes(entry.getChargedBytes());
+            Futures.handleOutcome(session.confirmLeadership(), (_, _) -> charge.releaseBytes());
+          }
+          return CompletableFuture.completedFuture(true);
+        };
+    // The operation reports a failure of its own load.
+    return useEntry(key, chargeEntry).exceptionally(_ -> false);
   }
 
   /** See {@link WorkflowEntry#recordHistoryRead}. */
@@ -251,22 +271,24 @@ public final class WorkflowCache {
   }
 
   private void loadEntry(WorkflowKey key, BiConsumer<WorkflowRows, WorkflowEntry> extraRead) {
+    Runnable loadFromStore = () -> loadBatch(List.of(key), extraRead, () -> {});
     CompletableFuture<Optional<WorkflowEntry>> read = diskCache.takeEntry(key);
     if (read == null) {
-      loadBatch(List.of(key), extraRead);
+      loadFromStore.run();
       return;
     }
     context.getMetrics().workflowLoads().increment();
     Futures.handleOrHalt(
         context.getRuntime(),
         read,
-        entry ->
-            entry.ifPresentOrElse(this::installEntry, () -> loadBatch(List.of(key), extraRead)),
+        entry -> entry.ifPresentOrElse(this::installEntry, loadFromStore),
         failure -> failLoads(List.of(key), failure));
   }
 
   private void loadBatch(
-      List<WorkflowKey> keys, BiConsumer<WorkflowRows, WorkflowEntry> extraRead) {
+      List<WorkflowKey> keys,
+      BiConsumer<WorkflowRows, WorkflowEntry> extraRead,
+      Runnable completionListener) {
     context.getMetrics().workflowLoads().increment(keys.size());
     List<Load> batch =
         keys.stream()
@@ -280,11 +302,19 @@ public final class WorkflowCache {
             Load load = batch.get(index);
             loaded.get(index).ifPresentOrElse(this::installEntry, () -> loadLargeEntry(load));
           }
+          completionListener.run();
         },
-        failure -> failLoads(keys, failure));
+        failure -> {
+          failLoads(keys, failure);
+          completionListener.run();
+        });
   }
 
   private void loadLargeEntry(Load load) {
+    // Large workflows that were only prefetched would evict each other before their use.
+    if (loads.remove(load.key(), List.of())) {
+      return;
+    }
     largeWorkflows.loadEntry(
         load::readEntry, this::installEntry, failure -> failLoads(List.of(load.key()), failure));
   }

@@ -36,6 +36,7 @@ public final class WorkflowStore implements Partition {
   private final TimerService timerService;
   private final HistoryReader historyReader;
   private final LoadQueue loadQueue;
+  private final BackgroundLoads backgroundLoads;
   private final ReadLimiter reportLimiter;
   private final RunDeletions deletions = new RunDeletions(this);
 
@@ -62,6 +63,7 @@ public final class WorkflowStore implements Partition {
     timerService = new TimerService(this, timerIndex);
     historyReader = new HistoryReader(this);
     loadQueue = new LoadQueue(session, context, cache);
+    backgroundLoads = new BackgroundLoads(session, context, cache);
     reportLimiter = new ReadLimiter(session, context.getReportBudget());
   }
 
@@ -77,6 +79,7 @@ public final class WorkflowStore implements Partition {
     waiters.close();
     pacer.close();
     loadQueue.close();
+    backgroundLoads.close();
     cache.close();
     headWriter.close();
     historyReader.close();
@@ -134,6 +137,10 @@ public final class WorkflowStore implements Partition {
 
   public WorkflowCache getCache() {
     return cache;
+  }
+
+  public BackgroundLoads getBackgroundLoads() {
+    return backgroundLoads;
   }
 
   public WorkflowWriter getWriter() {

@@ -8,6 +8,7 @@ import dev.anabranch.protocol.replication.ShipResponse;
 import dev.anabranch.protocol.replication.Watermark;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -178,6 +179,8 @@ final class LogShipper {
         peer.getSite(), ReplicationMethods.AWAIT_SEGMENT, request, CALL_TIMEOUT);
   }
 
+  private record SentSegment(long lastSequence, int byteCount, Runnable completionListener) {}
+
   /** The calls in flight since the last failure. A replaced pipeline sends nothing more. */
   private final class Pipeline {
     private long sentSequence;
@@ -205,10 +208,36 @@ final class LogShipper {
         return;
       }
       isPaused = true;
+      if (log.isInTail(firstSequence)) {
+        readSegment(firstSequence, _ -> {}, () -> {});
+      } else {
+        peer.getBacklogWindow().acquirePermit(permit -> readBacklog(firstSequence, permit));
+      }
+    }
+
+    /** A site that was detached during the wait for {@code permit} must get no later entry. */
+    private void readBacklog(long firstSequence, BacklogWindow.Permit permit) {
+      if (pipeline == this && peer.acceptsEntries(log.getNamespaceId())) {
+        readSegment(firstSequence, permit::setByteCount, permit::releaseBytes);
+      } else {
+        permit.releaseBytes();
+        restart();
+      }
+    }
+
+    /** {@code completionListener} runs when the segment is stored or abandoned. */
+    private void readSegment(
+        long firstSequence, LongConsumer sizeListener, Runnable completionListener) {
       session.continueWith(
           log.readSegment(firstSequence, getReadBytes()),
-          segment -> sendSegment(firstSequence, segment),
-          error -> restart());
+          segment -> {
+            sizeListener.accept(segment.getSerializedSize());
+            sendSegment(firstSequence, segment, completionListener);
+          },
+          error -> {
+            completionListener.run();
+            restart();
+          });
     }
 
     void pauseShipping(Duration duration) {
@@ -231,8 +260,9 @@ final class LogShipper {
           : SEGMENT_BYTES;
     }
 
-    private void sendSegment(long firstSequence, LogSegment segment) {
+    private void sendSegment(long firstSequence, LogSegment segment, Runnable completionListener) {
       if (segment.getEntriesCount() == 0 || OriginLog.getFirstSequence(segment) > firstSequence) {
+        completionListener.run();
         restart();
         return;
       }
@@ -245,7 +275,9 @@ final class LogShipper {
           isOrigin
               && firstSequence <= awaitedSequence
               && segment.getEnd().getByteCount() - acknowledged.getByteCount() <= MAX_HEDGE_BYTES;
-      awaitResponse(callShip(segment, isHedged), lastSequence, segmentBytes);
+      awaitResponse(
+          callShip(segment, isHedged),
+          new SentSegment(lastSequence, segmentBytes, completionListener));
       if (isHedged) {
         sendHedge();
       }
@@ -270,17 +302,20 @@ final class LogShipper {
       }
     }
 
-    private void awaitResponse(
-        CompletableFuture<ShipResponse> call, long lastSequence, int segmentBytes) {
+    private void awaitResponse(CompletableFuture<ShipResponse> call, SentSegment segment) {
       session.continueWith(
           call,
-          response -> handleResponse(response, lastSequence, segmentBytes),
-          this::handleFailure);
+          response -> handleResponse(response, segment),
+          error -> {
+            segment.completionListener().run();
+            handleFailure(error);
+          });
     }
 
-    private void handleResponse(ShipResponse response, long lastSequence, int segmentBytes) {
+    private void handleResponse(ShipResponse response, SentSegment segment) {
       peer.recordShipResponse(log, response);
       if (pipeline != this) {
+        segment.completionListener().run();
         return;
       }
       acknowledgePosition(response.getWatermark());
@@ -289,14 +324,16 @@ final class LogShipper {
       if (response.getParentMissing()) {
         peer.relayNamespace(log.getNamespaceId());
       }
-      if (response.getWatermark().getSequence() >= lastSequence) {
+      if (response.getWatermark().getSequence() >= segment.lastSequence()) {
+        segment.completionListener().run();
         inFlightCalls--;
-        inFlightBytes -= segmentBytes;
-        windowBytes = Math.min(windowBytes + segmentBytes, MAX_IN_FLIGHT_BYTES);
+        inFlightBytes -= segment.byteCount();
+        windowBytes = Math.min(windowBytes + segment.byteCount(), MAX_IN_FLIGHT_BYTES);
         sendNextSegment();
       } else if (response.getQueued()) {
-        awaitResponse(callAwaitSegment(lastSequence), lastSequence, segmentBytes);
+        awaitResponse(callAwaitSegment(segment.lastSequence()), segment);
       } else {
+        segment.completionListener().run();
         restart();
       }
     }

@@ -13,12 +13,19 @@ import dev.anabranch.protocol.ApiException;
 /** Parses and compresses the rows and peer messages of replication. */
 final class MessageCodec {
   private static final int COMPRESSION_LEVEL = 1;
+  private static final int MAX_FRAME_HEADER_BYTES = 18;
   private static final int MAX_DECOMPRESSED_BYTES = 256 << 20;
 
   private MessageCodec() {}
 
   static ByteString compressMessage(MessageLite message) {
     return UnsafeByteOperations.unsafeWrap(Zstd.compress(message.toByteArray(), COMPRESSION_LEVEL));
+  }
+
+  /** Returns the serialized size of the message in a result of {@link #compressMessage}. */
+  static long getDecompressedSize(ByteString compressed) {
+    int headerBytes = Math.min(compressed.size(), MAX_FRAME_HEADER_BYTES);
+    return Zstd.getFrameContentSize(compressed.substring(0, headerBytes).toByteArray());
   }
 
   static <M> M decompressMessage(Parser<M> parser, ByteString compressed) {

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * committed entries are readable, so a sequence that another site has seen is never issued again.
  */
 final class OriginLog {
-  private static final int MAX_TAIL_BYTES = 512 << 10;
+  static final int MAX_TAIL_BYTES = 512 << 10;
 
   /** A segment is shipped whole, so a large proposal has several. */
   private static final int MAX_SEGMENT_BYTES = 1 << 20;
@@ -47,7 +47,7 @@ final class OriginLog {
   private final Deque<LogSegment> tail = new ArrayDeque<>();
   private long tailBytes;
   private long sealedByteCount;
-  private CompressedSegment lastCompressed = new CompressedSegment(0, 0, ByteString.EMPTY);
+  private CompressedSegment lastCompressed = CompressedSegment.NONE;
   private LogDescriptor descriptor;
   private Watermark staged;
   private Watermark committed;
@@ -197,7 +197,7 @@ final class OriginLog {
    */
   CompletableFuture<LogSegment> readSegment(long firstSequence, int maxBytes) {
     SegmentReader segments = new SegmentReader(maxBytes);
-    if (!tail.isEmpty() && getFirstSequence(tail.getFirst()) <= firstSequence) {
+    if (isInTail(firstSequence)) {
       for (LogSegment segment : tail) {
         if (segment.getEnd().getSequence() >= firstSequence && !segments.addSegment(segment)) {
           break;
@@ -224,10 +224,26 @@ final class OriginLog {
         .thenApply(this::finishRead);
   }
 
-  /** Compresses {@code segment}. Both peers usually need the same one, so the last is cached. */
+  /** Returns whether the committed entries from {@code firstSequence} on are in memory. */
+  boolean isInTail(long firstSequence) {
+    return !tail.isEmpty() && getFirstSequence(tail.getFirst()) <= firstSequence;
+  }
+
+  long getTailBytes() {
+    return tailBytes;
+  }
+
+  void clearTail() {
+    releaseTail(Long.MAX_VALUE);
+  }
+
+  /** Both peers usually need the same segment of the tail, so the last such result is cached. */
   ByteString compressSegment(LogSegment segment) {
     long firstSequence = getFirstSequence(segment);
     long lastSequence = segment.getEnd().getSequence();
+    if (!isInTail(firstSequence)) {
+      return MessageCodec.compressMessage(segment);
+    }
     if (lastCompressed.firstSequence() != firstSequence
         || lastCompressed.lastSequence() != lastSequence) {
       lastCompressed =
@@ -247,6 +263,9 @@ final class OriginLog {
     while (!tail.isEmpty()
         && (tail.getFirst().getEnd().getSequence() <= sequence || tailBytes > MAX_TAIL_BYTES)) {
       tailBytes -= tail.removeFirst().getSerializedSize();
+    }
+    if (tail.isEmpty()) {
+      lastCompressed = CompressedSegment.NONE;
     }
   }
 
@@ -373,5 +392,7 @@ final class OriginLog {
 
   private record UnsealedEntry(LogEntry entry, LogEntry reference) {}
 
-  private record CompressedSegment(long firstSequence, long lastSequence, ByteString bytes) {}
+  private record CompressedSegment(long firstSequence, long lastSequence, ByteString bytes) {
+    static final CompressedSegment NONE = new CompressedSegment(0, 0, ByteString.EMPTY);
+  }
 }

@@ -28,6 +28,7 @@ final class OriginLogs {
 
   OriginLogs(ReplicationSession session, List<StoredLog> storedLogs) {
     this.session = session;
+    commitListeners.add(new TailLimiter()::recordCommit);
     storedLogs.forEach(this::addLog);
   }
 

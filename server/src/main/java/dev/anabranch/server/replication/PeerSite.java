@@ -52,6 +52,7 @@ final class PeerSite {
   private final CoveredWatermarks coveredWatermarks;
   private final ExchangeState exchangeState;
   private final IdleHeartbeat idleHeartbeat;
+  private final BacklogWindow backlogWindow;
   private final Map<OriginLog, LogShipper> shippers = new LinkedHashMap<>();
   private final Set<String> transferringNamespaceIds = new HashSet<>();
   private final Set<String> activeNamespaceIds = new HashSet<>();
@@ -75,6 +76,7 @@ final class PeerSite {
     this.sessionId = sessionId;
     this.exchangeState = new ExchangeState(logs);
     this.idleHeartbeat = new IdleHeartbeat(session, logs, site);
+    this.backlogWindow = new BacklogWindow(session, session.context().getBacklogBudget(site));
     this.nextLagReportNanos = session.getMonotonicNanos();
     this.progressListener = progressListener;
     this.coveredWatermarks = new CoveredWatermarks(logs);
@@ -83,6 +85,10 @@ final class PeerSite {
 
   String getSite() {
     return site;
+  }
+
+  BacklogWindow getBacklogWindow() {
+    return backlogWindow;
   }
 
   Reachability getReachability() {
@@ -276,6 +282,7 @@ final class PeerSite {
   }
 
   void close() {
+    backlogWindow.close();
     metrics.setPendingMillis(session.leader().getGroupId(), 0);
   }
 

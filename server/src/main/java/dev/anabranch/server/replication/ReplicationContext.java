@@ -2,10 +2,12 @@ package dev.anabranch.server.replication;
 
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.MemoryBudget;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.server.namespace.DirectoryClient;
 import dev.anabranch.server.namespace.NamespaceAuthority;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import java.util.concurrent.ConcurrentMap;
 
 /**
  * The node-level services that the replication of every partition uses.
@@ -13,6 +15,7 @@ import dev.anabranch.server.namespace.NamespaceDirectory;
  * @param logLimitBytes the size above which an origin log is trimmed although a site still needs
  *     it; that site then receives a snapshot
  * @param isDiskRestored whether the node was started with {@code --restored}
+ * @param backlogBudgetsBySite initially empty; see {@link BacklogWindow}
  */
 public record ReplicationContext(
     NodeRuntime runtime,
@@ -23,4 +26,10 @@ public record ReplicationContext(
     NamespaceAuthority authority,
     ReplicationMetrics metrics,
     long logLimitBytes,
-    boolean isDiskRestored) {}
+    boolean isDiskRestored,
+    ConcurrentMap<String, MemoryBudget> backlogBudgetsBySite) {
+  MemoryBudget getBacklogBudget(String site) {
+    return backlogBudgetsBySite.computeIfAbsent(
+        site, _ -> new MemoryBudget(BacklogWindow.NODE_BYTES_PER_SITE));
+  }
+}

@@ -1,12 +1,14 @@
 package dev.anabranch.server.replication;
 
 import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.replication.SnapshotAdmission;
 import dev.anabranch.protocol.replication.SnapshotTransferId;
 import dev.anabranch.protocol.replication.SnapshotTransferPage;
 import dev.anabranch.protocol.replication.SnapshotTransferRequest;
 import dev.anabranch.protocol.replication.SnapshotTransferResponse;
 import dev.anabranch.protocol.replication.Watermark;
+import dev.anabranch.server.replication.BacklogWindow.Permit;
 import dev.anabranch.server.replication.TransitionSink.NamespaceSnapshotPage;
 import dev.anabranch.server.store.Failures;
 import dev.anabranch.server.store.PartitionTable;
@@ -72,7 +74,10 @@ final class SnapshotTransferSender {
   }
 
   private void requestAdmission() {
-    sendPage(encodePage(0, SnapshotTransferPage.getDefaultInstance()), this::handleAdmission);
+    sendPage(
+        encodePage(0, SnapshotTransferPage.getDefaultInstance()),
+        this::handleAdmission,
+        result::completeExceptionally);
   }
 
   private void handleAdmission(SnapshotTransferResponse receiver) {
@@ -147,14 +152,17 @@ final class SnapshotTransferSender {
         .build();
   }
 
-  private void sendPage(SnapshotTransferRequest page, Consumer<SnapshotTransferResponse> onStored) {
+  private void sendPage(
+      SnapshotTransferRequest page,
+      Consumer<SnapshotTransferResponse> onStored,
+      Consumer<ApiException> onFailure) {
     long fenceVersion = peer.getRequiredFenceVersion(page.getNamespaceId());
     SnapshotTransferRequest request = page.toBuilder().setFenceVersion(fenceVersion).build();
     session.continueWith(
         session.callPeer(
             peer.getSite(), ReplicationMethods.TRANSFER_SNAPSHOT, request, CALL_TIMEOUT),
         onStored,
-        result::completeExceptionally);
+        onFailure);
   }
 
   /** Reads and compresses the next page, off the loop, while earlier ones are in flight. */
@@ -198,13 +206,23 @@ final class SnapshotTransferSender {
       }
       SnapshotPlan.Position position = nextPosition.orElseThrow();
       nextPosition = Optional.empty();
-      session.continueWith(
-          sink.readSnapshotPage(namespaceId, position.cursor(), isIncremental),
-          rows -> sendRows(position, rows),
-          result::completeExceptionally);
+      peer.getBacklogWindow().acquirePermit(permit -> readPage(position, permit));
     }
 
-    private void sendRows(SnapshotPlan.Position position, NamespaceSnapshotPage rows) {
+    private void readPage(SnapshotPlan.Position position, Permit permit) {
+      session.continueWith(
+          sink.readSnapshotPage(namespaceId, position.cursor(), isIncremental),
+          rows -> sendRows(position, rows, permit),
+          error -> failPage(permit, error));
+    }
+
+    private void failPage(Permit permit, ApiException error) {
+      permit.releaseBytes();
+      result.completeExceptionally(error);
+    }
+
+    private void sendRows(
+        SnapshotPlan.Position position, NamespaceSnapshotPage rows, Permit permit) {
       metrics.countSnapshotReads(rows.transitions().size());
       long pageIndex = ++pageCount;
       session.continueWith(
@@ -213,10 +231,17 @@ final class SnapshotTransferSender {
           request -> {
             nextPosition = position.advancePast(rows);
             boolean isLast = nextPosition.isEmpty();
-            sendPage(request, response -> handleStoredPage(pageIndex, response, isLast));
+            permit.setByteCount(MessageCodec.getDecompressedSize(request.getCompressedPage()));
+            sendPage(
+                request,
+                response -> {
+                  permit.releaseBytes();
+                  handleStoredPage(pageIndex, response, isLast);
+                },
+                error -> failPage(permit, error));
             readNextPage();
           },
-          result::completeExceptionally);
+          error -> failPage(permit, error));
     }
 
     private void handleStoredPage(

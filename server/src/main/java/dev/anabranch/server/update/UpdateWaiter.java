@@ -50,6 +50,11 @@ final class UpdateWaiter {
   private final String updateId;
   private final UpdateWorkflowExecutionLifecycleStage awaitedStage;
 
+  /** The progress of an update. It can wait for a second site, so it does not refer to a state. */
+  private interface ProgressReport {
+    CompletableFuture<UpdateWorkflowExecutionResponse> createResponse();
+  }
+
   UpdateWaiter(
       LeaderCall call, String updateId, UpdateWorkflowExecutionLifecycleStage awaitedStage) {
     this.call = call;
@@ -78,13 +83,24 @@ final class UpdateWaiter {
             call.getKey(),
             snapshot -> isReady(snapshot.state().getRun(), runId),
             call.getWaitTime())
-        .thenCompose(snapshot -> ConfirmationWait.awaitDurable(partition, snapshot))
         .thenCompose(
-            snapshot ->
-                isNamedBy(snapshot.state().getRun(), runId)
-                    ? completedFuture(snapshot.state().getRun())
-                    : partition.readRun(call.getKey(), runId))
-        .thenCompose(run -> reportProgress(run, missingError));
+            snapshot -> {
+              RunState run = snapshot.state().getRun();
+              ProgressReport report =
+                  isNamedBy(run, runId)
+                      ? prepareReport(run, missingError)
+                      : () -> reportEarlierRun(runId, missingError);
+              return ConfirmationWait.awaitDurable(
+                      partition, call.getKey(), snapshot.state().getTipId())
+                  .thenCompose(_ -> report.createResponse());
+            });
+  }
+
+  private CompletableFuture<UpdateWorkflowExecutionResponse> reportEarlierRun(
+      String runId, ApiException missingError) {
+    return call.getPartition()
+        .readRun(call.getKey(), runId)
+        .thenCompose(run -> prepareReport(run, missingError).createResponse());
   }
 
   private static boolean isNamedBy(RunState currentRun, String runId) {
@@ -100,30 +116,43 @@ final class UpdateWaiter {
         || getStage(update).getNumber() >= awaitedStage.getNumber();
   }
 
-  private CompletableFuture<UpdateWorkflowExecutionResponse> reportProgress(
-      RunState run, ApiException missingError) {
+  private ProgressReport prepareReport(RunState run, ApiException missingError) {
+    RunState runIds = removePayloads(run);
     CompletedUpdate completed = Updates.findCompletedUpdate(run, updateId);
     if (completed != null) {
-      return readOutcome(run, completed).thenApply(outcome -> buildResponse(run, outcome));
+      return () ->
+          readOutcome(runIds, completed).thenApply(outcome -> buildResponse(runIds, outcome));
     }
     PendingUpdate pending = Updates.findPendingUpdate(run, updateId);
     if (pending == null) {
       UpdateRejected rejected =
           Runs.findFirst(run.getRejectedUpdatesList(), each -> each.getUpdateId().equals(updateId));
       return rejected == null
-          ? failedFuture(missingError)
-          : completedFuture(buildResponse(run, toOutcome(rejected.getFailure())));
+          ? () -> failedFuture(missingError)
+          : () -> completedFuture(buildResponse(runIds, toOutcome(rejected.getFailure())));
     }
     if (Runs.isOpen(run)) {
-      return completedFuture(createResponse(run).setStage(getStage(pending)).build());
+      var response = createResponse(run).setStage(getStage(pending)).build();
+      return () -> completedFuture(response);
     }
     if (Updates.isAccepted(pending)) {
-      return completedFuture(buildResponse(run, toOutcome(RUN_CLOSED_FAILURE)));
+      return () -> completedFuture(buildResponse(runIds, toOutcome(RUN_CLOSED_FAILURE)));
     }
     String nextRunId = CloseEvents.getNextRunId(run.getCloseEvent());
     return nextRunId.isEmpty()
-        ? failedFuture(Errors.createNotFound("workflow update was aborted by closing workflow"))
-        : awaitUpdate(nextRunId, missingError);
+        ? () ->
+            failedFuture(Errors.createNotFound("workflow update was aborted by closing workflow"))
+        : () -> awaitUpdate(nextRunId, missingError);
+  }
+
+  /** Keeps what a response and {@link LeaderCall#setSourceRun} need. */
+  private static RunState removePayloads(RunState run) {
+    return run.hasLastEventTransitionId()
+        ? RunState.newBuilder()
+            .setRunId(run.getRunId())
+            .setLastEventTransitionId(run.getLastEventTransitionId())
+            .build()
+        : run;
   }
 
   private CompletableFuture<Outcome> readOutcome(RunState run, CompletedUpdate update) {

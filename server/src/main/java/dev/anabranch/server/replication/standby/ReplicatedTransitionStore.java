@@ -191,7 +191,7 @@ public final class ReplicatedTransitionStore implements TransitionSink {
         transitions.stream()
             .map(transition -> new WorkflowKey(namespaceId, transition.getWorkflowId()))
             .toList();
-    store.getCache().prefetchEntries(keys);
+    store.getBackgroundLoads().prefetchEntries(keys);
     for (int index = 0; index < keys.size(); index++) {
       Transition transition = transitions.get(index);
       if (transition.hasParentId()

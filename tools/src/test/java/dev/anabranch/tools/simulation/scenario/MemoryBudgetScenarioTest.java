@@ -1,0 +1,178 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.util.Durations;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.ReadBranchRequest;
+import dev.anabranch.server.partition.PartitionOptions;
+import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.tools.simulation.environment.BackgroundTaskHold;
+import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.taskqueue.v1.TaskQueue;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+
+/** Work that waits for one of a node's memory budgets, and then completes. */
+final class MemoryBudgetScenarioTest {
+  @Nested
+  final class OneSite extends MemoryFixture {
+    OneSite() {
+      super(
+          ONE_NODE
+              .withPartitionCount(16)
+              .withPartition(PartitionOptions.DEFAULTS.withCacheBytes(1L << 30)));
+    }
+
+    @Test
+    void reportsRunThreeAtATime() {
+      startWorkflow(createStart("reported", 1));
+      List<BackgroundTaskHold> holds = holdReads(10, "PartitionReconciliation");
+      var request =
+          ReadBranchRequest.newBuilder()
+              .setNamespace(Scenario.NAMESPACE)
+              .setWorkflowId("reported")
+              .build();
+
+      var reports = sendCalls(10, AdminServiceGrpc.getReadBranchMethod(), request);
+      scenario.runFor(Duration.ofMillis(500));
+
+      assertThat(countStartedReads(holds)).isEqualTo(3);
+      releaseReads(holds);
+      assertThat(awaitResults(reports)).hasSize(10);
+    }
+
+    @Test
+    void resetsReserveTheirHistoriesUntilTheyCommit() {
+      east.startWorker();
+      Payloads script =
+          scenario.getScripts().registerScript(List.of(new Step.AwaitSignal("release")));
+      List<WorkflowExecution> executions =
+          IntStream.range(0, 24)
+              .mapToObj(
+                  index -> startWorkflow(createStart("large-" + index, 2_000_000).setInput(script)))
+              .toList();
+      scenario.runFor(Duration.ofSeconds(5));
+      east.getNodes().getFirst().getMachine().getDisk().setSyncLatency(Duration.ofMillis(400));
+      // The sync of this start blocks the writer of the log.
+      var _ =
+          sendCall(
+              WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
+              createStart("small", 1)
+                  .setTaskQueue(TaskQueue.newBuilder().setName("unpolled"))
+                  .build());
+      scenario.runFor(Duration.ofMillis(10));
+      LiveObjects transactions = new LiveObjects(WorkflowTransaction.class);
+
+      var method = WorkflowServiceGrpc.getResetWorkflowExecutionMethod();
+      var resets =
+          executions.stream()
+              .map(execution -> sendCall(method, requests.createReset(execution, 4)))
+              .toList();
+      scenario.runFor(Duration.ofMillis(90));
+
+      assertThat(transactions.countNewInstances()).isBetween(1L, 16L);
+      scenario.healFaults();
+      assertThat(awaitResults(resets)).hasSameSizeAs(executions);
+    }
+
+    @Test
+    void simultaneousTimersLoadABoundedNumberOfWorkflows() {
+      int workflowCount = 600;
+      for (int index = 0; index < workflowCount; index++) {
+        startWorkflow(
+            createStart("timed-" + index, 1).setWorkflowRunTimeout(Durations.fromSeconds(40)));
+      }
+      scenario.runFor(Duration.ofSeconds(5));
+      east.killNodes();
+      east.startNodes();
+      List<BackgroundTaskHold> holds = holdReads(workflowCount, "WorkflowCache");
+
+      scenario.runFor(Duration.ofSeconds(40));
+
+      assertThat(countStartedReads(holds)).isEqualTo(512);
+      releaseReads(holds);
+      scenario.runFor(Duration.ofSeconds(1));
+      assertThat(east.getClient().listRuns())
+          .hasSize(workflowCount)
+          .allMatch(WorkflowExecutionInfo::hasCloseTime);
+    }
+  }
+
+  @Nested
+  final class LaggingSite extends MemoryFixture {
+    private static final long MAX_TRANSITIONS_IN_WINDOW = 16;
+
+    private final SimulatedSite west = scenario.getSite("west");
+
+    LaggingSite() {
+      super(
+          ScenarioOptions.DEFAULT
+              .withNodesPerSite(1)
+              .withPartitionCount(64)
+              .withConfigValue("replication.log-limit", "1KiB"));
+    }
+
+    @Test
+    void snapshotsOfAllPartitionsShareOneWindow() {
+      startMissedWorkflows();
+      scenario.runFor(Duration.ofSeconds(65));
+      long initialReadCount = countSnapshotReads();
+      startCatchUpWithoutResponses("NamespaceSnapshotReader");
+
+      assertThat(countSnapshotReads() - initialReadCount).isBetween(1L, MAX_TRANSITIONS_IN_WINDOW);
+      finishCatchUp();
+    }
+
+    @Test
+    void logsOfAllPartitionsShareOneWindow() {
+      startMissedWorkflows();
+      startCatchUpWithoutResponses("OriginLog");
+
+      assertThat(west.getCounterTotal("anabranch.partition.transitions.replicated"))
+          .isBetween(1L, MAX_TRANSITIONS_IN_WINDOW);
+      finishCatchUp();
+    }
+
+    private long countSnapshotReads() {
+      return east.getCounterTotal("anabranch.replication.snapshot.reads");
+    }
+
+    private void startMissedWorkflows() {
+      scenario.awaitReplication();
+      west.killNodes();
+      IntStream.range(0, 26)
+          .forEach(index -> startWorkflow(createStart("missed-" + index, 2_000_000)));
+      scenario.awaitReplication(List.of("east", "central"));
+      // The calls that were sent to west time out.
+      scenario.runFor(Duration.ofSeconds(6));
+    }
+
+    /** Holds the bulk read thread of each loop until every partition has a read to start. */
+    private void startCatchUpWithoutResponses(String readerName) {
+      scenario
+          .getNetwork()
+          .cutRoutes(Route.matchReplication().and(Route.matchOneWay("central", "west")));
+      List<BackgroundTaskHold> holds = holdReads(2, readerName);
+      west.startNodes();
+      scenario.waitUntil("the first reads", holds.getLast()::hasTask);
+      scenario.runFor(Duration.ofSeconds(5));
+      scenario.getNetwork().holdFrames(Route.matchOneWay("west", "east"));
+      releaseReads(holds);
+      scenario.runFor(Duration.ofMillis(900));
+    }
+
+    private void finishCatchUp() {
+      scenario.healFaults();
+      scenario.awaitReplication();
+    }
+  }
+}
