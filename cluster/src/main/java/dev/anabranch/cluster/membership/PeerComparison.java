@@ -21,18 +21,35 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
   /** Above this multiple of its peers' calls, a node's queue would move with its leaders. */
   private static final double HOT_NODE_CALL_RATIO = 1.5;
 
+  /**
+   * A node that loses this much more of its processors than its peers limits even a site of three
+   * nodes as much as its eviction does.
+   */
+  private static final double MAX_EXCESS_FOREIGN_UTILIZATION = 1.0 / 3;
+
   /** A latency is high above {@code ratio} times the peers' and {@code excessMicros} more. */
   private record Threshold(double ratio, long excessMicros) {}
 
   private static final Threshold EVICTION = new Threshold(4, 20_000);
   private static final Threshold RECOVERY = new Threshold(2, 10_000);
 
+  /** A step passes through event loops about twenty times, so their wait matters much earlier. */
+  private static final Threshold CONTENDED_QUEUE = new Threshold(4, 3_000);
+
+  /** Garbage collections reach the lower threshold, and busy peers have little capacity to spare. */
+  private static final Threshold BUSY_SCHEDULING = new Threshold(4, 40_000);
+
   /** Returns the resource that is slow for a reason other than load, if any. */
   SlowResource findSlowResource() {
     double utilization = getPeerMedian(NodePerformance::getUtilization);
-    // A scheduling delay also raises the other latencies, so it is checked first.
+    // A lack of CPU also raises the other latencies, so it is checked first.
+    if (isContended() && utilization < FULL_UTILIZATION && isHigh(NodePerformance::getQueueDelayMicros, CONTENDED_QUEUE)) {
+      return SlowResource.SLOW_RESOURCE_CPU;
+    }
+
     if (isHigh(NodePerformance::getSchedulingDelayMicros, EVICTION)) {
-      return utilization < FULL_UTILIZATION
+      boolean isSevere = isHigh(NodePerformance::getSchedulingDelayMicros, BUSY_SCHEDULING);
+      return utilization < (isSevere ? FULL_UTILIZATION : BUSY_UTILIZATION)
           ? SlowResource.SLOW_RESOURCE_CPU
           : SlowResource.SLOW_RESOURCE_NONE;
     }
@@ -51,9 +68,9 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
         : SlowResource.SLOW_RESOURCE_NONE;
   }
 
-  /** Returns whether every latency is well below the threshold of an eviction. */
+  /** Returns whether the processors are free, and every latency is well below the threshold of an eviction. */
   boolean hasRecovered() {
-    return !isHigh(NodePerformance::getSchedulingDelayMicros, RECOVERY)
+    return !isContended() && !isHigh(NodePerformance::getSchedulingDelayMicros, RECOVERY)
         && !isHigh(NodePerformance::getRoundTripMicros, RECOVERY)
         && !isHigh(NodePerformance::getSyncMicros, RECOVERY)
         && !isHigh(NodePerformance::getQueueDelayMicros, RECOVERY);
@@ -66,7 +83,8 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
         describeLatency("round trip", NodePerformance::getRoundTripMicros),
         describeLatency("scheduling delay", NodePerformance::getSchedulingDelayMicros),
         describeLatency("queue delay", NodePerformance::getQueueDelayMicros),
-        describeLatency("sync", NodePerformance::getSyncMicros));
+        describeLatency("sync", NodePerformance::getSyncMicros),
+        "other processes %d%% (peers %d%%)".formatted(Math.round(100 * node.getForeignUtilization()), Math.round(100 * getPeerMedian(NodePerformance::getForeignUtilization))));
   }
 
   private String describeLatency(String name, ToDoubleFunction<NodePerformance> getMicros) {
@@ -76,6 +94,10 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
         name,
         getMicros.applyAsDouble(node) / 1000,
         getPeerMedian(getMicros) / 1000);
+  }
+
+  private boolean isContended() {
+    return node.getUtilization() >= FULL_UTILIZATION && node.getForeignUtilization() > getPeerMedian(NodePerformance::getForeignUtilization) + MAX_EXCESS_FOREIGN_UTILIZATION;
   }
 
   private boolean isHigh(ToDoubleFunction<NodePerformance> getMicros, Threshold threshold) {

@@ -99,6 +99,7 @@ final class PerformanceProbe {
         .setSyncMicros(getMicros(syncs))
         .setCallsPerSecond((callCounter.getAsLong() - oldest.count()) / elapsedSeconds)
         .setUtilization(runtime.getUtilization())
+        .setForeignUtilization(runtime.getForeignUtilization())
         .build();
   }
 

@@ -20,11 +20,13 @@ final class SystemUtilization {
   private final AllowedProcessorLoad allowedProcessorLoad = new AllowedProcessorLoad();
   private final AtomicLong requestNanos = new AtomicLong(System.nanoTime());
   private volatile double utilization;
+  private volatile double foreignUtilization;
 
-  /** Guarded by this, like {@link #sampleNanos}. */
+  /** Guarded by this, like the fields below. */
   private Map<Long, Long> cpuNanosByThreadId = Map.of();
 
   private long sampleNanos = System.nanoTime();
+  private long processCpuNanos;
 
   SystemUtilization(Executor samplingExecutor) {
     this.samplingExecutor = samplingExecutor;
@@ -41,6 +43,11 @@ final class SystemUtilization {
     return utilization;
   }
 
+  /** Returns the load of other processes, as of the last sample of {@link #getUtilization}. */
+  double getForeignUtilization() {
+    return foreignUtilization;
+  }
+
   private synchronized void takeSample() {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     Map<Long, Long> newCpuNanosByThreadId = new HashMap<>();
@@ -52,13 +59,19 @@ final class SystemUtilization {
           Math.max(busiestNanos, cpuNanos - cpuNanosByThreadId.getOrDefault(threadId, cpuNanos));
     }
     long nowNanos = System.nanoTime();
+    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     // Includes other processes, and follows the limits of a container.
     double processorLoad =
         Math.max(
-            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad(),
+            system.getCpuLoad(),
             allowedProcessorLoad.sampleLoad());
     utilization =
         Math.min(1, Math.max(processorLoad, (double) busiestNanos / (nowNanos - sampleNanos)));
+    long newProcessCpuNanos = system.getProcessCpuTime();
+    double usedProcessorCount = (double) (newProcessCpuNanos - processCpuNanos) / (nowNanos - sampleNanos);
+    foreignUtilization = Math.max(0, processorLoad - usedProcessorCount / system.getAvailableProcessors());
+
+    processCpuNanos = newProcessCpuNanos;
     cpuNanosByThreadId = newCpuNanosByThreadId;
     sampleNanos = nowNanos;
   }

@@ -166,6 +166,11 @@ public final class ThreadedRuntime implements NodeRuntime, AutoCloseable {
   }
 
   @Override
+  public double getForeignUtilization() {
+    return utilization.getForeignUtilization();
+  }
+
+  @Override
   public void halt(String reason, Throwable cause) {
     if (isHalted.compareAndSet(false, true)) {
       try {

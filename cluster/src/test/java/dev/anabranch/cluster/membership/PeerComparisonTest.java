@@ -48,6 +48,29 @@ class PeerComparisonTest {
   }
 
   @Test
+  void nodeWhoseProcessorsOtherProcessesTakeIsSlowUntilTheyEnd() {
+    NodePerformance busy = NORMAL.toBuilder().setUtilization(0.65).setForeignUtilization(0.3).build();
+    NodePerformance contended = NORMAL.toBuilder().setUtilization(1).setForeignUtilization(0.7).build();
+    NodePerformance queued = contended.toBuilder().setQueueDelayMicros(8_000).build();
+    NodePerformance overloaded = queued.toBuilder().setForeignUtilization(0.55).build();
+
+    assertThat(compareWith(queued, busy).findSlowResource()).isEqualTo(SlowResource.SLOW_RESOURCE_CPU);
+    assertThat(compareWith(overloaded, busy).findSlowResource()).isEqualTo(SlowResource.SLOW_RESOURCE_NONE);
+    assertThat(compareWith(contended, busy).findSlowResource()).isEqualTo(SlowResource.SLOW_RESOURCE_NONE);
+    assertThat(compareWith(contended, busy).hasRecovered()).isFalse();
+  }
+
+  @Test
+  void busySiteEvictsOnlyForALongSchedulingDelay() {
+    NodePerformance busy = NORMAL.toBuilder().setUtilization(0.75).build();
+    NodePerformance collecting = busy.toBuilder().setSchedulingDelayMicros(24_000).build();
+    NodePerformance throttled = busy.toBuilder().setSchedulingDelayMicros(60_000).build();
+
+    assertThat(compareWith(collecting, busy).findSlowResource()).isEqualTo(SlowResource.SLOW_RESOURCE_NONE);
+    assertThat(compareWith(throttled, busy).findSlowResource()).isEqualTo(SlowResource.SLOW_RESOURCE_CPU);
+  }
+
+  @Test
   void latencyBetweenTheThresholdsChangesNoState() {
     PeerComparison comparison =
         compareWith(NORMAL.toBuilder().setSyncMicros(15_000).build(), NORMAL);

@@ -143,6 +143,11 @@ public final class VirtualProcess implements NodeRuntime {
   }
 
   @Override
+  public double getForeignUtilization() {
+    return 0;
+  }
+
+  @Override
   public MeterRegistry getMeterRegistry() {
     return meterRegistry;
   }
