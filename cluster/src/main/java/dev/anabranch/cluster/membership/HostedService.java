@@ -36,7 +36,7 @@ final class HostedService<L extends GroupLeader> implements LeaderEndpoint<L> {
   private final int partitionCount;
   private final LongAdder callCount;
 
-  /** An entry is read and written only on its group's loop. */
+  /** An entry is written only on its group's loop. */
   private final Map<GroupId, HostedLeader> leadersByGroup = new ConcurrentHashMap<>();
 
   HostedService(
@@ -95,6 +95,17 @@ final class HostedService<L extends GroupLeader> implements LeaderEndpoint<L> {
     }
   }
 
+  /**
+   * Refuses the queued requests of a session that another node's has succeeded. Raft closes the
+   * session only after them. Any thread can call this.
+   */
+  void handleRemoteSession(GroupId group, long epoch) {
+    HostedLeader hosted = leadersByGroup.get(group);
+    if (hosted != null && hosted.session.getEpoch() < epoch) {
+      hosted.isSuperseded = true;
+    }
+  }
+
   private void dispatchRequest(GroupId group, Invocation<L, ?, ?> invocation) {
     HostedLeader hosted = leadersByGroup.get(group);
     if (hosted == null) {
@@ -109,13 +120,14 @@ final class HostedService<L extends GroupLeader> implements LeaderEndpoint<L> {
     private final Queue<Invocation<L, ?, ?>> waitingRequests = new ArrayDeque<>();
     private @Nullable L leader;
     private boolean closed;
+    private volatile boolean isSuperseded;
 
     HostedLeader(LeaderSession session) {
       this.session = session;
     }
 
     void dispatchRequest(Invocation<L, ?, ?> invocation) {
-      if (closed || !session.isOpen()) {
+      if (closed || isSuperseded || !session.isOpen()) {
         invocation.refuseCall();
       } else if (leader != null) {
         invocation.runHandler(leader);

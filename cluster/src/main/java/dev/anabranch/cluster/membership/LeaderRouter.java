@@ -149,6 +149,9 @@ final class LeaderRouter implements GroupRouter, ReplicaListener {
   private void handleAnnouncement(NodeId leader, LeaderAnnouncement announcement) {
     GroupId group = WireNames.decodeGroup(announcement.getGroup(), view.getPartitionCount());
     getRoute(leader.site(), group).confirmLeader(leader, announcement.getEpoch());
+    if (group.kind() == GroupKind.PARTITION && leader.site().equals(localNode.site())) {
+      services.forEach(service -> service.handleRemoteSession(group, announcement.getEpoch()));
+    }
   }
 
   private FindLeaderResponse handleProbe(FindLeaderRequest request) {

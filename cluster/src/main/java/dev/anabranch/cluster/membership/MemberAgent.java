@@ -83,6 +83,7 @@ final class MemberAgent {
     transport.register(
         MembershipMethods.DESCRIBE_SITE,
         (_, request) -> CompletableFuture.supplyAsync(() -> describeSite(request), loop));
+    transport.subscribe(MembershipMethods.REQUEST_HEARTBEAT, (_, _) -> loop.execute(this::sendEarlyHeartbeat));
     transport.addDisconnectListener(
         (peer, trafficClass) -> {
           if (trafficClass == TrafficClass.CONTROL) {
@@ -171,6 +172,12 @@ final class MemberAgent {
         () ->
             loop.scheduleTick(
                 ready ? HEARTBEAT_INTERVAL : STARTUP_HEARTBEAT_INTERVAL, this::runHeartbeats));
+  }
+
+  private void sendEarlyHeartbeat() {
+    if (ready) {
+      Futures.logUnexpectedFailure(sendHeartbeat());
+    }
   }
 
   /** The future also completes normally if the heartbeat fails. */

@@ -98,7 +98,7 @@ final class Rebalancer {
   }
 
   /** The site metadata group moves last, because its transfer ends this controller. */
-  private void moveLeadersOffEvictedNodes(SiteState state) {
+  void moveLeadersOffEvictedNodes(SiteState state) {
     boolean isTransferring = false;
     Multiset<String> preferredLeaders = HashMultiset.create();
     for (int index = 0; index < state.getPartitionsCount(); index++) {

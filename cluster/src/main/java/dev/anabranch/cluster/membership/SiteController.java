@@ -17,6 +17,7 @@ import dev.anabranch.protocol.membership.SetMemberStateRequest;
 import dev.anabranch.protocol.membership.SiteMembers;
 import dev.anabranch.protocol.membership.SiteState;
 import dev.anabranch.protocol.membership.SiteStatus;
+import com.google.protobuf.Empty;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -43,6 +44,7 @@ final class SiteController implements GroupLeader {
   private final LeaderSession session;
   private final MembershipOptions options;
   private final ClusterView view;
+  private final Transport transport;
   private final String site;
   private final MemberTracker tracker;
   private final Rebalancer rebalancer;
@@ -54,6 +56,7 @@ final class SiteController implements GroupLeader {
     this.session = session;
     this.options = context.options();
     this.view = context.view();
+    this.transport = context.transport();
     this.site = options.localNode().site();
     this.tracker = new MemberTracker(context.clock(), view);
     this.rebalancer =
@@ -201,6 +204,15 @@ final class SiteController implements GroupLeader {
     SiteState state = slowNodeDetector.updateSlowNodes(stagedState);
     if (!state.equals(stagedState)) {
       stageState(state);
+      Futures.runOnSuccess(session.awaitCommit(), () -> session.getLoop().execute(this::publishSlowNodes));
+    }
+  }
+
+  /** A node that lacks CPU needs seconds for the calls that it gets until the next heartbeat. */
+  private void publishSlowNodes() {
+    rebalancer.moveLeadersOffEvictedNodes(committedState);
+    for (NodeId node : view.getLiveNodes()) {
+      transport.send(node, MembershipMethods.REQUEST_HEARTBEAT, Empty.getDefaultInstance());
     }
   }
 

@@ -13,6 +13,7 @@ import dev.anabranch.protocol.matching.TaskBatch;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.matching.TaskKind;
 import dev.anabranch.protocol.matching.TaskOffer;
+import dev.anabranch.cluster.membership.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -286,7 +287,10 @@ final class PollQueue {
   /** Keeps the task briefly for its worker's next poll, and then gives it back to its workflow. */
   private void holdUndeliveredTask(UndeliveredTask undeliveredTask) {
     undeliveredTasks.add(undeliveredTask);
-    context.getLoop(key).schedule(UNDELIVERED_TASK_TIMEOUT, () -> releaseTask(undeliveredTask));
+    // The next poll of an evicted node's worker goes to another node.
+    Topology topology = context.topology();
+    Duration timeout = topology.isEvicted(topology.getLocalNode()) ? Duration.ZERO : UNDELIVERED_TASK_TIMEOUT;
+    context.getLoop(key).schedule(timeout, () -> releaseTask(undeliveredTask));
   }
 
   private void releaseTask(UndeliveredTask undeliveredTask) {
