@@ -55,6 +55,8 @@ final class MemberAgent {
   private volatile boolean formed;
   private volatile boolean ready;
   private volatile boolean stopping;
+  private volatile boolean warmingUp;
+  private volatile double peerCallsPerSecond;
 
   MemberAgent(
       MembershipOptions options,
@@ -121,6 +123,14 @@ final class MemberAgent {
   boolean isDisconnected() {
     return probe.arePeersUnreachable()
         && clock.getMonotonicNanos() - lastRemoteResponseNanos > DISCONNECTION_TIMEOUT.toNanos();
+  }
+
+  double getPeerCallsPerSecond() {
+    return peerCallsPerSecond;
+  }
+
+  void setWarmingUp(boolean isWarmingUp) {
+    warmingUp = isWarmingUp;
   }
 
   /** Tells the controller to send no more leaders or polls to this node. */
@@ -205,8 +215,8 @@ final class MemberAgent {
         HeartbeatRequest.newBuilder()
             .setMember(options.getLocalMember())
             .setStateVersion(view.getState().getVersion())
-            .setStopping(stopping);
-    if (ready) {
+            .setWarmingUp(warmingUp).setStopping(stopping);
+    if (ready && !warmingUp) {
       request.setPerformance(probe.getPerformance());
     }
     for (ReplicaStatus status : replicaHost.getStatuses()) {
@@ -237,6 +247,9 @@ final class MemberAgent {
       adoptState(response.getState());
     }
     view.updateFromHeartbeat(response);
+    if (!ready) {
+      peerCallsPerSecond = response.getPeerCallsPerSecond();
+    }
     for (int routingKey : response.getObsoleteGroupsList()) {
       GroupId group = WireNames.decodeGroup(routingKey, options.partitionCount());
       logFailure(

@@ -90,6 +90,16 @@ public final class Membership {
     return agent.isDisconnected();
   }
 
+  /** Returns the mean rate of leader calls at the site's other nodes when this node joined. */
+  public double getPeerCallsPerSecond() {
+    return agent.getPeerCallsPerSecond();
+  }
+
+  /** While set, the site gives this node no leaders, replicas or rendezvous roles. It still votes. */
+  public void setWarmingUp(boolean isWarmingUp) {
+    agent.setWarmingUp(isWarmingUp);
+  }
+
   /** Leaves the site's live nodes, then transfers the groups that this node leads. */
   public CompletableFuture<Void> transferAllLeadership() {
     return agent

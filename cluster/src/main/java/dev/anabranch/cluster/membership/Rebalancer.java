@@ -156,6 +156,7 @@ final class Rebalancer {
     return reported.group().kind() == GroupKind.PARTITION
         && !reported.reporter().equals(preferredLeader)
         && !reported.isLagging(preferredLeader)
+        && !tracker.isStarting(preferredLeader.name())
         && tracker.isAvailableFor(preferredLeader.name(), STABLE_UPTIME);
   }
 

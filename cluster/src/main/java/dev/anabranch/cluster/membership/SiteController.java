@@ -104,6 +104,10 @@ final class SiteController implements GroupLeader {
         response.addLiveNodes(member.getName());
       }
     }
+    if (!request.hasPerformance()) {
+      response.setPeerCallsPerSecond(tracker.getPeerCallsPerSecond(request.getMember().getName()));
+    }
+
     ReportedGroup globalGroup = tracker.findReport(GroupId.GLOBAL_METADATA);
     if (globalGroup != null) {
       response.addAllGlobalVoters(globalGroup.report().getVotersList());

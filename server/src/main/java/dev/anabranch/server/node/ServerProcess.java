@@ -61,6 +61,8 @@ public final class ServerProcess implements Closeable {
   private final Node node;
   private final GrpcListener grpcListener;
   private final HttpListener httpListener;
+  private final StartupWarmUp startupWarmUp;
+  private final StandbyWarmUp standbyWarmUp;
   private final CompletableFuture<Void> readiness = new CompletableFuture<>();
 
   /** {@code resources} closes in reverse order: sockets, threads, log, store, directory. */
@@ -110,18 +112,19 @@ public final class ServerProcess implements Closeable {
     grpcListener = startGrpcListener(security, clientLoops);
     resources.register(grpcListener::close);
     httpListener = resources.register(HttpListener.start(config.listen().http(), security));
-    StatusRoutes.addRoutes(httpListener, node::isReady, registry::scrape);
+    StatusRoutes.addRoutes(httpListener, this::isReady, registry::scrape);
     ActiveNamespaces namespaces = node.getActiveNamespaces();
     StatusRoutes.addActiveRoute(
         httpListener,
-        node::isReady,
+        this::isReady,
         name -> !node.getMembership().isDisconnected() && namespaces.isActive(name));
     runtime
         .getControlLoop()
         .execute(() -> namespaces.addListener(grpcListener::setNamespaceActive));
     ConsoleRoutes.addRoutes(httpListener, node.getConsoleGateway(), config);
+    startupWarmUp = resources.register(new StartupWarmUp(config.dataDirectory(), StartupWarmUp.TIMEOUT, () -> runtime.getControlLoop().execute(this::startServing)));
+    standbyWarmUp = resources.register(createStandbyWarmUp(registry));
     runtime.getControlLoop().execute(this::checkReadiness);
-    startWarmUp(registry);
   }
 
   /** Returns once the node listens. It becomes ready later; see {@link #getReadiness}. */
@@ -206,22 +209,32 @@ public final class ServerProcess implements Closeable {
     return store;
   }
 
-  private void startWarmUp(MeterRegistry registry) throws IOException {
+  private StandbyWarmUp createStandbyWarmUp(MeterRegistry registry) throws IOException {
     var load =
         new StandbyWarmUp.NodeLoad(
             registry.counter(PartitionMetrics.DECIDED_TRANSITIONS)::count,
             registry.counter(PartitionMetrics.REPLICATED_TRANSITIONS)::count,
             runtime::getUtilization);
-    StandbyWarmUp warmUp =
-        resources.register(
-            new StandbyWarmUp(config.dataDirectory(), load, StandbyWarmUp.STEP_COUNT));
-    if (config.resources().standbyWarmUp()) {
-      warmUp.start();
-    }
+    return new StandbyWarmUp(config.dataDirectory(), load, StandbyWarmUp.STEP_COUNT);
   }
 
   private void checkReadiness() {
-    if (node.isReady()) {
+    if (!node.isReady()) {
+      runtime.getControlLoop().schedule(READINESS_INTERVAL, this::checkReadiness);
+    } else if (config.resources().startupWarmUp() && node.getMembership().getPeerCallsPerSecond() >= StartupWarmUp.MIN_PEER_CALLS_PER_SECOND) {
+      node.getMembership().setWarmingUp(true);
+      startupWarmUp.start();
+    } else {
+      startServing();
+    }
+  }
+
+  private boolean isReady() {
+    return readiness.isDone() && node.isReady();
+  }
+
+  private void startServing() {
+    node.getMembership().setWarmingUp(false);
       grpcListener.setServing(true);
       node.publishReadiness(grpcListener);
       LOG.info(
@@ -230,8 +243,8 @@ public final class ServerProcess implements Closeable {
           config.listen().client().host(),
           getClientPort());
       readiness.complete(null);
-    } else {
-      runtime.getControlLoop().schedule(READINESS_INTERVAL, this::checkReadiness);
+    if (config.resources().standbyWarmUp()) {
+      standbyWarmUp.start();
     }
   }
 

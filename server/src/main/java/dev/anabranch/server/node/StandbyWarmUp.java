@@ -35,12 +35,9 @@ final class StandbyWarmUp implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(StandbyWarmUp.class);
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration PAUSE = Duration.ofMillis(100);
-  private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
   private static final int STEPS_PER_SECOND_AND_PROCESSOR = 100;
   private static final double MAX_UTILIZATION = 0.85;
-  private static final long MIN_FREE_DISK_BYTES = 2L << 30;
-  private static final long MIN_HEAP_BYTES = 400L << 20;
 
   private final Path dataDirectory;
   private final NodeLoad nodeLoad;
@@ -89,9 +86,8 @@ final class StandbyWarmUp implements Closeable {
   private void runWhenNeeded() {
     try {
       while (remainingStepCount > 0 && waitForReplicationLoad()) {
-        checkResources();
         LOG.info("Warming up for a failover with {} synthetic steps", remainingStepCount);
-        runDeployment();
+        WarmUpDeployment.runWithLoad(dataDirectory, this::canContinue, this::runSteps);
         LOG.info("The warm-up has ended with {} steps remaining", remainingStepCount);
       }
     } catch (IOException
@@ -126,37 +122,6 @@ final class StandbyWarmUp implements Closeable {
       sampleAge.reset().start();
     }
     return !isServing && stopRequest.getCount() > 0;
-  }
-
-  private void checkResources() throws IOException {
-    long freeBytes = Files.getFileStore(dataDirectory).getUsableSpace();
-    long heapBytes = Runtime.getRuntime().maxMemory();
-    if (freeBytes < MIN_FREE_DISK_BYTES || heapBytes < MIN_HEAP_BYTES) {
-      throw new IOException(
-          "the node has %d bytes of free disk and %d of heap, expected at least %d and %d"
-              .formatted(freeBytes, heapBytes, MIN_FREE_DISK_BYTES, MIN_HEAP_BYTES));
-    }
-  }
-
-  private void runDeployment()
-      throws IOException, ExecutionException, TimeoutException, InterruptedException {
-    try (WarmUpDeployment deployment = new WarmUpDeployment()) {
-      deployment.startNodes(dataDirectory.resolve(WarmUpDeployment.NAME));
-      Stopwatch startTime = Stopwatch.createStarted();
-      while (!deployment.isReady()) {
-        if (!canContinue()) {
-          return;
-        }
-        if (startTime.elapsed().compareTo(START_TIMEOUT) > 0) {
-          throw new TimeoutException("the temporary nodes are not ready after " + START_TIMEOUT);
-        }
-        Thread.sleep(PAUSE);
-      }
-      try (SyntheticLoad load =
-          new SyntheticLoad(deployment.getClientAddresses(), deployment.getAuthorization())) {
-        runSteps(load);
-      }
-    }
   }
 
   private void runSteps(SyntheticLoad load)

@@ -35,6 +35,11 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import com.google.common.base.Stopwatch;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -48,6 +53,10 @@ final class WarmUpDeployment implements Closeable {
 
   private static final List<NodeConfig.Site> SITES =
       List.of(createSite("active", 1, 2), createSite("standby", 3, 3));
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
+  private static final long MIN_FREE_DISK_BYTES = 2L << 30;
+  private static final long MIN_HEAP_BYTES = 400L << 20;
+  private static final Duration READINESS_INTERVAL = Duration.ofMillis(100);
   private static final int PARTITION_COUNT = 4;
   private static final int LOG_SEGMENT_BYTES = 8 << 20;
   private static final long RETAINED_LOG_BYTES = 32 << 20;
@@ -61,6 +70,34 @@ final class WarmUpDeployment implements Closeable {
   private final String authorization = "Bearer " + UUID.randomUUID();
   private final List<Node> activeNodes = new ArrayList<>();
   private final List<InetSocketAddress> clientAddresses = new ArrayList<>();
+
+  /** Decides how many steps run, and how fast. */
+  interface StepRunner {
+    void runSteps(SyntheticLoad load) throws ExecutionException, TimeoutException, InterruptedException;
+  }
+
+  /** Starts a deployment below {@code dataDirectory} for {@code runner}, while {@code canContinue} holds. */
+  static void runWithLoad(Path dataDirectory, BooleanSupplier canContinue, StepRunner runner)
+      throws IOException, ExecutionException, TimeoutException, InterruptedException {
+    checkResources(dataDirectory);
+    try (WarmUpDeployment deployment = new WarmUpDeployment()) {
+      deployment.startNodes(dataDirectory.resolve(NAME));
+      Stopwatch startTime = Stopwatch.createStarted();
+      while (!deployment.isReady()) {
+        if (!canContinue.getAsBoolean()) {
+          return;
+        }
+        if (startTime.elapsed().compareTo(START_TIMEOUT) > 0) {
+          throw new TimeoutException("the temporary nodes are not ready after " + START_TIMEOUT);
+        }
+        Thread.sleep(READINESS_INTERVAL);
+      }
+      try (SyntheticLoad load =
+          new SyntheticLoad(deployment.getClientAddresses(), deployment.getAuthorization())) {
+        runner.runSteps(load);
+      }
+    }
+  }
 
   static void deleteFiles(Path directory) throws IOException {
     if (Files.exists(directory)) {
@@ -97,6 +134,16 @@ final class WarmUpDeployment implements Closeable {
   @Override
   public void close() throws IOException {
     resources.close();
+  }
+
+  private static void checkResources(Path dataDirectory) throws IOException {
+    long freeBytes = Files.getFileStore(dataDirectory).getUsableSpace();
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    if (freeBytes < MIN_FREE_DISK_BYTES || heapBytes < MIN_HEAP_BYTES) {
+      throw new IOException(
+          "the node has %d bytes of free disk and %d of heap, expected at least %d and %d"
+              .formatted(freeBytes, heapBytes, MIN_FREE_DISK_BYTES, MIN_HEAP_BYTES));
+    }
   }
 
   private void startNode(NodeConfig config) throws IOException {

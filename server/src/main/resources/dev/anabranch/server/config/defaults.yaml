@@ -25,6 +25,7 @@ resources:
   transfer-rate: 64MiB
   replication-connections: 4
   standby-warm-up: true
+  startup-warm-up: true
 reconciliation:
   pacing: true
   rebuild-from-checkpoints: true

@@ -45,9 +45,10 @@ final class NodeConfigWriter {
             .setValue("namespaces", List.of(namespace))
             // Smaller than the default, because all nodes share one machine.
             .setValue("resources.store-memory", "96MiB");
-    // A standby's warm-up would take processors from the active site. Release 0.1.0 lacks the key.
+    // A warm-up would take processors from the other nodes. Release 0.1.0 lacks the keys.
     if (options.initialRelease() == null) {
       builder.setValue("resources.standby-warm-up", false);
+      builder.setValue("resources.startup-warm-up", false);
     }
     options.settings().forEach(builder::setValue);
     return builder.build();

@@ -11,6 +11,7 @@ import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import dev.anabranch.cluster.membership.Membership;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,28 @@ class SlowNodeTest {
     scenario.runFor(Duration.ofMillis(400));
 
     assertThat(countLeaders(nodes.get(0)) + countLeaders(nodes.get(1))).isEqualTo(PARTITION_COUNT);
+  }
+
+  @Test
+  void restartedNodeLearnsThePeersLoadAndGetsNoLeadersWhileItWarmsUp() {
+    startSite(3);
+    StepLoad load = startLoad();
+    SimulatedNode node = nodes.getLast();
+    node.getMachine().killProcess();
+    runForSeconds(3);
+    node.start();
+    scenario.waitUntil("the node to join", node::isReady);
+    Membership membership = requireNonNull(node.findNode()).getMembership();
+    assertThat(membership.getPeerCallsPerSecond()).isGreaterThan(50);
+    load.stop();
+
+    membership.setWarmingUp(true);
+    runForSeconds(15);
+
+    assertThat(countLeaders(node)).isZero();
+    assertThat(membership.getTopology().getServingNodes()).doesNotContain(node.getNodeId());
+    membership.setWarmingUp(false);
+    scenario.waitUntil("all leaders", () -> countLeaders(node) == PARTITION_COUNT / 3);
   }
 
   @Test
