@@ -85,7 +85,8 @@ final class MemberAgent {
     transport.register(
         MembershipMethods.DESCRIBE_SITE,
         (_, request) -> CompletableFuture.supplyAsync(() -> describeSite(request), loop));
-    transport.subscribe(MembershipMethods.REQUEST_HEARTBEAT, (_, _) -> loop.execute(this::sendEarlyHeartbeat));
+    transport.subscribe(
+        MembershipMethods.REQUEST_HEARTBEAT, (_, _) -> loop.execute(this::sendEarlyHeartbeat));
     transport.addDisconnectListener(
         (peer, trafficClass) -> {
           if (trafficClass == TrafficClass.CONTROL) {
@@ -215,7 +216,8 @@ final class MemberAgent {
         HeartbeatRequest.newBuilder()
             .setMember(options.getLocalMember())
             .setStateVersion(view.getState().getVersion())
-            .setWarmingUp(warmingUp).setStopping(stopping);
+            .setWarmingUp(warmingUp)
+            .setStopping(stopping);
     if (ready && !warmingUp) {
       request.setPerformance(probe.getPerformance());
     }

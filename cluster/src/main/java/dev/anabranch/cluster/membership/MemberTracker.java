@@ -90,7 +90,10 @@ final class MemberTracker {
   /** Returns whether the node is live, and is neither warming up nor shutting down. */
   boolean isAvailable(String name) {
     Contact contact = contactsByName.get(name);
-    return contact != null && isLive(name) && !contact.heartbeat().getWarmingUp() && !contact.heartbeat().getStopping();
+    return contact != null
+        && isLive(name)
+        && !contact.heartbeat().getWarmingUp()
+        && !contact.heartbeat().getStopping();
   }
 
   /** Returns whether the node has been available for at least {@code duration}. */
@@ -110,10 +113,17 @@ final class MemberTracker {
 
   /** Returns the mean load of the live nodes other than {@code name} that have joined. */
   double getPeerCallsPerSecond(String name) {
-    return contactsByName.keySet().stream().filter(peer -> !peer.equals(name)).flatMap(peer -> findPerformance(peer).stream()).mapToDouble(NodePerformance::getCallsPerSecond).average().orElse(0);
+    return contactsByName.keySet().stream()
+        .filter(peer -> !peer.equals(name))
+        .flatMap(peer -> findPerformance(peer).stream())
+        .mapToDouble(NodePerformance::getCallsPerSecond)
+        .average()
+        .orElse(0);
   }
 
-  /** Returns whether the node has reported that its process has yet to join, catch up or warm up. */
+  /**
+   * Returns whether the node has reported that its process has yet to join, catch up or warm up.
+   */
   boolean isStarting(String name) {
     return findHeartbeat(name)
         .filter(heartbeat -> heartbeat.hasMember() && !heartbeat.hasPerformance())

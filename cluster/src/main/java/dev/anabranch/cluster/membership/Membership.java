@@ -95,7 +95,9 @@ public final class Membership {
     return agent.getPeerCallsPerSecond();
   }
 
-  /** While set, the site gives this node no leaders, replicas or rendezvous roles. It still votes. */
+  /**
+   * While set, the site gives this node no leaders, replicas or rendezvous roles. It still votes.
+   */
   public void setWarmingUp(boolean isWarmingUp) {
     agent.setWarmingUp(isWarmingUp);
   }

@@ -24,8 +24,10 @@ final class MembershipMethods {
   static final PeerMessageType<LeaderAnnouncement> ANNOUNCE_LEADER =
       new PeerMessageType<>(
           "membership.AnnounceLeader", TrafficClass.CONTROL, LeaderAnnouncement.parser());
+
   /** Asks a node for an early heartbeat, whose response carries an urgent change. */
-  static final PeerMessageType<Empty> REQUEST_HEARTBEAT = new PeerMessageType<>("membership.RequestHeartbeat", TrafficClass.CONTROL, Empty.parser());
+  static final PeerMessageType<Empty> REQUEST_HEARTBEAT =
+      new PeerMessageType<>("membership.RequestHeartbeat", TrafficClass.CONTROL, Empty.parser());
 
   static final PeerMethod<FindLeaderRequest, FindLeaderResponse> FIND_LEADER =
       createMethod("FindLeader", FindLeaderRequest.parser(), FindLeaderResponse.parser());

@@ -33,17 +33,21 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
   private static final Threshold EVICTION = new Threshold(4, 20_000);
   private static final Threshold RECOVERY = new Threshold(2, 10_000);
 
-  /** A step passes through event loops about twenty times, so their wait matters much earlier. */
-  private static final Threshold CONTENDED_QUEUE = new Threshold(4, 3_000);
+  /** For the sum of the latencies. Contention raises each a little, and a step has many of each. */
+  private static final Threshold CONTENTION = new Threshold(2, 10_000);
 
-  /** Garbage collections reach the lower threshold, and busy peers have little capacity to spare. */
+  /**
+   * Garbage collections reach the lower threshold, and busy peers have little capacity to spare.
+   */
   private static final Threshold BUSY_SCHEDULING = new Threshold(4, 40_000);
 
   /** Returns the resource that is slow for a reason other than load, if any. */
   SlowResource findSlowResource() {
     double utilization = getPeerMedian(NodePerformance::getUtilization);
     // A lack of CPU also raises the other latencies, so it is checked first.
-    if (isContended() && utilization < FULL_UTILIZATION && isHigh(NodePerformance::getQueueDelayMicros, CONTENDED_QUEUE)) {
+    if (isContended()
+        && utilization < FULL_UTILIZATION
+        && isHigh(PeerComparison::sumLatencyMicros, CONTENTION)) {
       return SlowResource.SLOW_RESOURCE_CPU;
     }
 
@@ -68,9 +72,13 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
         : SlowResource.SLOW_RESOURCE_NONE;
   }
 
-  /** Returns whether the processors are free, and every latency is well below the threshold of an eviction. */
+  /**
+   * Returns whether the processors are free, and every latency is well below the threshold of an
+   * eviction.
+   */
   boolean hasRecovered() {
-    return !isContended() && !isHigh(NodePerformance::getSchedulingDelayMicros, RECOVERY)
+    return !isContended()
+        && !isHigh(NodePerformance::getSchedulingDelayMicros, RECOVERY)
         && !isHigh(NodePerformance::getRoundTripMicros, RECOVERY)
         && !isHigh(NodePerformance::getSyncMicros, RECOVERY)
         && !isHigh(NodePerformance::getQueueDelayMicros, RECOVERY);
@@ -84,7 +92,10 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
         describeLatency("scheduling delay", NodePerformance::getSchedulingDelayMicros),
         describeLatency("queue delay", NodePerformance::getQueueDelayMicros),
         describeLatency("sync", NodePerformance::getSyncMicros),
-        "other processes %d%% (peers %d%%)".formatted(Math.round(100 * node.getForeignUtilization()), Math.round(100 * getPeerMedian(NodePerformance::getForeignUtilization))));
+        "other processes %d%% (peers %d%%)"
+            .formatted(
+                Math.round(100 * node.getForeignUtilization()),
+                Math.round(100 * getPeerMedian(NodePerformance::getForeignUtilization))));
   }
 
   private String describeLatency(String name, ToDoubleFunction<NodePerformance> getMicros) {
@@ -96,8 +107,18 @@ record PeerComparison(NodePerformance node, List<NodePerformance> peers) {
         getPeerMedian(getMicros) / 1000);
   }
 
+  private static long sumLatencyMicros(NodePerformance performance) {
+    return performance.getRoundTripMicros()
+        + performance.getSchedulingDelayMicros()
+        + performance.getQueueDelayMicros()
+        + performance.getSyncMicros();
+  }
+
   private boolean isContended() {
-    return node.getUtilization() >= FULL_UTILIZATION && node.getForeignUtilization() > getPeerMedian(NodePerformance::getForeignUtilization) + MAX_EXCESS_FOREIGN_UTILIZATION;
+    return node.getUtilization() >= FULL_UTILIZATION
+        && node.getForeignUtilization()
+            > getPeerMedian(NodePerformance::getForeignUtilization)
+                + MAX_EXCESS_FOREIGN_UTILIZATION;
   }
 
   private boolean isHigh(ToDoubleFunction<NodePerformance> getMicros, Threshold threshold) {

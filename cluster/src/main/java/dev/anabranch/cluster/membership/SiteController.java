@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.membership;
 
+import com.google.protobuf.Empty;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.LeaderSession;
@@ -17,7 +18,6 @@ import dev.anabranch.protocol.membership.SetMemberStateRequest;
 import dev.anabranch.protocol.membership.SiteMembers;
 import dev.anabranch.protocol.membership.SiteState;
 import dev.anabranch.protocol.membership.SiteStatus;
-import com.google.protobuf.Empty;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -208,7 +208,8 @@ final class SiteController implements GroupLeader {
     SiteState state = slowNodeDetector.updateSlowNodes(stagedState);
     if (!state.equals(stagedState)) {
       stageState(state);
-      Futures.runOnSuccess(session.awaitCommit(), () -> session.getLoop().execute(this::publishSlowNodes));
+      Futures.runOnSuccess(
+          session.awaitCommit(), () -> session.getLoop().execute(this::publishSlowNodes));
     }
   }
 

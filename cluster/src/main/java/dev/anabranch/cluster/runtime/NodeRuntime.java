@@ -35,7 +35,9 @@ public interface NodeRuntime {
   /** Returns the recent busy share, from 0 to 1, of the processors or of the busiest thread. */
   double getUtilization();
 
-  /** Returns the share of the node's processors that other processes or guests take, from 0 to 1. */
+  /**
+   * Returns the share of the node's processors that other processes or guests take, from 0 to 1.
+   */
   double getForeignUtilization();
 
   /** Stops the node at once, as in a crash, after a failure that makes its state unreliable. */

@@ -61,15 +61,14 @@ final class SystemUtilization {
     long nowNanos = System.nanoTime();
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     // Includes other processes, and follows the limits of a container.
-    double processorLoad =
-        Math.max(
-            system.getCpuLoad(),
-            allowedProcessorLoad.sampleLoad());
+    double processorLoad = Math.max(system.getCpuLoad(), allowedProcessorLoad.sampleLoad());
     utilization =
         Math.min(1, Math.max(processorLoad, (double) busiestNanos / (nowNanos - sampleNanos)));
     long newProcessCpuNanos = system.getProcessCpuTime();
-    double usedProcessorCount = (double) (newProcessCpuNanos - processCpuNanos) / (nowNanos - sampleNanos);
-    foreignUtilization = Math.max(0, processorLoad - usedProcessorCount / system.getAvailableProcessors());
+    double usedProcessorCount =
+        (double) (newProcessCpuNanos - processCpuNanos) / (nowNanos - sampleNanos);
+    foreignUtilization =
+        Math.max(0, processorLoad - usedProcessorCount / system.getAvailableProcessors());
 
     processCpuNanos = newProcessCpuNanos;
     cpuNanosByThreadId = newCpuNanosByThreadId;

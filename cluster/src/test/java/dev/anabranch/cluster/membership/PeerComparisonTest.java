@@ -49,14 +49,19 @@ class PeerComparisonTest {
 
   @Test
   void nodeWhoseProcessorsOtherProcessesTakeIsSlowUntilTheyEnd() {
-    NodePerformance busy = NORMAL.toBuilder().setUtilization(0.65).setForeignUtilization(0.3).build();
-    NodePerformance contended = NORMAL.toBuilder().setUtilization(1).setForeignUtilization(0.7).build();
-    NodePerformance queued = contended.toBuilder().setQueueDelayMicros(8_000).build();
+    NodePerformance busy =
+        NORMAL.toBuilder().setUtilization(0.65).setForeignUtilization(0.3).build();
+    NodePerformance contended =
+        NORMAL.toBuilder().setUtilization(1).setForeignUtilization(0.7).build();
+    NodePerformance queued = contended.toBuilder().setQueueDelayMicros(15_000).build();
     NodePerformance overloaded = queued.toBuilder().setForeignUtilization(0.55).build();
 
-    assertThat(compareWith(queued, busy).findSlowResource()).isEqualTo(SlowResource.SLOW_RESOURCE_CPU);
-    assertThat(compareWith(overloaded, busy).findSlowResource()).isEqualTo(SlowResource.SLOW_RESOURCE_NONE);
-    assertThat(compareWith(contended, busy).findSlowResource()).isEqualTo(SlowResource.SLOW_RESOURCE_NONE);
+    assertThat(compareWith(queued, busy).findSlowResource())
+        .isEqualTo(SlowResource.SLOW_RESOURCE_CPU);
+    assertThat(compareWith(overloaded, busy).findSlowResource())
+        .isEqualTo(SlowResource.SLOW_RESOURCE_NONE);
+    assertThat(compareWith(contended, busy).findSlowResource())
+        .isEqualTo(SlowResource.SLOW_RESOURCE_NONE);
     assertThat(compareWith(contended, busy).hasRecovered()).isFalse();
   }
 
@@ -66,8 +71,10 @@ class PeerComparisonTest {
     NodePerformance collecting = busy.toBuilder().setSchedulingDelayMicros(24_000).build();
     NodePerformance throttled = busy.toBuilder().setSchedulingDelayMicros(60_000).build();
 
-    assertThat(compareWith(collecting, busy).findSlowResource()).isEqualTo(SlowResource.SLOW_RESOURCE_NONE);
-    assertThat(compareWith(throttled, busy).findSlowResource()).isEqualTo(SlowResource.SLOW_RESOURCE_CPU);
+    assertThat(compareWith(collecting, busy).findSlowResource())
+        .isEqualTo(SlowResource.SLOW_RESOURCE_NONE);
+    assertThat(compareWith(throttled, busy).findSlowResource())
+        .isEqualTo(SlowResource.SLOW_RESOURCE_CPU);
   }
 
   @Test

@@ -68,7 +68,8 @@ public record NodeConfig(
       ByteSize retainedLogSize,
       ByteSize transferRate,
       int replicationConnections,
-      boolean standbyWarmUp, boolean startupWarmUp) {}
+      boolean standbyWarmUp,
+      boolean startupWarmUp) {}
 
   /**
    * Both switches are on by default, and exist to measure their gains: journal/paced-rebuilds.md.

@@ -1,6 +1,7 @@
 package dev.anabranch.server.matching;
 
 import com.google.protobuf.DoubleValue;
+import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.engine.state.TaskTokens;
@@ -13,7 +14,6 @@ import dev.anabranch.protocol.matching.TaskBatch;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.matching.TaskKind;
 import dev.anabranch.protocol.matching.TaskOffer;
-import dev.anabranch.cluster.membership.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -289,7 +289,8 @@ final class PollQueue {
     undeliveredTasks.add(undeliveredTask);
     // The next poll of an evicted node's worker goes to another node.
     Topology topology = context.topology();
-    Duration timeout = topology.isEvicted(topology.getLocalNode()) ? Duration.ZERO : UNDELIVERED_TASK_TIMEOUT;
+    Duration timeout =
+        topology.isEvicted(topology.getLocalNode()) ? Duration.ZERO : UNDELIVERED_TASK_TIMEOUT;
     context.getLoop(key).schedule(timeout, () -> releaseTask(undeliveredTask));
   }
 

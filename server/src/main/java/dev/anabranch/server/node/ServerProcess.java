@@ -122,7 +122,12 @@ public final class ServerProcess implements Closeable {
         .getControlLoop()
         .execute(() -> namespaces.addListener(grpcListener::setNamespaceActive));
     ConsoleRoutes.addRoutes(httpListener, node.getConsoleGateway(), config);
-    startupWarmUp = resources.register(new StartupWarmUp(config.dataDirectory(), StartupWarmUp.TIMEOUT, () -> runtime.getControlLoop().execute(this::startServing)));
+    startupWarmUp =
+        resources.register(
+            new StartupWarmUp(
+                config.dataDirectory(),
+                StartupWarmUp.TIMEOUT,
+                () -> runtime.getControlLoop().execute(this::startServing)));
     standbyWarmUp = resources.register(createStandbyWarmUp(registry));
     runtime.getControlLoop().execute(this::checkReadiness);
   }
@@ -221,7 +226,9 @@ public final class ServerProcess implements Closeable {
   private void checkReadiness() {
     if (!node.isReady()) {
       runtime.getControlLoop().schedule(READINESS_INTERVAL, this::checkReadiness);
-    } else if (config.resources().startupWarmUp() && node.getMembership().getPeerCallsPerSecond() >= StartupWarmUp.MIN_PEER_CALLS_PER_SECOND) {
+    } else if (config.resources().startupWarmUp()
+        && node.getMembership().getPeerCallsPerSecond()
+            >= StartupWarmUp.MIN_PEER_CALLS_PER_SECOND) {
       node.getMembership().setWarmingUp(true);
       startupWarmUp.start();
     } else {
@@ -235,14 +242,14 @@ public final class ServerProcess implements Closeable {
 
   private void startServing() {
     node.getMembership().setWarmingUp(false);
-      grpcListener.setServing(true);
-      node.publishReadiness(grpcListener);
-      LOG.info(
-          "Node {} is ready for clients on {}:{}",
-          config.getNodeId(),
-          config.listen().client().host(),
-          getClientPort());
-      readiness.complete(null);
+    grpcListener.setServing(true);
+    node.publishReadiness(grpcListener);
+    LOG.info(
+        "Node {} is ready for clients on {}:{}",
+        config.getNodeId(),
+        config.listen().client().host(),
+        getClientPort());
+    readiness.complete(null);
     if (config.resources().standbyWarmUp()) {
       standbyWarmUp.start();
     }

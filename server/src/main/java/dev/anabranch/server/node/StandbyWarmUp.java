@@ -6,7 +6,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.anabranch.server.warmup.SyntheticLoad;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;

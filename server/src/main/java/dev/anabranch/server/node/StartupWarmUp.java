@@ -31,11 +31,15 @@ final class StartupWarmUp implements Closeable {
   private final Duration timeout;
   private final Runnable completionHandler;
   private final Stopwatch runTime = Stopwatch.createUnstarted();
-  private final Thread thread = Thread.ofPlatform().name("startup").daemon().unstarted(this::runWarmUp);
+  private final Thread thread =
+      Thread.ofPlatform().name("startup").daemon().unstarted(this::runWarmUp);
 
   private volatile boolean isClosed;
 
-  /** {@code completionHandler} runs on the warm-up's thread, also after a failure, but not after {@link #close}. */
+  /**
+   * {@code completionHandler} runs on the warm-up's thread, also after a failure, but not after
+   * {@link #close}.
+   */
   StartupWarmUp(Path dataDirectory, Duration timeout, Runnable completionHandler) {
     this.dataDirectory = dataDirectory;
     this.timeout = timeout;
@@ -57,7 +61,11 @@ final class StartupWarmUp implements Closeable {
     LOG.info("Warming up for at most {} s, because the site is busy", timeout.toSeconds());
     try {
       WarmUpDeployment.runWithLoad(dataDirectory, this::canContinue, this::runSteps);
-    } catch (IOException | ExecutionException | TimeoutException | InterruptedException | RuntimeException failure) {
+    } catch (IOException
+        | ExecutionException
+        | TimeoutException
+        | InterruptedException
+        | RuntimeException failure) {
       LOG.warn("The warm-up failed, so the first steps can be slow", failure);
     }
     if (!isClosed) {
@@ -65,7 +73,8 @@ final class StartupWarmUp implements Closeable {
     }
   }
 
-  private void runSteps(SyntheticLoad load) throws ExecutionException, TimeoutException, InterruptedException {
+  private void runSteps(SyntheticLoad load)
+      throws ExecutionException, TimeoutException, InterruptedException {
     int stepCount = 0;
     while (stepCount < MAX_STEP_COUNT && canContinue()) {
       load.runBatch(BATCH_SIZE);

@@ -2,6 +2,7 @@ package dev.anabranch.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -32,11 +33,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import com.google.common.base.Stopwatch;
-import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
@@ -73,10 +73,14 @@ final class WarmUpDeployment implements Closeable {
 
   /** Decides how many steps run, and how fast. */
   interface StepRunner {
-    void runSteps(SyntheticLoad load) throws ExecutionException, TimeoutException, InterruptedException;
+    void runSteps(SyntheticLoad load)
+        throws ExecutionException, TimeoutException, InterruptedException;
   }
 
-  /** Starts a deployment below {@code dataDirectory} for {@code runner}, while {@code canContinue} holds. */
+  /**
+   * Starts a deployment below {@code dataDirectory} for {@code runner}, while {@code canContinue}
+   * holds.
+   */
   static void runWithLoad(Path dataDirectory, BooleanSupplier canContinue, StepRunner runner)
       throws IOException, ExecutionException, TimeoutException, InterruptedException {
     checkResources(dataDirectory);

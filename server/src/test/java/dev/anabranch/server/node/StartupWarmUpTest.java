@@ -18,7 +18,9 @@ class StartupWarmUpTest {
   @ValueSource(strings = {".", "missing"})
   void letsTheNodeServeAfterItsTimeoutOrAFailure(String dataDirectory) throws Exception {
     CountDownLatch completion = new CountDownLatch(1);
-    try (var warmUp = new StartupWarmUp(directory.resolve(dataDirectory), Duration.ofSeconds(2), completion::countDown)) {
+    try (var warmUp =
+        new StartupWarmUp(
+            directory.resolve(dataDirectory), Duration.ofSeconds(2), completion::countDown)) {
       warmUp.start();
 
       assertThat(completion.await(2, TimeUnit.MINUTES)).isTrue();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.cluster.consensus.GroupKind;
+import dev.anabranch.cluster.membership.Membership;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
@@ -11,7 +12,6 @@ import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
-import dev.anabranch.cluster.membership.Membership;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
