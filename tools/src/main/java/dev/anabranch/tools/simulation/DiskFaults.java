@@ -7,6 +7,8 @@ import dev.anabranch.cluster.storage.StorageCorruptionException;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.tools.simulation.environment.Scheduler;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
+import dev.anabranch.tools.simulation.ledger.StoredTransition;
+import dev.anabranch.tools.simulation.ledger.WorkflowTree;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
@@ -21,13 +23,16 @@ import java.util.function.BiConsumer;
 
 /**
  * The disk faults of a {@link FaultSchedule}. At most one disk of each site loses synced data, and
- * only where partitions have other replicas.
+ * only where partitions have other replicas. Alternatively, all disks of one site lose transitions
+ * that another site stores.
  */
 final class DiskFaults {
   /** Witnesses recognize an old copy only if they have run for this long since it was taken. */
   static final Duration WITNESS_PERIOD = Duration.ofSeconds(3);
 
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
+
+  private static final int MAX_COPY_AGE_MILLIS = 800;
 
   private final Scenario scenario;
   private final Scheduler scheduler;
@@ -37,6 +42,7 @@ final class DiskFaults {
   private final Set<String> damagedSites = new HashSet<>();
 
   private final Map<NodeId, VirtualDisk.Image> images = new HashMap<>();
+  private boolean hasRevertedSite;
 
   private enum Damage {
     WIPED,
@@ -100,7 +106,7 @@ final class DiskFaults {
   }
 
   void damageDisk(SimulatedSite site, SimulatedNode node) {
-    if (site.getNodes().size() < 3 || !damagedSites.add(site.getName())) {
+    if (site.getNodes().size() < 3 || hasRevertedSite || !damagedSites.add(site.getName())) {
       return;
     }
     VirtualDisk disk = node.getMachine().getDisk();
@@ -122,6 +128,51 @@ final class DiskFaults {
       node.startRestored();
     }
     scheduleAction.accept(RESTART_DELAY, node::start);
+  }
+
+  /** Has no effect if it would destroy the last copy of a transition or of a rollback record. */
+  void revertSiteDisks(SimulatedSite site, Duration duration) {
+    List<SimulatedNode> nodes = site.getNodes();
+    if (!nodes.stream().allMatch(SimulatedNode::isReady)) {
+      return;
+    }
+    List<VirtualDisk.Image> siteImages = site.copyDisks();
+    long copyNanos = scheduler.getNowNanos();
+    scheduleAction.accept(
+        Duration.ofMillis(random.nextInt(MAX_COPY_AGE_MILLIS)),
+        () -> {
+          if (hasRevertedSite
+              || !damagedSites.isEmpty()
+              || !site.getNodes().equals(nodes)
+              || hasIrreplaceableData(site.getName(), copyNanos)) {
+            return;
+          }
+          hasRevertedSite = true;
+          scheduler.getLog().logAction("all disks of " + site.getName() + " are old copies");
+          coverage.addCount("disk.site-reverted", 1);
+          site.replaceDisks(siteImages);
+          scheduleAction.accept(duration, site::startNodes);
+        });
+  }
+
+  private boolean hasIrreplaceableData(String site, long copyNanos) {
+    List<String> otherSites =
+        scenario.getSites().stream()
+            .map(SimulatedSite::getName)
+            .filter(name -> !name.equals(site))
+            .toList();
+    for (WorkflowTree tree : scenario.getLedger().getTrees()) {
+      for (StoredTransition transition : tree.getTransitions()) {
+        boolean isLost =
+            transition.isStoredAt(site) && !transition.wasStoredBefore(site, copyNanos);
+        if (isLost
+            && (otherSites.stream().noneMatch(transition::isStoredAt)
+                || !tree.getLosingTransitions().isEmpty())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void corruptFile(VirtualDisk disk) {

@@ -30,6 +30,8 @@ enum FaultKind {
   FAIL_DISK(1),
   /** Wipes or corrupts a disk, or replaces it with an old copy. */
   DAMAGE_DISK(2),
+  /** Restarts a site on recent copies of all its disks, without {@code --restored}. */
+  REVERT_SITE_DISKS(2),
   /** Acts as SIGTERM, then restarts the node. */
   STOP_NODE(2),
   /** Adds, drains or removes a node. */

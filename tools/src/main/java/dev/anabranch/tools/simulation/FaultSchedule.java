@@ -174,6 +174,7 @@ final class FaultSchedule {
       case SLOW_DISK -> diskFaults.slowDisk(machine.getDisk(), duration);
       case FAIL_DISK -> diskFaults.failDisk(node, duration);
       case DAMAGE_DISK -> diskFaults.damageDisk(site, node);
+      case REVERT_SITE_DISKS -> diskFaults.revertSiteDisks(site, duration);
       case STOP_NODE -> node.stopGracefully(() -> scheduler.schedule(duration, node::start));
       case CHANGE_MEMBERS -> memberChanges.changeMembers(site, node);
       case KILL_WORKER -> workers.replaceWorker();

@@ -131,11 +131,16 @@ public final class SimulatedSite {
    * Restarts every node on its image from {@link #copyDisks}, with or without {@code --restored}.
    */
   public void restoreDisks(List<VirtualDisk.Image> images, boolean hasRestoredOption) {
+    replaceDisks(images);
+    nodes.forEach(hasRestoredOption ? SimulatedNode::startRestored : SimulatedNode::start);
+  }
+
+  /** Cuts the power, and gives every node its image from {@link #copyDisks}. */
+  public void replaceDisks(List<VirtualDisk.Image> images) {
     cutPower();
     for (int index = 0; index < nodes.size(); index++) {
       nodes.get(index).getMachine().getDisk().restoreImage(images.get(index));
     }
-    nodes.forEach(hasRestoredOption ? SimulatedNode::startRestored : SimulatedNode::start);
   }
 
   public void killNodes() {
