@@ -35,7 +35,7 @@ site down for any length of time, a restart of the active site stopped the names
 | The peer attests that the third site was down | It cannot know. The other two are a majority without it. |
 | Record in the directory that nothing is sent to the third site, as with Kafka's in-sync replicas | Chosen. It reuses the barrier of a site change. |
 
-Three waits remain, because each state is identical to one in which a copy lacks confirmed history: a restart within about 10 s of
+Three waits remained at first (see the review below), because each state is identical to one in which a copy lacks confirmed history: a restart within about 10 s of
 another site's failure, a restart of both remaining sites, and a restart of an isolated site, even for a namespace of one site.
 The last also suspends a declaration. Renewing that automatically would let a stale copy write beside the real active site.
 
@@ -47,3 +47,46 @@ version differs from the partition's, and the partition renews as after any rest
 
 On real processes, a site that had been declared lost renewed its version on its return, before the declaration was committed. The
 failover records were then out of order, and the checker reported 12 violations. A renewal now waits for the site's lease.
+
+## Review: wrong answers
+
+| Fault | Shown by | Fix |
+| --- | --- | --- |
+| A failover target whose directory was 2 s old counted a reattached site as detached. The restored source had sent that site an entry. | `ConfirmedHistoryInvariant` in a script | A fence response has the responder's record revision. The detachment does not count against a newer one. |
+| A restored site, active or standby, served a history without the stranded tail that it had shown. | `StableHistoryInvariant` in a script | It first fetches the earlier versions from every site that responds. Waiting for a silent one would stop a standby whenever the old active site is dead. |
+| A detached site missed the fence of an activation, so it could accept a late segment of the restored site. | Reasoning; the test checks the fence | Segments and snapshot pages carry that fence. |
+| A copy that registered its incarnation again made its declaration pending again, and nothing submitted it. | A script | It is checked every 2 s. |
+
+The first version of the second fix skipped detached sites. The script failed, because a site ships its tail before it has a lease again.
+
+## Review: waits
+
+A restart of both remaining sites is not identical to a dangerous state after all. The last barrier of a detachment now leaves its
+revision on each disk. One disk with that revision has all that the detached site has, so waiting for that site gains nothing.
+The same argument lets a namespace of two sites detach its standby. A detachment also starts as soon as the lease lapses, 3 s earlier.
+
+An isolated site cannot tell a power cut from a copy that predates a second site, or the commit of a declaration.
+
+| Option | Outcome |
+| --- | --- |
+| Wait for the voters | Safe, but a power cut stops a namespace that 0.1.0 served and that is designed to work in isolation |
+| Resume at the same version | An unmarked copy issues transition IDs twice, and the sites diverge silently |
+| Resume at a version that loses later | Impossible: it must exceed the version that the copy shares with the lost writes |
+| After 5 s the site makes a declaration itself, unless it was started with `--restored` | Chosen. An unmarked, isolated copy causes a reported rollback. docs/guarantees.md lists the assumption. |
+
+Under format version 1 there are no declarations, so such a namespace resumes at the same version, as in 0.1.0.
+
+One wait remains: an active site that restarts before a dead site is detached.
+
+## Recovery time
+
+Virtual seconds from the start of the nodes until 24 workflow starts have succeeded. Three sites of three nodes, 8 partitions, round
+trips of 40, 95 and 150 ms, 1 s without power, automatic failover, five seeds.
+
+| Power cut of | Before restart IDs | With them |
+| --- | --- | --- |
+| Two nodes of the active site | 0.6 to 1.0 | 1.0 to 1.4 |
+| The active site | 0.4 | 0.6 to 1.0 |
+| The active site, and one node stays down (a failover) | 5.6 | 5.6 |
+| All sites | 0.6 to 0.8 | 1.0 |
+| A standby site, until it serves a list | 0.1 to 0.2 | 0.6 to 0.7 |

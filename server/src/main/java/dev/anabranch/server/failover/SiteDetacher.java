@@ -11,8 +11,6 @@ import java.util.List;
  * one again. Runs on the global leader; see {@link SiteDetachment}.
  */
 final class SiteDetacher {
-  private static final Duration MIN_LAPSE = Duration.ofSeconds(3);
-
   /** Each detachment calls every partition of the remaining sites, which can be failing over. */
   private static final int MAX_INCOMPLETE_COUNT = 8;
 
@@ -39,7 +37,9 @@ final class SiteDetacher {
     Inputs inputs =
         new Inputs(
             writer.getStaged().getRevision(),
-            deploymentSites.stream().filter(site -> monitor.hasLapsed(site, MIN_LAPSE)).toList(),
+            deploymentSites.stream()
+                .filter(site -> monitor.hasLapsed(site, Duration.ZERO))
+                .toList(),
             deploymentSites.stream().filter(monitor::hasLease).toList());
     if ((inputs.equals(lastInputs) && incompleteCount == 0)
         || writer.getStaged().getFormatVersion() < FormatVersions.VERSION_2) {

@@ -12,6 +12,7 @@ import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Failovers while a standby with intact disks needs a snapshot, because the log was trimmed. */
@@ -56,31 +57,24 @@ class SnapshotFailoverTest extends ThreeSiteFixture {
 
   /** Lets the log overflow while {@code sites} lag, and holds the pages of their snapshots. */
   private void stallSnapshotsTo(List<SimulatedSite> sites) {
-    List<NetworkFault> holds =
-        sites.stream().map(site -> holdFramesTo(site, TrafficClass.REPLICATION)).toList();
-    sites.forEach(site -> holdFramesTo(site, TrafficClass.BULK));
+    NetworkFault cut =
+        scenario.getNetwork().cutRoutes(matchFramesTo(sites, TrafficClass.REPLICATION));
+    scenario.getNetwork().holdFrames(matchFramesTo(sites, TrafficClass.BULK));
     for (int index = 0; index < 20; index++) {
       sendSignal(east, "trimmed");
     }
     scenario.runFor(TWO_TRIM_INTERVALS);
-    for (int index = 0; index < sites.size(); index++) {
-      // The restart discards the log entries that are in the held frames.
-      sites.get(index).killNodes();
-      holds.get(index).heal();
-      scenario.runFor(Duration.ofSeconds(1));
-      sites.get(index).startNodes();
-      scenario.runFor(Duration.ofSeconds(20));
-    }
+    cut.heal();
+    scenario.runFor(Duration.ofSeconds(20));
     assertThat(listFailovers()).isEmpty();
   }
 
-  private NetworkFault holdFramesTo(SimulatedSite site, TrafficClass trafficClass) {
-    return scenario
-        .getNetwork()
-        .holdFrames(
-            Route.matchClass(trafficClass)
-                .and(Route::isBetweenSites)
-                .and(route -> route.target().site().equals(site.getName())));
+  private static Predicate<Route> matchFramesTo(
+      List<SimulatedSite> sites, TrafficClass trafficClass) {
+    List<String> siteNames = sites.stream().map(SimulatedSite::getName).toList();
+    return Route.matchClass(trafficClass)
+        .and(Route::isBetweenSites)
+        .and(route -> siteNames.contains(route.target().site()));
   }
 
   private List<FailoverRecord> listFailovers() {
