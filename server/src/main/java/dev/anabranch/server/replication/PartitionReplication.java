@@ -183,6 +183,7 @@ public final class PartitionReplication implements PeerBranches {
     confirmations.close();
     peers.close();
     receivers.close();
+    fetcher.close();
     if (snapshotTransferReceiver != null) {
       snapshotTransferReceiver.close();
     }

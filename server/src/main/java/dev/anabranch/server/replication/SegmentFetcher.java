@@ -1,5 +1,8 @@
 package dev.anabranch.server.replication;
 
+import dev.anabranch.protocol.replication.AwaitSegmentRequest;
+import dev.anabranch.server.replication.BacklogWindow.Permit;
+import java.util.function.Function;
 import com.google.rpc.Code;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
@@ -13,10 +16,27 @@ import java.util.concurrent.CompletableFuture;
  * Pulls the entries without which a partition cannot activate. It does not use the connections of
  * log shipping, whose backlog or failure would otherwise keep the namespace unavailable.
  */
-record SegmentFetcher(
-    ReplicationSession session, OriginLogs logs, VersionFences fences, LogReceivers receivers) {
+final class SegmentFetcher {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final int SEGMENT_BYTES = 256 << 10;
+
+  /** A larger segment is discarded, and fetched again once memory is reserved for it. */
+  private static final int MAX_UNRESERVED_SEGMENT_BYTES = 768 << 10;
+
+  private final ReplicationSession session;
+  private final OriginLogs logs;
+  private final VersionFences fences;
+  private final LogReceivers receivers;
+  private final BacklogWindow window;
+  private boolean wasLastSegmentLarge;
+
+  SegmentFetcher(ReplicationSession session, OriginLogs logs, VersionFences fences, LogReceivers receivers) {
+    this.session = session;
+    this.logs = logs;
+    this.fences = fences;
+    this.receivers = receivers;
+    this.window = new BacklogWindow(session, session.context().getBacklogBudget(session.getLocalSite()));
+  }
 
   /** Completes when this site has committed one further segment of {@code version}, or cannot. */
   CompletableFuture<ShipResponse> fetchNextSegment(String site, String namespaceId, long version) {
@@ -28,9 +48,60 @@ record SegmentFetcher(
             .setCallerSite(session.getLocalSite())
             .setFirstSequence(log == null ? 1 : log.getCommitted().getSequence() + 1)
             .build();
+    if (wasLastSegmentLarge) {
+      return fetchLargeSegment(site, request);
+    }
+    return callFetch(
+        site,
+        request,
+        segment -> wasLastSegmentLarge ? fetchLargeSegment(site, request) : receivers.receiveSegment(segment));
+  }
+
+  void close() {
+    window.close();
+  }
+
+  private CompletableFuture<ShipResponse> fetchLargeSegment(String site, FetchSegmentRequest request) {
+    CompletableFuture<Permit> grant = new CompletableFuture<>();
+    window.acquirePermit(grant::complete);
+    return grant.thenCompose(
+        permit ->
+            callFetch(site, request, segment -> storeLargeSegment(request, segment, permit))
+                .whenCompleteAsync((_, _) -> permit.releaseBytes(), session.leader().getLoop()));
+  }
+
+  private CompletableFuture<ShipResponse> callFetch(
+      String site, FetchSegmentRequest request, Function<ShipRequest, CompletableFuture<ShipResponse>> handler) {
     return session
         .callPeer(site, ReplicationMethods.FETCH_SEGMENT, request, CALL_TIMEOUT)
-        .thenComposeAsync(receivers::receiveSegment, session.leader().getLoop());
+        .thenComposeAsync(
+            segment -> {
+              wasLastSegmentLarge = getByteCount(segment) > MAX_UNRESERVED_SEGMENT_BYTES;
+              return handler.apply(segment);
+            },
+            session.leader().getLoop());
+  }
+
+  private CompletableFuture<ShipResponse> storeLargeSegment(FetchSegmentRequest request, ShipRequest segment, Permit permit) {
+    permit.setByteCount(getByteCount(segment));
+    return receivers.receiveSegment(segment).thenCompose(response -> awaitStored(request, response));
+  }
+
+  private CompletableFuture<ShipResponse> awaitStored(FetchSegmentRequest request, ShipResponse response) {
+    if (!response.getQueued()) {
+      return CompletableFuture.completedFuture(response);
+    }
+    AwaitSegmentRequest queuedSegment =
+        AwaitSegmentRequest.newBuilder()
+            .setNamespaceId(request.getNamespaceId())
+            .setFailoverVersion(request.getFailoverVersion())
+            .setLastSequence(request.getFirstSequence())
+            .build();
+    return receivers.awaitSegment(queuedSegment).thenCompose(next -> awaitStored(request, next));
+  }
+
+  private static long getByteCount(ShipRequest segment) {
+    return MessageCodec.getDecompressedSize(segment.getCompressedSegment());
   }
 
   CompletableFuture<ShipRequest> readSegment(FetchSegmentRequest request) {

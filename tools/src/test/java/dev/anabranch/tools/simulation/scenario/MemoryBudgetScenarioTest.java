@@ -1,5 +1,7 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import dev.anabranch.tools.simulation.client.ApiChannel;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.Durations;
@@ -109,6 +111,7 @@ final class MemoryBudgetScenarioTest {
 
   @Nested
   final class LaggingSite extends MemoryFixture {
+    private static final int WORKFLOW_COUNT = 26;
     private static final long MAX_TRANSITIONS_IN_WINDOW = 16;
 
     private final SimulatedSite west = scenario.getSite("west");
@@ -142,16 +145,43 @@ final class MemoryBudgetScenarioTest {
       finishCatchUp();
     }
 
+    @Test
+    void fetchesOfAllPartitionsShareOneWindow() {
+      scenario.awaitReplication();
+      scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchSite("west")));
+      startLargeWorkflows();
+      var machine = west.getNodes().getFirst().getMachine();
+      var loads = Stream.generate(() -> machine.holdBackgroundTask("WorkflowCache")).limit(20).toList();
+
+      var failover =
+          west.getClient().getChannel().call(
+              AdminServiceGrpc.getFailoverNamespaceMethod(),
+              requests.createFailover("west", /* isForced= */ true),
+              ApiChannel.CALL_TIMEOUT);
+      scenario.waitUntil("the first load", loads.getFirst()::hasTask);
+      scenario.runFor(Duration.ofSeconds(3));
+
+      assertThat(countStartedReads(loads)).isEqualTo(MAX_TRANSITIONS_IN_WINDOW);
+      releaseReads(loads);
+      scenario.waitUntil("the end of the failover call", failover::isDone);
+      west.getClient().awaitActive();
+      assertThat(west.getClient().listRuns()).hasSize(WORKFLOW_COUNT);
+    }
+
     private long countSnapshotReads() {
       return east.getCounterTotal("anabranch.replication.snapshot.reads");
+    }
+
+    private void startLargeWorkflows() {
+      IntStream.range(0, WORKFLOW_COUNT)
+          .forEach(index -> startWorkflow(createStart("missed-" + index, 2_000_000)));
+      scenario.awaitReplication(List.of("east", "central"));
     }
 
     private void startMissedWorkflows() {
       scenario.awaitReplication();
       west.killNodes();
-      IntStream.range(0, 26)
-          .forEach(index -> startWorkflow(createStart("missed-" + index, 2_000_000)));
-      scenario.awaitReplication(List.of("east", "central"));
+      startLargeWorkflows();
       // The calls that were sent to west time out.
       scenario.runFor(Duration.ofSeconds(6));
     }
