@@ -53,6 +53,20 @@ class SnapshotFailoverTest extends ThreeSiteFixture {
     assertThat(central.getClient().describeNamespace().getWritablePartitionCount()).isOne();
     sendSignal(central, "departed");
     finishScenario();
+    assertThat(getSignals(central)).hasSize(21).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void automaticFailoverAvoidsTheReceiverOfASnapshot() {
+    stallSnapshotsTo(List.of(central));
+
+    east.killNodes();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(listFailovers()).map(FailoverRecord::getTargetSite).containsExactly("west");
+    assertThat(getSignals(west)).hasSize(20);
+    sendSignal(west, "departed");
+    finishScenario();
   }
 
   /** Lets the log overflow while {@code sites} lag, and holds the pages of their snapshots. */
