@@ -73,16 +73,43 @@ A heap dump at `OutOfMemoryError`, summed by path from the roots, found causes t
 | 15,000 history reads of 90 workflows of 20 MB | A node died: queued reads held 700 MB of evicted states | The same, and such states are charged to the budget of large loads | At most 259 MB, in two runs that had created only about 32 workflows in time |
 | 30 resets of 20 MB at once | 15 succeeded, with 16 full collections | Reserve four times the history | All succeeded |
 | Signals to 40 workflows of 20 MB (30 after the change) | 79 succeeded in 39 s, and leaders changed | Charge growth at once, hold calls during a forced eviction, and write no head while the workflow is in use | 925 in 26 s, with no error |
-| Growth, signals, resets, reads and polls together, with a heap of 700 MiB | A node died: timers held 290 MB of closed sessions' caches, and 94 MB of delivered tasks | Drop both references | Not repeated |
+| Growth, signals, resets, reads and polls together, with a heap of 700 MiB | A node died: timers held 290 MB of closed sessions' caches, and 94 MB of delivered tasks | Drop both references | See below |
 
 A limit on the length of each list would not have bounded a state, which has thousands of lists. Walking parsed messages by reflection
 would have slowed every transition. The count therefore reads the serialized bytes, and only of requests over 1 KiB and rows over 2 KiB.
 
 Reports now run three at a time per node.
 
+## Mixes at full size, timers and other sites
+
+The set-up was the same, with the stated sites and nodes. Payloads were zeros unless stated. Each line ran once, often beside a build.
+Three more mixes killed a node. In each, a limit held per partition, and a node has up to 128 of them.
+
+| Mix | Nodes | Before | Change | After |
+| --- | --- | --- | --- | --- |
+| 9,000 workflows of 120 KB whose timers fire together | 1 | The node died: 721 MB of loaded states waited for the loops | Timers and prefetches share 512 loads per node | 258 MB after a full collection |
+| Two sites catch up on 400 starts of 4 MB and 200 random ones of 2 MB | 3 x 1 | Both standbys died: 794 MB of received segments | A sender has 32 MiB per site, from the read until the segment is stored | No full collection. Caught up in 54 s |
+| A forced failover to a site that lacks 256 starts of 4 MB | 3 x 1 | The target died: 720 MB of fetched segments | A large segment is fetched again with a reservation | No full collection. Writable 19 s after the command returned |
+| 15,000 history reads of 90 workflows of 20 MB | 3 | | None | 308 MB after a full collection. Only 12 reads met their deadline of 20 s |
+| Growth, large signals, resets, 3,000 reads, 2,000 descriptions, 1,000 lists, 1,000 queries and 200 polls, on 40 workflows of 20 MB | 3 | | None | 813 MB after a full collection. Most calls timed out, and leaders changed. All calls succeeded afterwards |
+| Timers of 30 workflows of 20 MB | 3 x 1 | | None | No node died |
+| 480 update calls, signals and polls on 30 workflows of 20 MB, while no second site confirms | 3 x 1 | In the simulator, each call kept its own copy of the state | The call keeps only what its response needs | 469 MB after a full collection |
+| A paused follower catches up on 200 starts of 4 MB | 3 | | None | No full collection |
+
+The mix of eight kinds exhausted heaps of 600 and 620 MiB. The dump had no dominant holder: ten budgets held 20 to 95 MB each.
+
+For catch-up we considered a budget at the receiver. Refusing a segment makes the sender read and compress it again every 200 ms, and
+queueing it keeps its bytes. The sender's budget counts uncompressed bytes, so it bounds both sides. Segments from the log's tail in memory
+do not wait. The tails of a partition's namespaces now share 512 KiB, because each stayed full while a site was down.
+
+Creating 90 workflows of 20 MB had taken 67 s, and later ran at a third or a quarter of that rate. We suspected forced evictions, and were wrong:
+there were about 1.3 loads per workflow. A local cluster's store has 96 MiB, so nearly every workflow caused a flush. Compaction took a quarter
+of the three cores, and two nodes were evicted for slow syncs. New leaders then opened slowly, because a seek decompresses a block in each file.
+With the default of 512 MiB, 40 workflows took 21 s and 30 s. We did not time the earlier code again. Blob files would keep large values out of those blocks, and were not tried.
+
 ## Not bounded in bytes
 
 The store returns a row before its size is known, so each background thread can briefly hold one unreserved row. There are 4 to 18 of them.
-A client's large load keeps its one of the 96 slots while it waits, so 96 of them delay small loads. An update that waits for a second site
-holds its workflow's state for up to 5 s. A follower holds each partition's unapplied batch, which only the leaders' budgets bound.
+A client's large load keeps its one of the 96 slots while it waits, so 96 of them delay small loads. A standby keeps a segment after its sender's call has timed out.
+A follower holds each partition's unapplied batch, which only the leaders' budgets bound.
 The budgets are separate, and their sum exceeds 1 GiB.

@@ -10,7 +10,8 @@ import java.util.function.Consumer;
 /**
  * Bounds the segments and snapshot pages that a node has read from its store for one peer site, and
  * that the site has not stored yet. It counts uncompressed bytes, and so also bounds the memory of
- * the receivers. The large segments that a node fetches have a window too. One instance serves one partition, and is confined to its loop.
+ * the receivers. The large segments that a node fetches have a window too. One instance serves one
+ * partition, and is confined to its loop.
  */
 final class BacklogWindow {
   static final long NODE_BYTES_PER_SITE = 32 << 20;

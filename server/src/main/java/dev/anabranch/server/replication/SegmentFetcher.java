@@ -1,16 +1,16 @@
 package dev.anabranch.server.replication;
 
-import dev.anabranch.protocol.replication.AwaitSegmentRequest;
-import dev.anabranch.server.replication.BacklogWindow.Permit;
-import java.util.function.Function;
 import com.google.rpc.Code;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.replication.AwaitSegmentRequest;
 import dev.anabranch.protocol.replication.FetchSegmentRequest;
 import dev.anabranch.protocol.replication.ShipRequest;
 import dev.anabranch.protocol.replication.ShipResponse;
+import dev.anabranch.server.replication.BacklogWindow.Permit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Pulls the entries without which a partition cannot activate. It does not use the connections of
@@ -30,12 +30,14 @@ final class SegmentFetcher {
   private final BacklogWindow window;
   private boolean wasLastSegmentLarge;
 
-  SegmentFetcher(ReplicationSession session, OriginLogs logs, VersionFences fences, LogReceivers receivers) {
+  SegmentFetcher(
+      ReplicationSession session, OriginLogs logs, VersionFences fences, LogReceivers receivers) {
     this.session = session;
     this.logs = logs;
     this.fences = fences;
     this.receivers = receivers;
-    this.window = new BacklogWindow(session, session.context().getBacklogBudget(session.getLocalSite()));
+    this.window =
+        new BacklogWindow(session, session.context().getBacklogBudget(session.getLocalSite()));
   }
 
   /** Completes when this site has committed one further segment of {@code version}, or cannot. */
@@ -54,14 +56,18 @@ final class SegmentFetcher {
     return callFetch(
         site,
         request,
-        segment -> wasLastSegmentLarge ? fetchLargeSegment(site, request) : receivers.receiveSegment(segment));
+        segment ->
+            wasLastSegmentLarge
+                ? fetchLargeSegment(site, request)
+                : receivers.receiveSegment(segment));
   }
 
   void close() {
     window.close();
   }
 
-  private CompletableFuture<ShipResponse> fetchLargeSegment(String site, FetchSegmentRequest request) {
+  private CompletableFuture<ShipResponse> fetchLargeSegment(
+      String site, FetchSegmentRequest request) {
     CompletableFuture<Permit> grant = new CompletableFuture<>();
     window.acquirePermit(grant::complete);
     return grant.thenCompose(
@@ -71,7 +77,9 @@ final class SegmentFetcher {
   }
 
   private CompletableFuture<ShipResponse> callFetch(
-      String site, FetchSegmentRequest request, Function<ShipRequest, CompletableFuture<ShipResponse>> handler) {
+      String site,
+      FetchSegmentRequest request,
+      Function<ShipRequest, CompletableFuture<ShipResponse>> handler) {
     return session
         .callPeer(site, ReplicationMethods.FETCH_SEGMENT, request, CALL_TIMEOUT)
         .thenComposeAsync(
@@ -82,12 +90,16 @@ final class SegmentFetcher {
             session.leader().getLoop());
   }
 
-  private CompletableFuture<ShipResponse> storeLargeSegment(FetchSegmentRequest request, ShipRequest segment, Permit permit) {
+  private CompletableFuture<ShipResponse> storeLargeSegment(
+      FetchSegmentRequest request, ShipRequest segment, Permit permit) {
     permit.setByteCount(getByteCount(segment));
-    return receivers.receiveSegment(segment).thenCompose(response -> awaitStored(request, response));
+    return receivers
+        .receiveSegment(segment)
+        .thenCompose(response -> awaitStored(request, response));
   }
 
-  private CompletableFuture<ShipResponse> awaitStored(FetchSegmentRequest request, ShipResponse response) {
+  private CompletableFuture<ShipResponse> awaitStored(
+      FetchSegmentRequest request, ShipResponse response) {
     if (!response.getQueued()) {
       return CompletableFuture.completedFuture(response);
     }

@@ -1,7 +1,5 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import dev.anabranch.tools.simulation.client.ApiChannel;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.Durations;
@@ -9,6 +7,7 @@ import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.ReadBranchRequest;
 import dev.anabranch.server.partition.PartitionOptions;
 import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.environment.BackgroundTaskHold;
 import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.worker.Step;
@@ -20,6 +19,7 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
@@ -151,13 +151,16 @@ final class MemoryBudgetScenarioTest {
       scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchSite("west")));
       startLargeWorkflows();
       var machine = west.getNodes().getFirst().getMachine();
-      var loads = Stream.generate(() -> machine.holdBackgroundTask("WorkflowCache")).limit(20).toList();
+      var loads =
+          Stream.generate(() -> machine.holdBackgroundTask("WorkflowCache")).limit(20).toList();
 
       var failover =
-          west.getClient().getChannel().call(
-              AdminServiceGrpc.getFailoverNamespaceMethod(),
-              requests.createFailover("west", /* isForced= */ true),
-              ApiChannel.CALL_TIMEOUT);
+          west.getClient()
+              .getChannel()
+              .call(
+                  AdminServiceGrpc.getFailoverNamespaceMethod(),
+                  requests.createFailover("west", /* isForced= */ true),
+                  ApiChannel.CALL_TIMEOUT);
       scenario.waitUntil("the first load", loads.getFirst()::hasTask);
       scenario.runFor(Duration.ofSeconds(3));
 
