@@ -4,9 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import dev.anabranch.cli.OutputOptions;
 import dev.anabranch.cli.TextTable;
 import dev.anabranch.protocol.namespace.Durability;
+import dev.anabranch.server.config.Address;
 import dev.anabranch.tools.check.CheckReport;
 import dev.anabranch.tools.check.Checker;
 import dev.anabranch.tools.check.Scenario;
@@ -28,6 +32,7 @@ import dev.anabranch.tools.check.workload.Deployment;
 import dev.anabranch.tools.client.ProgressLog;
 import dev.anabranch.tools.cluster.ClusterOptions;
 import dev.anabranch.tools.cluster.LocalCluster;
+import dev.anabranch.tools.cluster.RemoteCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -143,8 +148,21 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(
       names = "--site",
       paramLabel = "NAME=ADDRESS[,ADDRESS]",
-      description = "external, failover-at-peak, overload: a site and its client addresses.")
+description = "external, failover-at-peak, overload, stranded-storm: a site and its client addresses.")
   private Map<String, String> sites = new LinkedHashMap<>();
+
+  @Option(
+      names = "--peers",
+      paramLabel = "NAME=ADDRESS[,ADDRESS]",
+      description = "stranded-storm with --site: a site and the peer addresses of its nodes.")
+  private Map<String, String> peers = new LinkedHashMap<>();
+
+  @Option(
+      names = "--relay",
+      paramLabel = "HOST:PORT",
+      description =
+          "stranded-storm with --site: the first address on which the checker relays between the sites.")
+  private @Nullable String relayAddress;
 
   @Option(names = "--namespace", paramLabel = "NAME", description = "external: default 'default'.")
   private String namespace = LocalCluster.NAMESPACE;
@@ -189,9 +207,15 @@ public final class CheckCommand implements Callable<Integer> {
     checkArgument(workflowCount > 0, "--load is %s, expected at least 1", workflowCount);
     checkArgument(
         scenario == ScenarioName.OVERLOAD
-            || scenario == ScenarioName.FAILOVER_AT_PEAK
+|| scenario == ScenarioName.FAILOVER_AT_PEAK
+            || scenario == ScenarioName.STRANDED_STORM
             || sites.isEmpty() != (scenario == ScenarioName.EXTERNAL),
-        "--site is required for the scenario external, optional for failover-at-peak, overload, and not allowed for the others");
+        "--site is required for the scenario external, optional for failover-at-peak, overload and stranded-storm, and not allowed for the others");
+    boolean usesRelay = scenario == ScenarioName.STRANDED_STORM && !sites.isEmpty();
+    checkArgument(
+        (relayAddress != null) == usesRelay && peers.isEmpty() != usesRelay,
+        "--peers and --relay are required for the scenario stranded-storm with --site, and not allowed otherwise");
+
     checkArgument(
         nodesPerSite == DEFAULT_NODES_PER_SITE
             || scenario == ScenarioName.FAILOVER
@@ -235,7 +259,7 @@ public final class CheckCommand implements Callable<Integer> {
       }
       case SLOW_NODE ->
           checkLocally(checker, new SlowNodeScenario(nodesPerSite, stepsPerSecond, duration));
-      case STRANDED_STORM -> checkLocally(checker, new StrandedStormScenario(scale));
+      case STRANDED_STORM -> checkStorm(checker, new StrandedStormScenario(scale));
       case PAYMENTS -> checkLocally(checker, new PaymentScenario(killCount, checker.directory()));
       case SALVAGE -> checkLocally(checker, new SalvageScenario(checker.directory()));
       case MULTI_SITE_STEPS -> checkDurability(checker, Durability.DURABILITY_SINGLE_SITE);
@@ -259,6 +283,37 @@ public final class CheckCommand implements Callable<Integer> {
 
   private CheckReport checkDurability(Checker checker, Durability durability) throws IOException {
     return checkLocally(checker, new MultiSiteScenario(durability, killCount, checker.directory()));
+  }
+
+  private CheckReport checkStorm(Checker checker, StrandedStormScenario storm) throws IOException {
+    if (relayAddress == null) {
+      return checkLocally(checker, storm);
+    }
+    ClusterOptions.Builder options = ClusterOptions.newBuilder();
+    storm.configureCluster(options);
+    var addresses =
+        new RemoteCluster.Addresses(
+            parseAddresses(sites), parseAddresses(peers), Address.parseAddress(relayAddress));
+    try (RemoteCluster cluster =
+        RemoteCluster.startRelay(addresses, options.build(), output::printProgress)) {
+      return checker.runCheck(
+          storm.getName(),
+          parseDeployment(),
+          clockTolerance,
+          run -> {
+            run.startExpiringWorkflows();
+            storm.injectSiteFaults(cluster, run);
+          });
+    }
+  }
+
+  private static ListMultimap<String, Address> parseAddresses(Map<String, String> textsBySite) {
+    ImmutableListMultimap.Builder<String, Address> addresses = ImmutableListMultimap.builder();
+    textsBySite.forEach(
+        (site, text) ->
+            addresses.putAll(
+                site, Lists.transform(Splitter.on(',').splitToList(text), Address::parseAddress)));
+    return addresses.build();
   }
 
   private Deployment parseDeployment() {

@@ -143,8 +143,8 @@ public final class CheckRun {
     errors.add(description);
   }
 
-  /** Creates a second namespace and fails it over, which only a local cluster permits. */
-  void startExpiringWorkflows() throws IOException {
+  /** Creates a second namespace and fails it over, so the cluster must be a disposable one. */
+  public void startExpiringWorkflows() throws IOException {
     workload.startExpiringWorkflows(waitForActiveSite(), WAIT_TIMEOUT);
   }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.anabranch.tools.link.LinkProfile;
+import dev.anabranch.tools.link.NetworkConfig.SiteLink;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,6 +87,19 @@ public record ClusterOptions(
   /** Starts from three sites of three nodes on free ports, with no delay. */
   public static Builder newBuilder() {
     return new Builder();
+  }
+
+  List<SiteLink> createSiteLinks() {
+    if (siteCount == 1) {
+      return List.of();
+    }
+    long meanMicros = (shortestLink.roundTripMicros() + maxRoundTripMicros) / 2;
+    LinkProfile meanLink = shortestLink.withRoundTripMicros(meanMicros);
+    LinkProfile longestLink = shortestLink.withRoundTripMicros(maxRoundTripMicros);
+    return List.of(
+        new SiteLink(SITE_NAMES.get(0), SITE_NAMES.get(1), shortestLink),
+        new SiteLink(SITE_NAMES.get(1), SITE_NAMES.get(2), meanLink),
+        new SiteLink(SITE_NAMES.get(0), SITE_NAMES.get(2), longestLink));
   }
 
   /** See {@link ClusterOptions} for the meaning of each value. */

@@ -7,11 +7,9 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.Lists;
 import dev.anabranch.tools.link.Endpoint;
 import dev.anabranch.tools.link.LinkFault;
-import dev.anabranch.tools.link.LinkProfile;
 import dev.anabranch.tools.link.NetworkConfig;
 import dev.anabranch.tools.link.NetworkConfig.Balancer;
 import dev.anabranch.tools.link.NetworkConfig.Route;
-import dev.anabranch.tools.link.NetworkConfig.SiteLink;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -171,7 +169,7 @@ record ClusterState(
     return new NetworkConfig(
         routes,
         balancers,
-        createSiteLinks(),
+        options.createSiteLinks(),
         List.copyOf(faults),
         createSendDelays(),
         readyClientPorts);
@@ -201,19 +199,5 @@ record ClusterState(
 
   private boolean isIsolated(LocalNode node) {
     return faults.contains(new LinkFault(LinkFault.Kind.CUT, node.name(), LinkFault.OTHERS));
-  }
-
-  private List<SiteLink> createSiteLinks() {
-    if (options.siteCount() == 1) {
-      return List.of();
-    }
-    List<String> sites = getSites();
-    LinkProfile shortest = options.shortestLink();
-    long maxMicros = options.maxRoundTripMicros();
-    long meanMicros = (shortest.roundTripMicros() + maxMicros) / 2;
-    return List.of(
-        new SiteLink(sites.get(0), sites.get(1), shortest),
-        new SiteLink(sites.get(1), sites.get(2), shortest.withRoundTripMicros(meanMicros)),
-        new SiteLink(sites.get(0), sites.get(2), shortest.withRoundTripMicros(maxMicros)));
   }
 }

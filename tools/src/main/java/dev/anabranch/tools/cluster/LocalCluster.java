@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ import java.util.stream.IntStream;
  * Starts, faults and stops the processes of a local cluster. All state is in the cluster's
  * directory, so any process can {@link #open} it. A {@code target} names a node or a site.
  */
-public final class LocalCluster implements AutoCloseable {
+public final class LocalCluster implements SiteControl, AutoCloseable {
   /** The namespace that is replicated to all sites and initially active at the first. */
   public static final String NAMESPACE = "default";
 
@@ -188,6 +189,19 @@ public final class LocalCluster implements AutoCloseable {
     setPaused(nodes, false);
   }
 
+  @Override
+  public Instant killSite(String site) throws IOException {
+    Instant killTime = Instant.now();
+    kill(site);
+    return killTime;
+  }
+
+  @Override
+  public void restartSite(String site) throws IOException {
+    start(site);
+    waitUntilReady(site);
+  }
+
   /** Sends SIGTERM and waits for the exit. */
   public void stop(String target) throws IOException {
     resume(target);
@@ -223,11 +237,7 @@ public final class LocalCluster implements AutoCloseable {
         new LinkFault(LinkFault.Kind.CUT, LinkFault.OTHERS, target));
   }
 
-  /** Keeps what {@code site} writes from reaching other sites, while its lease is renewed. */
-  public void holdReplication(String site) throws IOException {
-    addFaults(new LinkFault(LinkFault.Kind.HELD_REPLICATION, site, LinkFault.OTHERS));
-  }
-
+  @Override
   public void addFaults(LinkFault... faults) throws IOException {
     updateNetwork(
         state -> {
@@ -261,7 +271,7 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Removes all link faults and slowdowns. Delay and loss between sites remain. */
+  @Override
   public void heal() throws IOException {
     removeDiskDelays();
     updateNetwork(

@@ -1,5 +1,6 @@
 package dev.anabranch.tools.link;
 
+import com.google.common.collect.Lists;
 import dev.anabranch.cluster.runtime.NettyFutures;
 import dev.anabranch.tools.link.NetworkConfig.Balancer;
 import io.netty.channel.Channel;
@@ -33,7 +34,7 @@ final class ClientRelay extends Relay {
       Collections.rotate(candidates, -connectionIndex);
       Collections.rotate(ports, -connectionIndex);
       candidates.addAll(ports);
-      connectTarget(candidates);
+      connectTarget(Lists.transform(candidates, NetworkConfig::getLoopbackAddress));
     } else if (!ports.contains(targetPort)) {
       NettyFutures.logFailure(client.close());
     }

@@ -14,7 +14,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
-import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -62,13 +62,13 @@ public final class LinkEmulator implements AutoCloseable {
       SharedBandwidth requestBandwidth = getBandwidth(route.source(), route.destination());
       SharedBandwidth responseBandwidth = getBandwidth(route.destination(), route.source());
       bindPort(
-          route.listenPort(),
+          route.listenAddress(),
           client -> new PeerRelay(client, route, requestBandwidth, responseBandwidth));
     }
     for (Balancer balancer : newConfig.balancers()) {
       AtomicInteger connectionCount = new AtomicInteger();
       bindPort(
-          balancer.listenPort(),
+          NetworkConfig.getLoopbackAddress(balancer.listenPort()),
           client ->
               new ClientRelay(client, balancer.listenPort(), connectionCount.getAndIncrement()));
     }
@@ -88,7 +88,9 @@ public final class LinkEmulator implements AutoCloseable {
         List.of(sender.site(), receiver.site()), _ -> new SharedBandwidth());
   }
 
-  private void bindPort(int port, Function<Channel, Relay> relayFactory) throws IOException {
+  private void bindPort(InetSocketAddress address, Function<Channel, Relay> relayFactory)
+      throws IOException {
+    int port = address.getPort();
     if (boundPorts.contains(port)) {
       return;
     }
@@ -103,7 +105,7 @@ public final class LinkEmulator implements AutoCloseable {
                     startRelay(client.eventLoop(), relayFactory.apply(client));
                   }
                 })
-            .bind(InetAddress.getLoopbackAddress(), port)
+            .bind(address)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       throw new IOException("cannot listen on port " + port, binding.cause());

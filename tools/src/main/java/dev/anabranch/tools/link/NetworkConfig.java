@@ -1,10 +1,13 @@
 package dev.anabranch.tools.link;
 
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * The complete desired state of a {@link LinkEmulator}. All ports are on the loopback address.
+ * The complete desired state of a {@link LinkEmulator}. A port without a host is on the loopback
+ * address.
  *
  * @param readyPorts the target ports that balancers prefer for new connections
  */
@@ -17,7 +20,15 @@ public record NetworkConfig(
     List<Integer> readyPorts) {
 
   /** Relays the peer connections that {@code source} opens to {@code destination}. */
-  public record Route(int listenPort, int targetPort, Endpoint source, Endpoint destination) {}
+  public record Route(
+      InetSocketAddress listenAddress,
+      InetSocketAddress targetAddress,
+      Endpoint source,
+      Endpoint destination) {
+    public Route(int listenPort, int targetPort, Endpoint source, Endpoint destination) {
+      this(getLoopbackAddress(listenPort), getLoopbackAddress(targetPort), source, destination);
+    }
+  }
 
   /** Distributes client connections over {@code targetPorts}, skipping those that refuse. */
   public record Balancer(int listenPort, List<Integer> targetPorts) {}
@@ -29,6 +40,10 @@ public record NetworkConfig(
    * Delays what {@code node} sends to its peers, and to balanced clients from {@code clientPort}.
    */
   public record SendDelay(String node, int clientPort, long millis) {}
+
+  static InetSocketAddress getLoopbackAddress(int port) {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+  }
 
   LinkProfile getProfile(Endpoint sender, Endpoint receiver) {
     return addSendDelays(getSiteProfile(sender, receiver), delay -> sender.isNamed(delay.node()));

@@ -44,7 +44,7 @@ final class PeerRelay extends Relay {
         config.getProfile(destination, source),
         config.isBlocked(destination, source, isReplication));
     if (targetPort == 0 && !requestsBlocked && client.isActive()) {
-      connectTarget(List.of(route.targetPort()));
+      connectTarget(List.of(route.targetAddress()));
     }
   }
 

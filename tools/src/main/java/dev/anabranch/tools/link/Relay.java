@@ -8,7 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -53,21 +53,21 @@ abstract class Relay {
     return targetClosed && !client.isOpen();
   }
 
-  /** Connects to the first of {@code ports} that accepts, or else closes the client. */
-  protected final void connectTarget(List<Integer> ports) {
-    if (ports.isEmpty()) {
+  /** Connects to the first of {@code addresses} that accepts, or else closes the client. */
+  protected final void connectTarget(List<InetSocketAddress> addresses) {
+    if (addresses.isEmpty()) {
       targetClosed = true;
       requestPipe.discardChunks();
       responsePipe.endStream();
       return;
     }
-    targetPort = ports.getFirst();
+    targetPort = addresses.getFirst().getPort();
     ChannelFuture connection =
         new Bootstrap()
             .group(client.eventLoop())
             .channel(NioSocketChannel.class)
             .handler(new PipeHandler(responsePipe, requestPipe))
-            .connect(InetAddress.getLoopbackAddress(), targetPort);
+            .connect(addresses.getFirst());
     connection.addListener(
         result -> {
           if (result.isSuccess()) {
@@ -75,7 +75,7 @@ abstract class Relay {
             requestPipe.setReceiver(connection.channel());
             connection.channel().closeFuture().addListener(_ -> targetClosed = true);
           } else {
-            connectTarget(ports.subList(1, ports.size()));
+            connectTarget(addresses.subList(1, addresses.size()));
           }
         });
   }

@@ -5,8 +5,6 @@ import dev.anabranch.tools.check.record.Isolation;
 import dev.anabranch.tools.client.DeploymentReports;
 import dev.anabranch.tools.cluster.LocalCluster;
 import dev.anabranch.tools.link.LinkFault;
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,51 +12,20 @@ import java.util.List;
 
 /** Carries out a {@link SiteFault}, and ends it once another site has taken over. */
 record SiteFaultInjector(LocalCluster cluster, CheckRun run) {
-  private static final int MAX_GRACEFUL_ATTEMPTS = 5;
-
   void injectFault(SiteFault fault) throws IOException {
     String activeSite = run.waitForActiveSite();
     run.getLog().printLine("%s at %s", fault, activeSite);
+    TimedFailovers failovers = new TimedFailovers(cluster, run);
     switch (fault) {
-      case GRACEFUL_FAILOVER -> failOverGracefully(run.pickRandom(run.getOtherSites(activeSite)));
-      case KILL -> killSite(activeSite);
+      case GRACEFUL_FAILOVER ->
+          failovers.failOverGracefully(run.pickRandom(run.getOtherSites(activeSite)));
+      case KILL -> failovers.killSite(activeSite);
       case ISOLATION -> isolateSite(activeSite);
       case PAUSE -> pauseSite(activeSite);
       case REPEATED_FORCED_FAILOVER -> forceTwoFailovers(activeSite);
       case KILL_WITH_UNEQUAL_LAG -> killSiteWithUnequalLag(activeSite);
       case FORCED_FAILOVER_WITH_STALE_TOKENS -> presentStaleTokens(activeSite);
     }
-  }
-
-  void failOverGracefully(String targetSite) throws IOException {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        run.measureWritePause("graceful failover", () -> run.failOver(targetSite, false));
-        return;
-      } catch (StatusRuntimeException failure) {
-        // It may abort while the target is still catching up after the previous fault.
-        if (failure.getStatus().getCode() != Status.Code.ABORTED
-            || attempt == MAX_GRACEFUL_ATTEMPTS) {
-          throw failure;
-        }
-        run.getLog().printLine("Retrying after %s", failure.getStatus());
-      }
-    }
-  }
-
-  private void killSite(String site) throws IOException {
-    String heldSite =
-        run.getRandom().nextInt(3) == 0
-            ? run.pickRandom(run.getOtherSites(site))
-            : LinkFault.OTHERS;
-    cluster.addFaults(new LinkFault(LinkFault.Kind.HELD_REPLICATION, site, heldSite));
-    run.runWorkloadFor(2_000);
-    long failureMillis = System.currentTimeMillis();
-    cluster.kill(site);
-    waitForTakeover("site killed", site, failureMillis);
-    cluster.heal();
-    cluster.start(site);
-    cluster.waitUntilReady(site);
   }
 
   private void killSiteWithUnequalLag(String site) throws IOException {
@@ -80,8 +47,7 @@ record SiteFaultInjector(LocalCluster cluster, CheckRun run) {
     new DeploymentReports(survivors, run.getClients()::pickClient, run.getReports().timeout())
         .waitUntilReplicated();
     run.addCount("starts relayed for a dead site", 1);
-    cluster.start(site);
-    cluster.waitUntilReady(site);
+    cluster.restartSite(site);
   }
 
   private void presentStaleTokens(String site) throws IOException {
@@ -105,7 +71,7 @@ record SiteFaultInjector(LocalCluster cluster, CheckRun run) {
       cluster.addFaults(new LinkFault(LinkFault.Kind.CUT, site, LinkFault.OTHERS));
     }
     long failureMillis = System.currentTimeMillis();
-    waitForTakeover("site isolated", site, failureMillis);
+    new TimedFailovers(cluster, run).waitForTakeover("site isolated", site, failureMillis);
     run.addIsolation(new Isolation(site, failureMillis, System.currentTimeMillis()));
     cluster.heal();
   }
@@ -115,7 +81,7 @@ record SiteFaultInjector(LocalCluster cluster, CheckRun run) {
     run.runWorkloadFor(500);
     long failureMillis = System.currentTimeMillis();
     cluster.pause(site);
-    waitForTakeover("site paused", site, failureMillis);
+    new TimedFailovers(cluster, run).waitForTakeover("site paused", site, failureMillis);
     cluster.resume(site);
     cluster.heal();
   }
@@ -129,13 +95,5 @@ record SiteFaultInjector(LocalCluster cluster, CheckRun run) {
     run.failOver(run.pickRandom(run.getOtherSites(secondSite)), true);
     run.runWorkloadFor(1_500);
     cluster.heal();
-  }
-
-  private void waitForTakeover(String name, String failedSite, long failureMillis)
-      throws IOException {
-    String newSite = run.getReports().waitForActiveSite(run.getOtherSites(failedSite));
-    run.measureTakeover(name, newSite, failureMillis);
-    run.getLog().printLine("%s has taken over", newSite);
-    run.runWorkloadFor(1_500);
   }
 }

@@ -8,6 +8,7 @@ import dev.anabranch.tools.check.Scenario;
 import dev.anabranch.tools.cluster.ClusterOptions;
 import dev.anabranch.tools.cluster.LocalCluster;
 import dev.anabranch.tools.cluster.Polling;
+import dev.anabranch.tools.cluster.SiteControl;
 import dev.anabranch.tools.link.LinkFault;
 import java.io.IOException;
 import java.time.Duration;
@@ -48,6 +49,10 @@ public record StrandedStormScenario(double scale) implements Scenario {
 
   @Override
   public void injectFaults(LocalCluster cluster, CheckRun run) throws IOException {
+    injectSiteFaults(cluster, run);
+  }
+
+  public void injectSiteFaults(SiteControl cluster, CheckRun run) throws IOException {
     int largeCount = (int) Math.ceil(LARGE_WORKFLOW_COUNT * scale);
     int workflowCount = largeCount + (int) (SMALL_WORKFLOW_COUNT * scale);
     try (StormWorkflows storm = new StormWorkflows(run.getClients(), workflowCount)) {
@@ -63,9 +68,11 @@ public record StrandedStormScenario(double scale) implements Scenario {
         run.addError(problems.size() + " wrong histories, such as " + problems.getFirst());
       }
     }
-    SiteFaultInjector injector = new SiteFaultInjector(cluster, run);
-    injector.injectFault(SiteFault.GRACEFUL_FAILOVER);
-    injector.injectFault(SiteFault.KILL);
+    TimedFailovers failovers = new TimedFailovers(cluster, run);
+    String lastSite = run.pickRandom(run.getOtherSites(run.waitForActiveSite()));
+    run.getLog().printLine("Failing over gracefully to %s, and then killing it", lastSite);
+    failovers.failOverGracefully(lastSite);
+    failovers.killSite(lastSite);
   }
 
   /** Spreads the history lengths evenly on a logarithmic scale. A timer is two events. */
@@ -74,7 +81,7 @@ public record StrandedStormScenario(double scale) implements Scenario {
     return (int) (MIN_LARGE_EVENT_COUNT * Math.pow(ratio, (index + 1.0) / largeCount)) / 2;
   }
 
-  private static void forkWorkflows(LocalCluster cluster, CheckRun run, StormWorkflows storm)
+  private static void forkWorkflows(SiteControl cluster, CheckRun run, StormWorkflows storm)
       throws IOException {
     run.getLog().printLine("Stranding six events of each workflow at %s", OLD_SITE);
     cluster.holdReplication(OLD_SITE);
@@ -91,7 +98,7 @@ public record StrandedStormScenario(double scale) implements Scenario {
     storm.signalAll(NEW_SITE, "winning", _ -> 0);
   }
 
-  private static void measureReconciliation(LocalCluster cluster, CheckRun run) throws IOException {
+  private static void measureReconciliation(SiteControl cluster, CheckRun run) throws IOException {
     try (LiveTraffic traffic = new LiveTraffic(run)) {
       traffic.start(List.of(OLD_SITE, NEW_SITE));
       run.getLog().printLine("Measuring the steady latency of live traffic");

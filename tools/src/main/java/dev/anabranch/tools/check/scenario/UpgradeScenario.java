@@ -49,7 +49,7 @@ public record UpgradeScenario(Path previousRelease) implements Scenario {
     forkWorkflows(cluster, run, firstSite);
     forkWorkflows(cluster, run, lastSite);
     upgradeSite(cluster, run, standbySites.getLast());
-    new SiteFaultInjector(cluster, run).failOverGracefully(firstSite);
+    new TimedFailovers(cluster, run).failOverGracefully(firstSite);
     run.runWorkloadFor(3_000);
     if (getFormatVersion(run, firstSite) >= FormatVersions.CURRENT) {
       run.addError("the format version rose while " + lastSite + " ran the previous release");
