@@ -4,7 +4,9 @@ import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.PendingInputId;
 import dev.anabranch.protocol.partition.WorkflowHead;
+import dev.anabranch.protocol.partition.WorkflowHeadOrBuilder;
 import dev.anabranch.protocol.reconciliation.DirtyFlag;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -28,6 +30,8 @@ import java.util.List;
  * <p>The dirty flag and the purge boundary are independent of these states.
  */
 public final class HeadOperations {
+  private static final int MAX_LISTED_INPUT_COUNT = 16;
+
   private final LeaderSession session;
   private final WorkflowWriter writer;
   private final HeadWriter heads;
@@ -75,7 +79,28 @@ public final class HeadOperations {
 
   public void clearDirtyFlag(WorkflowEntry entry) {
     session.delete(PartitionTable.RECONCILIATION.startKey(entry.getKey()).build());
-    editHead(entry).setReconciling(false);
+    editHead(entry).setReconciling(false).clearPendingInputIds().setListsPendingInputs(true);
+  }
+
+  void addPendingInput(WorkflowEntry entry, PendingInputId id) {
+    WorkflowHeadOrBuilder head = entry.getHead();
+    if (!head.getListsPendingInputs() || head.getPendingInputIdsList().contains(id)) {
+      return;
+    }
+    if (head.getPendingInputIdsCount() < MAX_LISTED_INPUT_COUNT) {
+      editHead(entry).addPendingInputIds(id);
+    } else {
+      editHead(entry).clearPendingInputIds().setListsPendingInputs(false);
+    }
+  }
+
+  /** Returns false if the workflow is known to have no row for {@code id}. */
+  boolean removePendingInput(WorkflowEntry entry, PendingInputId id) {
+    int index = entry.getHead().getPendingInputIdsList().indexOf(id);
+    if (index >= 0) {
+      editHead(entry).removePendingInputIds(index);
+    }
+    return index >= 0 || !entry.getHead().getListsPendingInputs();
   }
 
   /**

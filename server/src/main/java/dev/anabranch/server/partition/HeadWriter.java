@@ -147,7 +147,7 @@ final class HeadWriter {
       head.slot = slots.acquireSlot(entry.getKey());
       scheduleSweep();
     }
-    if (isIdle && !entry.getHead().getReconciling()) {
+    if (isIdle && !entry.awaitsReconciler()) {
       cache.evictAfterCommitUnlessBusy(entry);
     }
   }
@@ -173,7 +173,7 @@ final class HeadWriter {
     }
   }
 
-  private static boolean isIdle(WorkflowState state) {
+  static boolean isIdle(WorkflowState state) {
     RunState run = state.getRun();
     return (run.hasCloseEvent() || (!run.hasWorkflowTask() && run.getActivitiesCount() == 0))
         && state.getSerializedSize() <= MAX_PROMPTLY_SEALED_STATE_BYTES;

@@ -21,17 +21,23 @@ final class InputFilter {
 
   /** Returns false only if the workflow has no row for {@code inputId}, staged or committed. */
   static boolean mayContain(WorkflowHeadOrBuilder head, String inputId) {
+    return getMaxRowCount(head, inputId) > 0;
+  }
+
+  /** Returns an upper bound of the rows for {@code inputId}: each row has added a hash. */
+  static int getMaxRowCount(WorkflowHeadOrBuilder head, String inputId) {
     if (!head.hasInputHashes()) {
-      return true;
+      return Integer.MAX_VALUE;
     }
     short hash = computeHash(inputId);
     ByteBuffer hashes = head.getInputHashes().asReadOnlyByteBuffer();
+    int matchCount = 0;
     while (hashes.hasRemaining()) {
       if (hashes.getShort() == hash) {
-        return true;
+        matchCount++;
       }
     }
-    return false;
+    return matchCount;
   }
 
   static void addInput(WorkflowHead.Builder head, String inputId) {

@@ -6,13 +6,17 @@ import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.partition.PendingInputId;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.TreeMap;
@@ -33,6 +37,7 @@ public final class PendingInputs {
   private static final int MAX_CACHED_BYTES_PER_WORKFLOW = 2048;
 
   private final LeaderSession session;
+  private final HeadOperations heads;
   private final SequencedMap<WorkflowKey, CachedRows> cachedRows =
       BoundedMap.createFifoMap(MAX_CACHED_WORKFLOW_COUNT);
 
@@ -42,6 +47,7 @@ public final class PendingInputs {
   /** All rows of a workflow, staged ones included, unless they have become too large to keep. */
   private static final class CachedRows {
     final NavigableMap<byte[], WorkflowInput> inputsByKey = new TreeMap<>(Arrays::compareUnsigned);
+    final Map<String, InputOccurrence> occurrencesByInputId = new HashMap<>();
     long writtenBytes;
 
     boolean isComplete() {
@@ -49,8 +55,9 @@ public final class PendingInputs {
     }
   }
 
-  public PendingInputs(LeaderSession session) {
-    this.session = session;
+  public PendingInputs(WorkflowStore store) {
+    this.session = store.getSession();
+    this.heads = store.getHeads();
   }
 
   /** The caller sets the workflow's dirty flag in the same loop task. */
@@ -58,6 +65,7 @@ public final class PendingInputs {
     byte[] rowKey = getRowKey(entry.getKey(), input);
     byte[] value = input.toByteArray();
     session.put(rowKey, value);
+    heads.addPendingInput(entry, getId(input));
     // A workflow without a dirty flag has no earlier rows.
     CachedRows rows =
         entry.getHead().getReconciling()
@@ -71,7 +79,39 @@ public final class PendingInputs {
     }
   }
 
-  public void deleteRow(WorkflowKey key, WorkflowInput input) {
+  /** Notes an occurrence, in the workflow's stored transitions, of an input that has a row. */
+  public void addKnownOccurrence(WorkflowKey key, String inputId, InputOccurrence occurrence) {
+    CachedRows rows = cachedRows.get(key);
+    if (rows != null && rows.isComplete()) {
+      rows.occurrencesByInputId.put(inputId, occurrence);
+    }
+  }
+
+  /** Returns null unless the known occurrence of each of {@code inputIds} is its only one. */
+  public @Nullable InputLookup findLookupWithoutRead(WorkflowEntry entry, List<String> inputIds) {
+    CachedRows rows = cachedRows.get(entry.getKey());
+    Map<String, List<InputOccurrence>> occurrences = new HashMap<>();
+    for (String inputId : inputIds) {
+      InputOccurrence known = rows == null ? null : rows.occurrencesByInputId.get(inputId);
+      if (known == null || InputFilter.getMaxRowCount(entry.getHead(), inputId) != 1) {
+        return null;
+      }
+      occurrences.put(inputId, List.of(known));
+    }
+    return new InputLookup(entry, occurrences);
+  }
+
+  /** Returns false only if the workflow has no row, staged or committed. */
+  public static boolean mayHaveRows(WorkflowEntry entry) {
+    return !entry.getHead().getListsPendingInputs()
+        || entry.getHead().getPendingInputIdsCount() > 0;
+  }
+
+  public void deleteRow(WorkflowEntry entry, WorkflowInput input) {
+    if (!heads.removePendingInput(entry, getId(input))) {
+      return;
+    }
+    WorkflowKey key = entry.getKey();
     byte[] rowKey = getRowKey(key, input);
     session.delete(rowKey);
     CachedRows rows = cachedRows.get(key);
@@ -113,6 +153,13 @@ public final class PendingInputs {
           return inputs.size() < MAX_PAGE_SIZE && byteCount[0] < MAX_PAGE_BYTES;
         });
     return new Page(inputs, inputs.size() < MAX_PAGE_SIZE && byteCount[0] < MAX_PAGE_BYTES);
+  }
+
+  private static PendingInputId getId(WorkflowInput input) {
+    return PendingInputId.newBuilder()
+        .setOriginId(input.getReceipt().getOriginId())
+        .setInputId(input.getReceipt().getInputId())
+        .build();
   }
 
   private static byte[] getRowKey(WorkflowKey key, WorkflowInput input) {

@@ -122,6 +122,18 @@ public final class WorkflowCache {
     }
   }
 
+  /** Evicts {@code entry} after the present loop task, if it is idle and unused then. */
+  public void evictIfIdle(WorkflowEntry entry) {
+    session
+        .getLoop()
+        .execute(
+            () -> {
+              if (!entry.isBusy() && HeadWriter.isIdle(entry.getState())) {
+                evictIdleEntry(entry);
+              }
+            });
+  }
+
   public @Nullable WorkflowEntry findEntry(WorkflowKey key) {
     return entries.get(key);
   }

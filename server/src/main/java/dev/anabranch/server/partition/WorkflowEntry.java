@@ -46,6 +46,7 @@ public final class WorkflowEntry {
   private int pinCount;
   private boolean isUnsealed;
   private boolean isBusy;
+  private boolean awaitsReconciler;
   private long chargedBytes;
   private long elementCount;
 
@@ -56,6 +57,9 @@ public final class WorkflowEntry {
     this.state = storedHead.getState();
     if (storedHead.getFormatVersion() == 0) {
       head.setInputHashes(ByteString.EMPTY);
+    }
+    if (!storedHead.getReconciling()) {
+      head.setListsPendingInputs(true);
     }
     this.recentEvents =
         new RecentEvents(null, EncodedEvents.copyEvents(storedHead.getRecentEventsList()));
@@ -141,6 +145,7 @@ public final class WorkflowEntry {
         .addAllSegments(tree.getSegments())
         .setState(state)
         .setSealed(true)
+        .setLacksSalvageableSteps(!hasSalvageableSteps())
         .build();
   }
 
@@ -265,6 +270,15 @@ public final class WorkflowEntry {
 
   void setBusy(boolean isBusy) {
     this.isBusy = isBusy;
+  }
+
+  /** Returns whether a reconciliation pass is about to need the entry. */
+  boolean awaitsReconciler() {
+    return awaitsReconciler;
+  }
+
+  public void setAwaitsReconciler(boolean awaitsReconciler) {
+    this.awaitsReconciler = awaitsReconciler;
   }
 
   boolean isEvictable() {

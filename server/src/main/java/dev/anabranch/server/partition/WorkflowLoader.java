@@ -44,7 +44,7 @@ public final class WorkflowLoader {
               tipId.getFailoverVersion(), tipId.getOriginSequence() + 1, Long.MAX_VALUE);
       rows.scanTransitionRows(List.of(unfolded), false, row -> foldTransition(entry, row));
     }
-    if (!entry.getTree().getLosingBranches().isEmpty()) {
+    if (!head.getLacksSalvageableSteps() && !entry.getTree().getLosingBranches().isEmpty()) {
       rows.readSalvageableSteps().forEach(entry::addSalvageableStep);
     }
     return entry;

@@ -161,6 +161,7 @@ public final class WorkflowWriter {
     long stepKey = step.getReceipt().getStepKey();
     session.put(WorkflowRows.getSalvageableStepKey(entry.getKey(), stepKey), step.toByteArray());
     entry.addSalvageableStep(step);
+    heads.writeHead(entry);
     cache.updateSize(entry);
   }
 

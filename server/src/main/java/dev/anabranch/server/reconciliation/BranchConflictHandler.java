@@ -9,6 +9,7 @@ import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.PurgedHistory;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.server.partition.BranchFold;
 import dev.anabranch.server.partition.PartitionMetrics;
 import dev.anabranch.server.partition.PendingInputs;
 import dev.anabranch.server.partition.SerializedTransition;
@@ -19,14 +20,16 @@ import dev.anabranch.server.replication.TransitionSink.StoreResult;
 import dev.anabranch.server.replication.standby.ConflictHandler;
 import dev.anabranch.server.replication.standby.PreparedReads;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
 
 /**
  * Stores the replicated transitions that do not simply extend the winning branch (R2).
  *
  * <p>A transition that replaces the winner commits together with the rollback record (R8), the lost
- * inputs (R7), the lost steps, and the dirty flag that blocks the workflow until it is rebuilt
- * (R4). One that arrives as a loser commits with the same rows for itself.
+ * inputs (R7), the lost steps, the dirty flag, and either the rebuilt state or the mark that blocks
+ * the workflow until it is rebuilt (R4). One that arrives as a loser commits with the same rows for
+ * itself.
  */
 final class BranchConflictHandler implements ConflictHandler {
   private static final StoreResult STORED = new StoreResult.Stored();
@@ -38,6 +41,9 @@ final class BranchConflictHandler implements ConflictHandler {
   private final PendingInputs pendingInputs;
   private final RollbackLog rollbackLog;
   private final PreparedReads preparedReads;
+
+  /** What a branch switch reads first. {@code parentFold} is for an {@link InlineRebuild}. */
+  record PreparedSwitch(RolledBackRecords rolledBack, @Nullable BranchFold parentFold) {}
 
   BranchConflictHandler(WorkflowStore store, Reconciler reconciler, RollbackLog rollbackLog) {
     this.store = store;
@@ -66,24 +72,29 @@ final class BranchConflictHandler implements ConflictHandler {
 
   @Override
   public void recheckWorkflow(WorkflowEntry entry, Transition transition) {
-    Transitions.getInputs(transition)
-        .forEach(input -> pendingInputs.deleteRow(entry.getKey(), input));
-    reconciler.recheckWorkflow(entry.getKey());
+    Transitions.getInputs(transition).forEach(input -> pendingInputs.deleteRow(entry, input));
+    reconciler.recheckWorkflow(entry);
   }
 
   @Override
   public StoreResult replaceWinner(WorkflowEntry entry, SerializedTransition serialized) {
     Transition transition = serialized.message();
-    CompletableFuture<RolledBackRecords> read =
-        readRolledBackRecords(
-            entry, transition, entry.getTree().getBranch(transition.getParentId()));
+    CompletableFuture<PreparedSwitch> read =
+        prepareSwitch(entry, transition, entry.getTree().getBranch(transition.getParentId()));
     if (read.state() != CompletableFuture.State.SUCCESS) {
       return new StoreResult.Deferred(read);
     }
     preparedReads.removeRead(entry, transition);
     TransitionId oldTipId = entry.getTree().getWinningTipId();
     writer.storeTransition(entry, serialized);
-    switchBranch(entry, oldTipId, read.resultNow());
+    recordSwitch(entry, oldTipId, read.resultNow().rolledBack());
+    BranchFold parentFold = read.resultNow().parentFold();
+    if (parentFold != null
+        && InlineRebuild.tryFinishRebuild(store, entry, parentFold, transition)) {
+      reconciler.setDirtyFlag(entry);
+    } else {
+      reconciler.requireRebuild(entry);
+    }
     return STORED;
   }
 
@@ -140,8 +151,8 @@ final class BranchConflictHandler implements ConflictHandler {
       reconciler.setDirtyFlag(entry);
       return STORED;
     }
-    CompletableFuture<RolledBackRecords> read =
-        readRolledBackRecords(entry, transition, tree.getWinningBranch());
+    CompletableFuture<PreparedSwitch> read =
+        prepareSwitch(entry, transition, tree.getWinningBranch());
     if (read.state() != CompletableFuture.State.SUCCESS) {
       return new StoreResult.Deferred(read);
     }
@@ -158,28 +169,27 @@ final class BranchConflictHandler implements ConflictHandler {
         entry,
         SerializedTransition.serializeMessage(transition.toBuilder().clearPurgedHistory().build()));
     writer.requestPurge(entry.getKey(), id);
-    switchBranch(entry, oldTipId, read.resultNow());
+    recordSwitch(entry, oldTipId, read.resultNow().rolledBack());
+    reconciler.requireRebuild(entry);
     return STORED;
   }
 
   @Override
-  public CompletableFuture<RolledBackRecords> prefetchRolledBackRecords(
+  public CompletableFuture<PreparedSwitch> prefetchRolledBackRecords(
       WorkflowEntry entry, Transition transition) {
     Placement placement =
         entry.getTree().getPlacement(transition.getId(), transition.getParentId());
     return placement == Placement.REPLACES_WINNER
-        ? readRolledBackRecords(
-            entry, transition, entry.getTree().getBranch(transition.getParentId()))
-        : CompletableFuture.completedFuture(new RolledBackRecords());
+        ? prepareSwitch(entry, transition, entry.getTree().getBranch(transition.getParentId()))
+        : CompletableFuture.completedFuture(new PreparedSwitch(new RolledBackRecords(), null));
   }
 
-  private void switchBranch(WorkflowEntry entry, TransitionId oldTipId, RolledBackRecords work) {
+  private void recordSwitch(WorkflowEntry entry, TransitionId oldTipId, RolledBackRecords work) {
     if (work.getSummary().getTransitionCount() > 0) {
       storeRolledBackRecords(entry, work);
       rollbackLog.recordSwitch(entry, oldTipId, work);
       metrics.branchSwitches().increment();
     }
-    reconciler.requireRebuild(entry);
   }
 
   private void mergeTree(WorkflowEntry entry, HistoryTree tree, PurgedHistory purged) {
@@ -196,19 +206,29 @@ final class BranchConflictHandler implements ConflictHandler {
     writer.writeRunRecords(entry, work.getRuns());
     work.getSteps().forEach(step -> writer.addSalvageableStep(entry, step));
     work.getInputs().forEach(input -> pendingInputs.writeRow(entry, input));
+    work.getOccurrencesByInputId()
+        .forEach(
+            (inputId, occurrence) ->
+                pendingInputs.addKnownOccurrence(entry.getKey(), inputId, occurrence));
   }
 
-  private CompletableFuture<RolledBackRecords> readRolledBackRecords(
+  private CompletableFuture<PreparedSwitch> prepareSwitch(
       WorkflowEntry entry, Transition transition, Branch newBranch) {
     Branch oldBranch = entry.getTree().getWinningBranch();
     TransitionId forkId = oldBranch.findForkPoint(newBranch);
+    // The fold shares the store's lookup of the history with the scan of the losing transitions.
+    boolean foldsToParent =
+        transition.getPurgedHistory().isEmpty()
+            && transition.hasParentId()
+            && InlineRebuild.isApplicable(store, entry);
     return preparedReads.prepareRead(
         entry,
         transition,
         rows -> {
           RolledBackRecords work = new RolledBackRecords();
           rows.scanTransitions(oldBranch.getRangesAfter(forkId), work::addTransition);
-          return work;
+          return new PreparedSwitch(
+              work, foldsToParent ? InlineRebuild.foldToParent(rows, newBranch) : null);
         });
   }
 }

@@ -1,5 +1,6 @@
 package dev.anabranch.server.reconciliation;
 
+import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalRequest;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalResponse;
@@ -28,17 +29,24 @@ import dev.anabranch.server.replication.TransitionSink;
 import dev.anabranch.server.replication.standby.ReplicatedTransitionStore;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** The reconciliation of one partition during one leader session. Confined to its loop. */
 public final class PartitionReconciliation {
+  private static final int MAX_EMPTY_SCAN_COUNT = 64;
+
   private final WorkflowStore store;
   private final Reconciler reconciler;
   private final TransitionSink transitionSink;
   private final StatusCache statusCache;
   private final StalledSteps stalledSteps;
   private final boolean hadRollbacks;
+
+  /** By namespace ID. Repeating such a scan would skip the tombstones of a whole backlog again. */
+  private final Map<String, Long> flagWriteCountsAtEmptyScan =
+      BoundedMap.createFifoMap(MAX_EMPTY_SCAN_COUNT);
 
   /** {@code lastRollbackSequence} is the result of {@link #readLastRollbackSequence}. */
   public PartitionReconciliation(
@@ -114,12 +122,23 @@ public final class PartitionReconciliation {
   }
 
   public CompletableFuture<ReconciliationStatus> getStatus(ReconciliationStatusRequest request) {
+    String namespaceId = request.getNamespaceId();
+    long flagWriteCount = reconciler.getFlagWriteCount();
     Function<KeyValueReader, ReconciliationStatus> query =
-        reader -> statusCache.readStatus(reader, request.getNamespaceId());
+        flagWriteCountsAtEmptyScan.getOrDefault(namespaceId, -1L) == flagWriteCount
+            ? reader -> StatusReport.countUndeliveredInputs(reader, namespaceId)
+            : reader -> statusCache.readStatus(reader, namespaceId);
     return store
         .getSession()
         .confirmLeadership()
-        .thenCompose(_ -> store.getSession().readBulk(query));
+        .thenCompose(_ -> store.getSession().readBulk(query))
+        .thenApply(
+            status -> {
+              if (status.getReconcilingCount() == 0 && status.getPendingInputCount() == 0) {
+                flagWriteCountsAtEmptyScan.put(namespaceId, flagWriteCount);
+              }
+              return status;
+            });
   }
 
   public CompletableFuture<ListLateSignalsResponse> listLateSignals(

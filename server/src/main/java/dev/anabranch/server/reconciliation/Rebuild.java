@@ -157,7 +157,7 @@ final class Rebuild {
   }
 
   /** Returns whether the run of {@code folded} began at the root of {@code winner}. */
-  private static boolean hasOneRun(WorkflowState folded, Branch winner) {
+  static boolean hasOneRun(WorkflowState folded, Branch winner) {
     return TransitionIds.isSame(
         folded.getRun().getFirstTransitionId(), winner.ranges().getFirst().getFirstId());
   }

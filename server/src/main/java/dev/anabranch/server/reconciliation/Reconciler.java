@@ -45,6 +45,7 @@ final class Reconciler {
   private final PendingInputs pendingInputs;
   private final BacklogGauges gauges;
   private final Map<WorkflowKey, RunningRebuild> rebuilds = new HashMap<>();
+  private long flagWriteCount;
 
   private record RunningRebuild(Rebuild rebuild, CompletableFuture<Void> finished) {}
 
@@ -52,7 +53,7 @@ final class Reconciler {
     this.peers = peers;
     this.store = store;
     this.session = store.getSession();
-    this.pendingInputs = new PendingInputs(session);
+    this.pendingInputs = new PendingInputs(store);
     this.gauges = new BacklogGauges(store);
     this.dirtyWorkflows =
         new DirtyWorkflows(store, PartitionTable.RECONCILIATION, this::reconcileWorkflow);
@@ -80,6 +81,7 @@ final class Reconciler {
 
   void setDirtyFlag(WorkflowEntry entry) {
     writeDirtyFlag(entry);
+    entry.setAwaitsReconciler(true);
     dirtyWorkflows.enqueueWorkflow(entry.getKey());
   }
 
@@ -104,9 +106,20 @@ final class Reconciler {
     return dirtyWorkflows.awaitShortQueue();
   }
 
-  /** Runs another pass over a dirty workflow. */
-  void recheckWorkflow(WorkflowKey key) {
-    dirtyWorkflows.enqueueWorkflow(key);
+  /** Deletes the flag of a dirty workflow that has no work left, or else runs another pass. */
+  void recheckWorkflow(WorkflowEntry entry) {
+    if (entry.isRebuilding()
+        || entry.hasSalvageableActivity()
+        || PendingInputs.mayHaveRows(entry)) {
+      dirtyWorkflows.enqueueWorkflow(entry.getKey());
+    } else {
+      deleteDirtyFlag(entry);
+    }
+  }
+
+  /** Returns how many times this session has written a dirty flag. */
+  long getFlagWriteCount() {
+    return flagWriteCount;
   }
 
   private void expediteRebuild(WorkflowEntry entry) {
@@ -190,12 +203,19 @@ final class Reconciler {
       quarantineWorkflow(entry, reason, isRetryable ? Level.WARN : Level.ERROR);
     }
     if (isRetryable) {
-      session.getLoop().schedule(REPAIR_RETRY_DELAY, () -> recheckWorkflow(entry.getKey()));
+      session
+          .getLoop()
+          .schedule(REPAIR_RETRY_DELAY, () -> dirtyWorkflows.enqueueWorkflow(entry.getKey()));
     }
   }
 
   private CompletableFuture<Void> salvageAndClearDirtyFlag(
       WorkflowEntry entry, InputLookup inputs, boolean isDrained) {
+    if (!dirtyWorkflows.isDirtyAgain(entry.getKey())) {
+      // A standby can wait long for the active site's copies, with a whole backlog flagged.
+      entry.setAwaitsReconciler(false);
+      store.getCache().evictIfIdle(entry);
+    }
     CompletableFuture<Void> salvage = completedFuture(null);
     if (entry.isQuarantined()) {
       return salvage;
@@ -215,6 +235,7 @@ final class Reconciler {
 
   private void writeDirtyFlag(WorkflowEntry entry) {
     store.getHeads().setDirtyFlag(entry);
+    flagWriteCount++;
     gauges.scheduleRecount();
   }
 

@@ -10,6 +10,7 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.InputLookup;
+import dev.anabranch.server.partition.OperationQueues;
 import dev.anabranch.server.partition.PartitionMetrics;
 import dev.anabranch.server.partition.PendingInputs;
 import dev.anabranch.server.partition.RunHistory;
@@ -96,9 +97,17 @@ final class Reinjection {
   private CompletableFuture<Boolean> submitPage(PendingInputs.Page page) {
     List<String> inputIds = page.inputs().stream().map(Reinjection::getInputId).toList();
     store.getPacer().chargeCost(inputIds.size());
-    return store
-        .getQueues()
-        .submitOperation(key, inputIds, (entry, lookup) -> processPage(entry, lookup, page));
+    OperationQueues.Action<Boolean> action = (entry, lookup) -> processPage(entry, lookup, page);
+    OperationQueues queues = store.getQueues();
+    return queues.submitOperation(
+        key,
+        List.of(),
+        (entry, _) -> {
+          InputLookup lookup = pendingInputs.findLookupWithoutRead(entry, inputIds);
+          return lookup == null
+              ? queues.submitOperation(key, inputIds, action)
+              : action.apply(entry, lookup);
+        });
   }
 
   /** Completes with whether the pass continues. */
@@ -145,7 +154,7 @@ final class Reinjection {
               input.getReceipt().getOriginId(), entry.getHead().getGcWatermarkId())) {
         absentInputs.add(input);
       } else {
-        pendingInputs.deleteRow(key, input);
+        pendingInputs.deleteRow(entry, input);
       }
     }
     return absentInputs;

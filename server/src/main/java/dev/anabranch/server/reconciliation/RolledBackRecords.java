@@ -2,14 +2,18 @@ package dev.anabranch.server.reconciliation;
 
 import dev.anabranch.engine.reconciliation.StepTracker;
 import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.partition.LostRuns;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What consecutive transitions of a losing branch contain that must be carried over or reported.
@@ -19,12 +23,17 @@ final class RolledBackRecords {
   private final List<WorkflowInput> inputs = new ArrayList<>();
   private final List<CompletedStep> steps = new ArrayList<>();
   private final List<RunRecord> runs = new ArrayList<>();
+  private final Map<String, InputOccurrence> occurrencesByInputId = new LinkedHashMap<>();
   private int attemptCount;
 
   /** Adds the next transition. Returns true, so that a scan continues. */
   boolean addTransition(Transition transition) {
     summary.addTransition(transition);
-    inputs.addAll(Transitions.getInputs(transition));
+    for (WorkflowInput input : Transitions.getInputs(transition)) {
+      inputs.add(input);
+      occurrencesByInputId.put(
+          input.getReceipt().getInputId(), InputLookup.createOccurrence(transition, input));
+    }
     steps.addAll(Transitions.getCompletedSteps(transition));
     runs.addAll(LostRuns.createRecords(transition));
     for (TransitionRecord record : transition.getRecordsList()) {
@@ -45,6 +54,10 @@ final class RolledBackRecords {
 
   List<WorkflowInput> getInputs() {
     return inputs;
+  }
+
+  Map<String, InputOccurrence> getOccurrencesByInputId() {
+    return occurrencesByInputId;
   }
 
   List<CompletedStep> getSteps() {

@@ -19,13 +19,19 @@ final class StatusReport {
   private StatusReport() {}
 
   static ReconciliationStatus readStatus(KeyValueReader reader, String namespaceId) {
-    ReconciliationStatus.Builder status = ReconciliationStatus.newBuilder();
+    ReconciliationStatus.Builder status = countUndeliveredInputs(reader, namespaceId).toBuilder();
     new NamespaceScan(reader, PartitionTable.RECONCILIATION, namespaceId)
         .scanAll(
             (key, value) ->
                 addDirtyFlag(status, key, StoredRows.parseRow(DirtyFlag.parser(), value)));
     new NamespaceScan(reader, PartitionTable.PENDING_INPUT, namespaceId)
         .scanAll((_, _) -> status.setPendingInputCount(status.getPendingInputCount() + 1));
+    return status.build();
+  }
+
+  /** Returns the whole status of a namespace that has no dirty flag. */
+  static ReconciliationStatus countUndeliveredInputs(KeyValueReader reader, String namespaceId) {
+    ReconciliationStatus.Builder status = ReconciliationStatus.newBuilder();
     new NamespaceScan(reader, PartitionTable.LATE_SIGNAL, namespaceId)
         .scanAll(
             (key, value) -> {

@@ -41,7 +41,8 @@ final class StormWorkflows implements AutoCloseable {
   private static final TaskQueue TASK_QUEUE = TaskQueue.newBuilder().setName(NAME).build();
   private static final int MAX_TIMERS_PER_TASK = 250;
   private static final int POLLERS_PER_NODE = 64;
-  private static final int CONCURRENCY = 192;
+  private static final int SIGNAL_CONCURRENCY = 192;
+ private static final int READ_CONCURRENCY = 768;
   private static final int TAIL_EVENT_COUNT = 24;
   private static final Duration GROWTH_TIMEOUT = Duration.ofHours(1);
 
@@ -64,8 +65,7 @@ final class StormWorkflows implements AutoCloseable {
   void signalAll(String site, String signalName, IntUnaryOperator timerCountOfIndex)
       throws IOException {
     Parallel.runForRange(
-        workflowCount,
-        CONCURRENCY,
+        workflowCount, SIGNAL_CONCURRENCY,
         index -> {
           remainingTimerCounts.put(getWorkflowId(index), timerCountOfIndex.applyAsInt(index));
           connections.callSite(
@@ -85,9 +85,8 @@ final class StormWorkflows implements AutoCloseable {
     Queue<String> problems = new ConcurrentLinkedQueue<>();
     Parallel.runForRange(
         workflowCount,
-        CONCURRENCY,
-        index -> {
-          String workflowId = getWorkflowId(index);
+        READ_CONCURRENCY,
+ index -> { String workflowId = getWorkflowId(index);
           List<List<HistoryEvent>> signalsBySite =
               connections.getSites().stream()
                   .map(
