@@ -43,7 +43,8 @@ public final class VirtualDisk {
   private FileTable fileTable = new FileTable();
   private long syncLatencyNanos = DEFAULT_SYNC_LATENCY.toNanos();
   private Consumer<List<Map.Entry<byte[], byte[]>>> putListener = _ -> {};
-  private int syncCountUntilPowerCut;
+  private Consumer<byte[]> readListener = _ -> {};
+private int syncCountUntilPowerCut;
   private boolean isFull;
   private boolean isSyncFailing;
   private Runnable replacementListener = () -> {};
@@ -88,6 +89,15 @@ public final class VirtualDisk {
     setFull(false);
     setSyncFailing(false);
     cutPowerDuringSync(0);
+  }
+
+  /** {@code listener} receives the first key of each lookup or scan that no write buffer serves. */
+  public void setReadListener(Consumer<byte[]> listener) {
+    readListener = listener;
+  }
+
+  void reportRead(byte[] firstKey) {
+    readListener.accept(firstKey);
   }
 
   /** Returns the sorted paths of all files. */

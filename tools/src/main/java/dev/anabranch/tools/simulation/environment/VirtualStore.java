@@ -75,7 +75,7 @@ final class VirtualStore implements AppendableStore {
     }
   }
 
-  private static final class TreeSnapshot implements Snapshot {
+  private final class TreeSnapshot implements Snapshot {
     private final RowTree rows;
     private boolean isClosed;
 
@@ -85,17 +85,20 @@ final class VirtualStore implements AppendableStore {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-      return getRows().get(key);
+      disk.reportRead(key);
+return getRows().get(key);
     }
 
     @Override
     public void scan(byte[] startKey, byte[] endKey, RowVisitor visitor) {
-      getRows().scan(startKey, endKey, visitor);
+      disk.reportRead(startKey);
+getRows().scan(startKey, endKey, visitor);
     }
 
     @Override
     public void scanReverse(byte[] startKey, byte[] endKey, RowVisitor visitor) {
-      getRows().scanReverse(startKey, endKey, visitor);
+      disk.reportRead(startKey);
+getRows().scanReverse(startKey, endKey, visitor);
     }
 
     @Override
