@@ -20,6 +20,7 @@ import dev.anabranch.tools.simulation.invariant.InvariantMonitor;
 import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import dev.anabranch.tools.simulation.ledger.TransitionLedger;
 import dev.anabranch.tools.simulation.ledger.WorkflowTree;
+import dev.anabranch.tools.simulation.worker.RivalTasks;
 import dev.anabranch.tools.simulation.worker.ScriptRegistry;
 import dev.anabranch.tools.simulation.worker.WorkerContext;
 import java.time.Duration;
@@ -129,7 +130,9 @@ public final class Scenario {
   public WorkerContext getContext(String namespace) {
     return contextsByNamespace.computeIfAbsent(
         namespace,
-        _ -> new WorkerContext(getScheduler(), scripts, new RequestFactory(namespace), monitor));
+        _ ->
+            new WorkerContext(
+                getScheduler(), scripts, new RequestFactory(namespace), monitor, new RivalTasks()));
   }
 
   public SimulatedSite getSite(String name) {

@@ -28,9 +28,18 @@ final class ActivityExecutor {
   }
 
   void executeTask(PollActivityTaskQueueResponse task) {
-    var position = ScriptRegistry.Position.decodeInput(task.getInput());
-    var step = (Step.RunActivities) requireNonNull(context.scripts().findStep(position));
+    PollActivityTaskQueueResponse rival = context.rivalTasks().replaceTask(task);
+    if (rival != null) {
+      // By chance, a delayed result of the other branch almost never arrives during this attempt.
+      reportOutcome(rival, getStep(rival));
+    }
+    Step.RunActivities step = getStep(task);
     continueTask(task, step, step.duration());
+  }
+
+  private Step.RunActivities getStep(PollActivityTaskQueueResponse task) {
+    var position = ScriptRegistry.Position.decodeInput(task.getInput());
+    return (Step.RunActivities) requireNonNull(context.scripts().findStep(position));
   }
 
   private void continueTask(
