@@ -148,7 +148,8 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(
       names = "--site",
       paramLabel = "NAME=ADDRESS[,ADDRESS]",
-description = "external, failover-at-peak, overload, stranded-storm: a site and its client addresses.")
+      description =
+          "external, failover-at-peak, overload, stranded-storm: a site and its client addresses.")
   private Map<String, String> sites = new LinkedHashMap<>();
 
   @Option(
@@ -207,7 +208,7 @@ description = "external, failover-at-peak, overload, stranded-storm: a site and 
     checkArgument(workflowCount > 0, "--load is %s, expected at least 1", workflowCount);
     checkArgument(
         scenario == ScenarioName.OVERLOAD
-|| scenario == ScenarioName.FAILOVER_AT_PEAK
+            || scenario == ScenarioName.FAILOVER_AT_PEAK
             || scenario == ScenarioName.STRANDED_STORM
             || sites.isEmpty() != (scenario == ScenarioName.EXTERNAL),
         "--site is required for the scenario external, optional for failover-at-peak, overload and stranded-storm, and not allowed for the others");

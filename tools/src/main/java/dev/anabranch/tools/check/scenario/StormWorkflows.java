@@ -42,7 +42,7 @@ final class StormWorkflows implements AutoCloseable {
   private static final int MAX_TIMERS_PER_TASK = 250;
   private static final int POLLERS_PER_NODE = 64;
   private static final int SIGNAL_CONCURRENCY = 192;
- private static final int READ_CONCURRENCY = 768;
+  private static final int READ_CONCURRENCY = 768;
   private static final int TAIL_EVENT_COUNT = 24;
   private static final Duration GROWTH_TIMEOUT = Duration.ofHours(1);
 
@@ -65,7 +65,8 @@ final class StormWorkflows implements AutoCloseable {
   void signalAll(String site, String signalName, IntUnaryOperator timerCountOfIndex)
       throws IOException {
     Parallel.runForRange(
-        workflowCount, SIGNAL_CONCURRENCY,
+        workflowCount,
+        SIGNAL_CONCURRENCY,
         index -> {
           remainingTimerCounts.put(getWorkflowId(index), timerCountOfIndex.applyAsInt(index));
           connections.callSite(
@@ -86,7 +87,8 @@ final class StormWorkflows implements AutoCloseable {
     Parallel.runForRange(
         workflowCount,
         READ_CONCURRENCY,
- index -> { String workflowId = getWorkflowId(index);
+        index -> {
+          String workflowId = getWorkflowId(index);
           List<List<HistoryEvent>> signalsBySite =
               connections.getSites().stream()
                   .map(

@@ -44,7 +44,7 @@ public final class VirtualDisk {
   private long syncLatencyNanos = DEFAULT_SYNC_LATENCY.toNanos();
   private Consumer<List<Map.Entry<byte[], byte[]>>> putListener = _ -> {};
   private Consumer<byte[]> readListener = _ -> {};
-private int syncCountUntilPowerCut;
+  private int syncCountUntilPowerCut;
   private boolean isFull;
   private boolean isSyncFailing;
   private Runnable replacementListener = () -> {};

@@ -86,19 +86,19 @@ final class VirtualStore implements AppendableStore {
     @Override
     public byte @Nullable [] get(byte[] key) {
       disk.reportRead(key);
-return getRows().get(key);
+      return getRows().get(key);
     }
 
     @Override
     public void scan(byte[] startKey, byte[] endKey, RowVisitor visitor) {
       disk.reportRead(startKey);
-getRows().scan(startKey, endKey, visitor);
+      getRows().scan(startKey, endKey, visitor);
     }
 
     @Override
     public void scanReverse(byte[] startKey, byte[] endKey, RowVisitor visitor) {
       disk.reportRead(startKey);
-getRows().scanReverse(startKey, endKey, visitor);
+      getRows().scanReverse(startKey, endKey, visitor);
     }
 
     @Override

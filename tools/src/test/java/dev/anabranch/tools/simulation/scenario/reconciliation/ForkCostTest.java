@@ -28,16 +28,16 @@ class ForkCostTest extends ThreeSiteFixture {
   ForkCostTest() {
     List<String> ids = IntStream.range(0, FORK_COUNT).mapToObj(index -> "fork-" + index).toList();
     east.startWorker();
-central.startWorker();
-ids.forEach(id -> east.getClient().startWorkflow(id, AWAIT_RELEASE));
-scenario.runFor(PHASE_DURATION);
+    central.startWorker();
+    ids.forEach(id -> east.getClient().startWorkflow(id, AWAIT_RELEASE));
+    scenario.runFor(PHASE_DURATION);
     scenario.awaitReplication();
     eastHold = east.holdReplication();
     centralHold = holdReplication(central, east);
     ids.forEach(id -> east.getClient().signalWorkflow(id, "stranded"));
     central.getClient().failOverByForce();
     ids.forEach(id -> central.getClient().signalWorkflow(id, "winning"));
-scenario.runFor(PHASE_DURATION);
+    scenario.runFor(PHASE_DURATION);
   }
 
   @Test

@@ -18,13 +18,14 @@ class SwitchDuringReadCasesTest extends ThreeSiteFixture {
   /** More than one page of pending inputs. */
   private static final int STRANDED_SIGNAL_COUNT = 140;
 
-/** Makes the history too long for a rebuild in the commit of the switch. */
-private static final int PREFIX_SIGNAL_COUNT = 500;
+  /** Makes the history too long for a rebuild in the commit of the switch. */
+  private static final int PREFIX_SIGNAL_COUNT = 500;
 
   @Test
-  void rebuildIgnoresBufferedTransitionsOfABranchThatHasLost() { startReplicated(AWAIT_RELEASE);
-IntStream.range(0, PREFIX_SIGNAL_COUNT).forEach(_ -> sendSignal(east, "prefix"));
-scenario.awaitReplication();
+  void rebuildIgnoresBufferedTransitionsOfABranchThatHasLost() {
+    startReplicated(AWAIT_RELEASE);
+    IntStream.range(0, PREFIX_SIGNAL_COUNT).forEach(_ -> sendSignal(east, "prefix"));
+    scenario.awaitReplication();
     NetworkFault eastHold = east.holdReplication();
     String first = sendSignal(east, "first branch");
     BackgroundTaskHold slice = holdRead(east, "Rebuild");
