@@ -11,7 +11,9 @@ import java.util.concurrent.atomic.LongAdder;
  * <p>The signal is the geometric mean of the commit latency of live updates in a window. Unlike the
  * arithmetic mean, it does not take one garbage collection for overload. Its value in windows
  * without background work is the baseline. After a window with background work, the rate moves
- * towards the one at which latency is a fixed multiple of the baseline.
+ * towards the one at which latency exceeds the baseline by a margin. Each node's work also delays
+ * the commits of its replicas' nodes. The margin therefore shrinks as the rate grows, so that one
+ * node cannot use it up and starve the others.
  *
  * <p>The rate has a minimum, and the baseline also follows the latency under background work,
  * slowly. So a backlog ends on an overloaded node too. See journal/paced-rebuilds.md.
@@ -24,7 +26,12 @@ final class PacingBudget {
 
   private static final long MAX_DEBT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final double MARGIN_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
-  private static final double MARGIN_FACTOR = 1.5;
+  private static final double MAX_MARGIN_SHARE = 0.5;
+  private static final double MIN_MARGIN_SHARE = 0.2;
+
+  /** Above this rate, the margin falls with the square root of the rate. */
+  private static final double FULL_MARGIN_RATE_PER_LOOP = 2_500;
+
   private static final double GAIN = 0.25;
   private static final double MAX_DECREASE_FACTOR = 0.7;
   private static final double MAX_INCREASE_FACTOR = 1.2;
@@ -126,7 +133,12 @@ final class PacingBudget {
       // Live updates that stop committing are not evidence of spare capacity.
       return windowsWithoutCommit < MAX_STALL_WINDOWS ? 1 : maxFactor;
     }
-    double targetNanos = baselineNanos * MARGIN_FACTOR + MARGIN_NANOS;
+    double marginShare =
+        Math.clamp(
+            MAX_MARGIN_SHARE * Math.sqrt(FULL_MARGIN_RATE_PER_LOOP * loopCount / rate),
+            MIN_MARGIN_SHARE,
+            MAX_MARGIN_SHARE);
+    double targetNanos = baselineNanos * (1 + marginShare) + MARGIN_NANOS;
     return Math.clamp(Math.pow(targetNanos / latencyNanos, GAIN), MAX_DECREASE_FACTOR, maxFactor);
   }
 

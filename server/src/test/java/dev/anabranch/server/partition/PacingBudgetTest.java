@@ -63,6 +63,22 @@ class PacingBudgetTest {
   }
 
   @Test
+  void sameLatencyRaisesALowRateAndLowersAHighRate() {
+    Duration sharedLatency = Duration.ofNanos(3_100_000);
+    runWindows(10, STEADY_LATENCY, false);
+    double initialRate = budget.getRate();
+    runWindows(20, sharedLatency, true);
+    double lowRate = budget.getRate();
+    runWindows(20, STEADY_LATENCY, true);
+    double highRate = budget.getRate();
+
+    runWindows(20, sharedLatency, true);
+
+    assertThat(lowRate).isGreaterThan(initialRate);
+    assertThat(budget.getRate()).isStrictlyBetween(lowRate, highRate);
+  }
+
+  @Test
   void rateFallsToAPositiveMinimumWhileLiveLatencyIsHighAndThenRecovers() {
     runWindows(10, STEADY_LATENCY, false);
     double initialRate = budget.getRate();
