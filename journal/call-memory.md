@@ -96,7 +96,7 @@ Three more mixes killed a node. In each, a limit held per partition, and a node 
 | 480 update calls, signals and polls on 30 workflows of 20 MB, while no second site confirms | 3 x 1 | In the simulator, each call kept its own copy of the state | The call keeps only what its response needs | 469 MB after a full collection |
 | A paused follower catches up on 200 starts of 4 MB | 3 | | None | No full collection |
 
-The mix of eight kinds exhausted heaps of 600 and 620 MiB. The dump had no dominant holder: ten budgets held 20 to 95 MB each.
+A single node survived the mix of eight kinds with 702 MB. On three nodes it exhausted heaps of 600 and 620 MiB. The dump had no dominant holder: ten budgets held 20 to 95 MB each.
 
 For catch-up we considered a budget at the receiver. Refusing a segment makes the sender read and compress it again every 200 ms, and
 queueing it keeps its bytes. The sender's budget counts uncompressed bytes, so it bounds both sides. Segments from the log's tail in memory

@@ -26,7 +26,6 @@ public final class LoadQueue {
 
   private static final int MAX_QUEUED_LOAD_COUNT = 65_536;
 
-  private final LeaderSession session;
   private final StepMetrics stepMetrics;
   private final WorkflowCache cache;
   private final NodeClock clock;
@@ -38,7 +37,6 @@ public final class LoadQueue {
   private final Queue<Long> newWorkArrivalNanos = new ArrayDeque<>();
 
   LoadQueue(LeaderSession session, PartitionContext context, WorkflowCache cache) {
-    this.session = session;
     this.stepMetrics = context.getStepMetrics();
     this.cache = cache;
     this.clock = context.getRuntime().getClock();
