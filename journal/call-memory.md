@@ -102,6 +102,9 @@ For catch-up we considered a budget at the receiver. Refusing a segment makes th
 queueing it keeps its bytes. The sender's budget counts uncompressed bytes, so it bounds both sides. Segments from the log's tail in memory
 do not wait. The tails of a partition's namespaces now share 512 KiB, because each stayed full while a site was down.
 
+Small calls did not become slower. Three sites of one node started workflows with one activity and one timer, in three alternating runs of 6 s after a warm-up of 6 s:
+2,957, 2,815 and 3,132 before the limits on timers and senders, and 3,513, 3,515 and 3,263 after. Such short runs show no more than the absence of a large loss.
+
 Creating 90 workflows of 20 MB had taken 67 s, and later ran at a third or a quarter of that rate. We suspected forced evictions, and were wrong:
 there were about 1.3 loads per workflow. A local cluster's store has 96 MiB, so nearly every workflow caused a flush. Compaction took a quarter
 of the three cores, and two nodes were evicted for slow syncs. New leaders then opened slowly, because a seek decompresses a block in each file.
