@@ -36,6 +36,7 @@ final class StandbyWarmUp implements Closeable {
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
   private static final int STEPS_PER_SECOND_AND_PROCESSOR = 100;
+  private static final int TRANSITIONS_PER_STEP = 2;
   private static final double MAX_UTILIZATION = 0.85;
 
   private final Path dataDirectory;
@@ -120,7 +121,8 @@ final class StandbyWarmUp implements Closeable {
       sampledDecidedCount = decidedCount;
       sampleAge.reset().start();
     }
-    return !isServing && stopRequest.getCount() > 0;
+    boolean isWarm = decidedCount >= TRANSITIONS_PER_STEP * STEP_COUNT;
+    return !isServing && !isWarm && stopRequest.getCount() > 0;
   }
 
   private void runSteps(SyntheticLoad load)

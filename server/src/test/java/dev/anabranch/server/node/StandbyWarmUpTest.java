@@ -46,6 +46,16 @@ class StandbyWarmUpTest {
   }
 
   @Test
+  void skipsANodeThatHasServedAsManyRealSteps() throws Exception {
+    decidedCount.set(2 * StandbyWarmUp.STEP_COUNT);
+    try (StandbyWarmUp warmUp = startWarmUp(50)) {
+      waitUntil(() -> sampleCount.get() > 4 || !warmUp.isRunning());
+
+      assertThat(warmUp.getRemainingStepCount()).isEqualTo(50);
+    }
+  }
+
+  @Test
   void idleStandbyOnlyDeletesTheFilesOfAnInterruptedWarmUp() throws Exception {
     Files.createDirectories(directory.resolve(WarmUpDeployment.NAME).resolve("node-1"));
     replicatedCountPerSample = BUSY_COUNT - 1;
