@@ -16,6 +16,11 @@ public interface Disk {
     return openFile(path);
   }
 
+  /** Like {@link #openFile}, for aligned blocks of 4 KiB that the page cache should not hold. */
+  default DiskFile openUncachedFile(String path) throws IOException {
+    return openFile(path);
+  }
+
   /** Returns the sorted file names in {@code directory}; none if it does not exist. */
   List<String> listFiles(String directory) throws IOException;
 

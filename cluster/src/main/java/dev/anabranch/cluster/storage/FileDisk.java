@@ -61,6 +61,15 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public DiskFile openUncachedFile(String path) throws IOException {
+    openFile(path).close();
+    Path file = resolvePath(path);
+    FileChannel channel =
+        DirectChannels.tryOpen(file, option -> FileChannel.open(file, READ, WRITE, option));
+    return channel != null ? new ChannelFile(channel) : openFile(path);
+  }
+
+  @Override
   public List<String> listFiles(String directory) throws IOException {
     Path path = resolvePath(directory);
     if (!Files.exists(path)) {

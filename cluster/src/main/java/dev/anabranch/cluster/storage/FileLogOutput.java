@@ -8,12 +8,9 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A {@link LogOutput} that bypasses the page cache. With {@code O_DIRECT} and {@code O_DSYNC}, one
@@ -25,8 +22,7 @@ import org.slf4j.LoggerFactory;
  * page cache would.
  */
 final class FileLogOutput implements LogOutput {
-  private static final Logger LOGGER = LoggerFactory.getLogger(FileLogOutput.class);
-  private static final int BLOCK_BYTES = 4096;
+  private static final int BLOCK_BYTES = DirectChannels.BLOCK_BYTES;
   private static final int BUFFER_BYTES = 1 << 20;
   private static final byte[] ZERO_BLOCK = new byte[BLOCK_BYTES];
 
@@ -55,24 +51,7 @@ final class FileLogOutput implements LogOutput {
 
   /** Returns null unless the file system of {@code file} supports direct, synchronous writes. */
   static @Nullable FileLogOutput tryOpen(Path file) {
-    try {
-      // Outside Linux, O_DSYNC does not always flush the device's cache.
-      return "Linux".equals(System.getProperty("os.name"))
-              && BLOCK_BYTES % Files.getFileStore(file).getBlockSize() == 0
-          ? new FileLogOutput(file, getDirectOption())
-          : null;
-    } catch (IOException | ReflectiveOperationException | UnsupportedOperationException exception) {
-      LOGGER.debug("Writing {} through the page cache: {}", file, exception.toString());
-      return null;
-    }
-  }
-
-  /**
-   * The JDK exports this option, but a direct reference gets a warning that cannot be suppressed.
-   */
-  private static OpenOption getDirectOption() throws ReflectiveOperationException {
-    return (OpenOption)
-        Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    return DirectChannels.tryOpen(file, option -> new FileLogOutput(file, option));
   }
 
   @Override

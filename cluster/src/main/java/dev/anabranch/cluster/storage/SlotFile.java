@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A scratch file of checksummed values that grow at their end. It is never synced, and only the
- * holder of a {@link Slot} can read a value, so nothing outlives the process.
+ * holder of a {@link Slot} can read a value, so nothing outlives the process. It bypasses the page
+ * cache, which would write its scattered pages in bursts that delay the log's syncs.
  *
  * <p>One thread allocates and frees slots. The blocking methods run on any thread, with one write
  * at a time. A write that is torn or lost fails the checksum, which covers the slot's generation.
@@ -23,7 +24,7 @@ public final class SlotFile {
   private static final int LENGTH_BITS = 20;
   private static final int GENERATION_BITS = 16;
   private static final int MAX_PAGE_COUNT = 1 << (Long.SIZE - 1 - LENGTH_BITS - GENERATION_BITS);
-  private static final int PAGE_BYTES = 4096;
+  private static final int PAGE_BYTES = DirectChannels.BLOCK_BYTES;
 
   public static final int MAX_VALUE_BYTES = (1 << LENGTH_BITS) - Integer.BYTES;
 
@@ -99,10 +100,9 @@ public final class SlotFile {
     if (isDeleted) {
       return;
     }
-    DiskFile target = file != null ? file : disk.openFile(path);
+    DiskFile target = file != null ? file : disk.openUncachedFile(path);
     file = target;
-    // The kernel would first read a page that is written in part.
-    byte[] pages = new byte[Math.ceilDiv(slot.length + Integer.BYTES, PAGE_BYTES) * PAGE_BYTES];
+    byte[] pages = allocatePages(slot);
     value.copyTo(pages, 0);
     ByteBuffer buffer = ByteBuffer.wrap(pages).putInt(slot.length, computeChecksum(slot, pages));
     int offset = unchangedBytes - unchangedBytes % PAGE_BYTES;
@@ -111,7 +111,7 @@ public final class SlotFile {
 
   /** Blocks for one read. */
   public ByteString readValue(Slot slot) throws IOException {
-    ByteBuffer buffer = ByteBuffer.allocate(slot.length + Integer.BYTES);
+    ByteBuffer buffer = ByteBuffer.wrap(allocatePages(slot));
     DiskFile source = file;
     if (source == null
         || source.read(slot.getPosition(), buffer) < buffer.capacity()
@@ -156,6 +156,10 @@ public final class SlotFile {
     int minPageCount = Math.ceilDiv(length + Integer.BYTES, PAGE_BYTES);
     int granularity = Math.max(1, Integer.highestOneBit(minPageCount) / 2);
     return Math.ceilDiv(minPageCount, granularity) * granularity;
+  }
+
+  private static byte[] allocatePages(Slot slot) {
+    return new byte[Math.ceilDiv(slot.length + Integer.BYTES, PAGE_BYTES) * PAGE_BYTES];
   }
 
   private static int computeChecksum(Slot slot, byte[] value) {

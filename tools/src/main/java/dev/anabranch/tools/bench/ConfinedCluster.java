@@ -2,13 +2,11 @@ package dev.anabranch.tools.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.anabranch.server.partition.DiskCacheDirectory;
 import dev.anabranch.tools.cluster.ClusterOptions;
 import dev.anabranch.tools.cluster.ClusterStatus;
 import dev.anabranch.tools.cluster.CpuAffinity;
 import dev.anabranch.tools.cluster.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,9 +60,7 @@ public final class ConfinedCluster implements AutoCloseable {
     }
     List<Path> storeDirectories = new ArrayList<>();
     for (ClusterStatus.Node node : cluster.getStatus().sites().getFirst().nodes()) {
-      Path dataDirectory = cluster.getDataDirectory(node.name());
-      storeDirectories.add(dataDirectory.resolve("store"));
-      storeDirectories.add(Files.createDirectories(dataDirectory.resolve(DiskCacheDirectory.NAME)));
+      storeDirectories.add(cluster.getDataDirectory(node.name()).resolve("store"));
     }
     evictor = new PageCacheEvictor(storeDirectories);
   }
