@@ -55,6 +55,7 @@ final class RocksTuning implements AutoCloseable {
   private static final long RATE_REFILL_MICROS = 20_000;
   private static final int BASE_LEVEL_MEMTABLE_COUNT = 8;
   private static final int LEVEL_SIZE_MULTIPLIER = 4;
+  private static final int MAX_COMPACTION_COUNT = 4;
   private static final int LEVEL_COUNT = 7;
 
   private final Cache blockCache;
@@ -176,14 +177,13 @@ final class RocksTuning implements AutoCloseable {
         .setLevel0StopWritesTrigger(96)
         .setMaxBytesForLevelBase(Math.max(64 * MEBIBYTE, BASE_LEVEL_MEMTABLE_COUNT * memtableBytes))
         .setMaxBytesForLevelMultiplier(LEVEL_SIZE_MULTIPLIER)
-        .setMaxBackgroundJobs(getBackgroundJobCount(memtableBytes))
+        .setMaxBackgroundJobs(getBackgroundJobCount())
         .setTablePropertiesCollectorFactory(List.of(deletionCollector));
   }
 
-  /** One job flushes. The others compact, and must leave most processors to the loops. */
-  private static int getBackgroundJobCount(long memtableBytes) {
-    int maxJobCount = memtableBytes < MAX_MEMTABLE_BYTES / 2 ? 2 : 4;
-    return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, maxJobCount);
+  /** One job flushes. The others compact, on up to half of the processors. */
+  private static int getBackgroundJobCount() {
+    return 1 + Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_COMPACTION_COUNT);
   }
 
   /**
