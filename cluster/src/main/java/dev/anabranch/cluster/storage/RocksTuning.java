@@ -56,7 +56,6 @@ final class RocksTuning implements AutoCloseable {
   private static final int BASE_LEVEL_MEMTABLE_COUNT = 8;
   private static final int LEVEL_SIZE_MULTIPLIER = 4;
   private static final int MAX_COMPACTION_COUNT = 4;
-  private static final int MIN_BLOB_BYTES = 1024;
   private static final int LEVEL_COUNT = 7;
 
   private final Cache blockCache;
@@ -168,11 +167,6 @@ final class RocksTuning implements AutoCloseable {
     options
         .setRateLimiter(rateLimiter)
         .setNumLevels(LEVEL_COUNT)
-        // Histories live in append-only files, which compaction does not rewrite.
-        .setEnableBlobFiles(true)
-        .setMinBlobSize(MIN_BLOB_BYTES)
-        .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
-        .setEnableBlobGarbageCollection(true)
         .setCompressionPerLevel(listCompressionTypes())
         .setLevelCompactionDynamicLevelBytes(true)
         // Replicas get the same writes, so with equal triggers they would compact together.
