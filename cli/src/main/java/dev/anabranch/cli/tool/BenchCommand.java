@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -225,9 +226,7 @@ public final class BenchCommand implements Callable<Integer> {
     List<ClusterStatus.Node> activeNodes =
         cluster == null ? List.of() : inspectCluster(cluster, pidsByGroup);
     List<String> defaultAddresses =
-        cluster == null
-            ? List.of("127.0.0.1:7233")
-            : activeNodes.stream().map(ClusterStatus.Node::address).toList();
+        cluster == null ? List.of("127.0.0.1:7233") : listAddresses(activeNodes);
     List<String> clientAddresses = addresses.isEmpty() ? defaultAddresses : addresses;
     BenchOptions options =
         new BenchOptions(
@@ -258,6 +257,14 @@ public final class BenchCommand implements Callable<Integer> {
       Files.writeString(chartFile, LatencyChart.renderSvg(report));
     }
     return report.failureCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  /** One thread serves each connection, and cannot load more than two cores of a node. */
+  private List<String> listAddresses(List<ClusterStatus.Node> activeNodes) {
+    int copyCount = coreCount == null ? 1 : Math.ceilDiv(coreCount, 2 * activeNodes.size());
+    return activeNodes.stream()
+        .flatMap(node -> Collections.nCopies(copyCount, node.address()).stream())
+        .toList();
   }
 
   /** Adds each site's PIDs to {@code pidsByGroup}, and returns the active nodes. */
