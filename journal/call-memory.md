@@ -82,7 +82,7 @@ Reports now run three at a time per node.
 
 ## Mixes at full size, timers and other sites
 
-The set-up was the same, with the stated sites and nodes. Payloads were zeros unless stated. Each line ran once, often beside a build.
+The set-up was the same, with the stated sites and nodes. Payloads were zeros unless stated. Each line ran once unless stated, often beside a build.
 Three more mixes killed a node. In each, a limit held per partition, and a node has up to 128 of them.
 
 | Mix | Nodes | Before | Change | After |
@@ -91,7 +91,7 @@ Three more mixes killed a node. In each, a limit held per partition, and a node 
 | Two sites catch up on 400 starts of 4 MB and 200 random ones of 2 MB | 3 x 1 | Both standbys died: 794 MB of received segments | A sender has 32 MiB per site, from the read until the segment is stored | No full collection. Caught up in 54 s |
 | A forced failover to a site that lacks 256 starts of 4 MB | 3 x 1 | The target died: 720 MB of fetched segments | A large segment is fetched again with a reservation | No full collection. Writable 19 s after the command returned |
 | 15,000 history reads of 90 workflows of 20 MB | 3 | | None | 308 MB after a full collection. Only 12 reads met their deadline of 20 s |
-| Growth, large signals, resets, 3,000 reads, 2,000 descriptions, 1,000 lists, 1,000 queries and 200 polls, on 40 workflows of 20 MB | 3 | | None | 813 MB after a full collection. Most calls timed out, and leaders changed. All calls succeeded afterwards |
+| Growth, large signals, resets, 3,000 reads, 2,000 descriptions, 1,000 lists, 1,000 queries and 200 polls, on 40 workflows of 20 MB | 3 | | None | 813, 900 and 544 MB after a full collection, in three runs. Most calls timed out, and leaders changed. All calls succeeded afterwards |
 | Timers of 30 workflows of 20 MB | 3 x 1 | | None | No node died |
 | 480 update calls, signals and polls on 30 workflows of 20 MB, while no second site confirms | 3 x 1 | In the simulator, each call kept its own copy of the state | The call keeps only what its response needs | 469 MB after a full collection |
 | A paused follower catches up on 200 starts of 4 MB | 3 | | None | No full collection |
@@ -108,7 +108,7 @@ Small calls did not become slower. Three sites of one node started workflows wit
 Creating 90 workflows of 20 MB had taken 67 s, and later ran at a third or a quarter of that rate. We suspected forced evictions, and were wrong:
 there were about 1.3 loads per workflow. A local cluster's store has 96 MiB, so nearly every workflow caused a flush. Compaction took a quarter
 of the three cores, and two nodes were evicted for slow syncs. New leaders then opened slowly, because a seek decompresses a block in each file.
-With the default of 512 MiB, 40 workflows took 21 s and 30 s. We did not time the earlier code again. Blob files would keep large values out of those blocks, and were not tried.
+With the default of 512 MiB, 40 workflows took 21 to 30 s in four runs. We did not time the earlier code again. Blob files would keep large values out of those blocks, and were not tried.
 
 ## Not bounded in bytes
 
