@@ -35,6 +35,9 @@ final class SlowNodeDetector {
   /** Three heartbeats. */
   private static final Duration CONFIRMATION_TIME = Duration.ofMillis(1_200);
 
+  /** One report below the thresholds does not restart the confirmation. Samples vary widely. */
+  private static final Duration MAX_CONFIRMATION_GAP = Duration.ofMillis(600);
+
   /** Doubles with each eviction during a probation, because a node can be slow only under load. */
   private static final Backoff RECOVERY_BACKOFF =
       new Backoff(Duration.ofSeconds(15), Duration.ofMinutes(32));
@@ -51,6 +54,7 @@ final class SlowNodeDetector {
   /** Since when the condition of each node's next eviction or recovery has held. */
   private final Map<String, Long> conditionStartNanos = new HashMap<>();
 
+  private final Map<String, Long> gapStartNanos = new HashMap<>();
   private final Map<String, Long> probationStartNanos = new HashMap<>();
 
   SlowNodeDetector(NodeClock clock, MemberTracker tracker) {
@@ -89,7 +93,12 @@ final class SlowNodeDetector {
     SlowResource resource =
         comparison.map(PeerComparison::findSlowResource).orElse(SlowResource.SLOW_RESOURCE_NONE);
     boolean isSlow = resource != SlowResource.SLOW_RESOURCE_NONE;
-    if (!hasHeldFor(conditionStartNanos, name, isSlow, CONFIRMATION_TIME) || !canEvict(state)) {
+    if (hasHeldFor(gapStartNanos, name, !isSlow, MAX_CONFIRMATION_GAP)) {
+      conditionStartNanos.remove(name);
+    }
+    if (!isSlow
+        || !hasHeldFor(conditionStartNanos, name, true, CONFIRMATION_TIME)
+        || !canEvict(state)) {
       return node;
     }
     LOG.warn(
