@@ -90,3 +90,8 @@ trips of 40, 95 and 150 ms, 1 s without power, automatic failover, five seeds.
 | The active site, and one node stays down (a failover) | 5.6 | 5.6 |
 | All sites | 0.6 to 0.8 | 1.0 |
 | A standby site, until it serves a list | 0.1 to 0.2 | 0.6 to 0.7 |
+
+`check --scenario node-faults` had shown writes of 53 to 61 s on overloaded cores. One more run, with nine nodes on three saturated
+cores, passed with longest writes of 2.1 to 9.4 s. The cause of the earlier figures is unknown.
+
+Random simulation now reverts all disks of a site. 400 seeds passed, with 51 such restarts.
