@@ -35,6 +35,7 @@ final class RocksReclaimer implements AutoCloseable {
           Thread.ofPlatform().name("store-reclaimer").daemon().factory());
   private long obsoleteBytes;
   private boolean isScheduled;
+  private volatile long compactingBytes;
 
   RocksReclaimer(RocksDB database) {
     this.database = database;
@@ -61,10 +62,15 @@ final class RocksReclaimer implements AutoCloseable {
     if (!isScheduled
         && obsoleteBytes >= MIN_OBSOLETE_BYTES
         && obsoleteBytes
-            >= database.getLongProperty("rocksdb.live-sst-files-size") / OBSOLETE_SHARE_DIVISOR) {
+            >= getStoreBytes() / OBSOLETE_SHARE_DIVISOR) {
       isScheduled = true;
       var _ = executor.schedule(this::compactStore, DELAY_SECONDS, TimeUnit.SECONDS);
     }
+  }
+
+  /** Returns the size of the store at the start of the running compaction, or 0 without one. */
+  long getCompactingBytes() {
+    return compactingBytes;
   }
 
   /** Cancels a running compaction, and waits until the database is no longer used. */
@@ -82,12 +88,19 @@ final class RocksReclaimer implements AutoCloseable {
       isScheduled = false;
     }
     try {
+      compactingBytes = getStoreBytes();
       database.compactRange(database.getDefaultColumnFamily(), null, null, options);
     } catch (RocksDBException exception) {
       // After corruption or a disk failure, RocksDB also fails the next write.
       logger
           .atLevel(options.canceled() ? Level.DEBUG : Level.WARN)
           .log("Cannot compact the store: {}", exception.getMessage());
+    } finally {
+      compactingBytes = 0;
     }
+  }
+
+  private long getStoreBytes() throws RocksDBException {
+    return database.getLongProperty("rocksdb.live-sst-files-size");
   }
 }

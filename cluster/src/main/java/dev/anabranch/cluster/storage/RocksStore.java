@@ -103,7 +103,11 @@ public final class RocksStore implements AppendableStore, MeterBinder {
   public void writeWithAppends(Consumer<? super AppendingWriter> batch) {
     try (WriteBatch writeBatch = new WriteBatch()) {
       batch.accept(new BatchWriter(writeBatch));
-      runOnDatabase(() -> database.write(writeOptions, writeBatch));
+      runOnDatabase(
+          () -> {
+            database.write(writeOptions, writeBatch);
+            tuning.getCompactionPacer().updateRate(database, reclaimer.getCompactingBytes());
+          });
     }
   }
 
@@ -159,6 +163,7 @@ public final class RocksStore implements AppendableStore, MeterBinder {
       if (!isClosed) {
         List.copyOf(openSnapshots).forEach(RocksSnapshot::close);
         isClosed = true;
+        tuning.getCompactionPacer().removeLimit();
         reclaimer.close();
         database.close();
         writeOptions.close();

@@ -18,8 +18,6 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.MergeOperator;
 import org.rocksdb.Options;
-import org.rocksdb.RateLimiter;
-import org.rocksdb.RateLimiterMode;
 import org.rocksdb.StringAppendOperator;
 import org.rocksdb.TablePropertiesCollectorFactory;
 
@@ -49,10 +47,7 @@ final class RocksTuning implements AutoCloseable {
   private static final int MIN_LEVEL_0_FILE_COUNT = 10;
   private static final int MAX_LEVEL_0_FILE_COUNT = 14;
 
-  /** About ten rewrites of what a saturated processor adds to the store. */
-  private static final long MAX_WRITE_RATE_PER_PROCESSOR = 32 * MEBIBYTE;
-
-  private static final long RATE_REFILL_MICROS = 20_000;
+  private static final int COMPACTION_READ_BYTES = 256 * 1024;
   private static final int BASE_LEVEL_MEMTABLE_COUNT = 8;
   private static final int LEVEL_SIZE_MULTIPLIER = 4;
   private static final int MAX_COMPACTION_COUNT = 4;
@@ -68,15 +63,7 @@ final class RocksTuning implements AutoCloseable {
       TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(0, 0, 0.5);
 
   private final MergeOperator appendOperator = new StringAppendOperator("");
-  private final RateLimiter rateLimiter =
-      new RateLimiter(
-          MAX_WRITE_RATE_PER_PROCESSOR * Math.max(4, Runtime.getRuntime().availableProcessors()),
-          RATE_REFILL_MICROS,
-          RateLimiter.DEFAULT_FAIRNESS,
-          RateLimiterMode.WRITES_ONLY,
-          // A rate that was tuned down on a quiet node delays the flushes of a burst, which stops
-          // writes.
-          /* autoTune= */ false);
+  private final CompactionPacer compactionPacer = new CompactionPacer();
   private final Options options = createOptionsWithInsertHints();
 
   RocksTuning(long memoryBudgetBytes) {
@@ -107,12 +94,16 @@ final class RocksTuning implements AutoCloseable {
     return options;
   }
 
+  CompactionPacer getCompactionPacer() {
+    return compactionPacer;
+  }
+
   @Override
   public void close() {
     options.close();
     deletionCollector.close();
     appendOperator.close();
-    rateLimiter.close();
+    compactionPacer.close();
     bloomFilter.close();
 
     blockCache.close();
@@ -165,7 +156,8 @@ final class RocksTuning implements AutoCloseable {
     // Compaction threads keep the normal priority. On saturated processors, one with a low priority
     // waits for seconds, also while it holds the mutex that writes and snapshots need.
     options
-        .setRateLimiter(rateLimiter)
+        .setRateLimiter(compactionPacer.getRateLimiter())
+        .setCompactionReadaheadSize(COMPACTION_READ_BYTES)
         .setNumLevels(LEVEL_COUNT)
         .setCompressionPerLevel(listCompressionTypes())
         .setLevelCompactionDynamicLevelBytes(true)
