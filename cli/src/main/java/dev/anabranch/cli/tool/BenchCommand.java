@@ -202,6 +202,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    LoadGeneratorHeap.setSoftLimit();
     if (coreCount == null) {
       return runBenchmark(clusterDirectory == null ? null : LocalCluster.open(clusterDirectory));
     }

@@ -186,7 +186,7 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(
       names = "--pollers",
       paramLabel = "N",
-      description = "overload: concurrent polls per node and task kind. Default: ${DEFAULT-VALUE}.")
+      description = "failover-at-peak, overload: concurrent polls per node and task kind. Default: ${DEFAULT-VALUE}.")
   private int pollerCount = 128;
 
   @Option(
@@ -205,6 +205,7 @@ public final class CheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    LoadGeneratorHeap.setSoftLimit();
     checkArgument(workflowCount > 0, "--load is %s, expected at least 1", workflowCount);
     checkArgument(
         scenario == ScenarioName.OVERLOAD
@@ -252,7 +253,7 @@ public final class CheckCommand implements Callable<Integer> {
     return switch (scenario) {
       case FAILOVER -> checkLocally(checker, new FailoverScenario());
       case FAILOVER_AT_PEAK -> {
-        FailoverAtPeakScenario failover = new FailoverAtPeakScenario(stepsPerSecond);
+        FailoverAtPeakScenario failover = new FailoverAtPeakScenario(stepsPerSecond, pollerCount);
         yield sites.isEmpty()
             ? checkLocally(checker, failover)
             : checker.runCheck(

@@ -13,7 +13,6 @@ import org.HdrHistogram.Histogram;
 /** The cold workload at a fixed rate, with clients and workers that follow the active site. */
 public final class FailoverLoad implements AutoCloseable {
   private static final int MEAN_EVENT_COUNT = 150;
-  private static final int POLLER_COUNT = 32;
   private static final int CACHE_SIZE = 200;
   private static final Duration RAMP_TIME = Duration.ofSeconds(5);
 
@@ -25,15 +24,16 @@ public final class FailoverLoad implements AutoCloseable {
   private final SignalWorkload workload;
   private final LoadSource source;
 
-  /** Starts one worker for each address of {@code activeSite}. */
+  /** Starts one worker with {@code pollerCount} polls of each kind for each address of {@code activeSite}. */
   public FailoverLoad(
       Map<String, List<String>> addressesBySite,
       String activeSite,
       String namespace,
-      int workflowCount) {
+      int workflowCount,
+      int pollerCount) {
     String taskQueue = "failover-" + UUID.randomUUID();
     BenchWorker.Settings settings =
-        new BenchWorker.Settings(taskQueue, POLLER_COUNT, CACHE_SIZE, true);
+        new BenchWorker.Settings(taskQueue, pollerCount, CACHE_SIZE, true);
     List<String> addresses = Objects.requireNonNull(addressesBySite.get(activeSite));
     siteSwitch = new SiteSwitch(addressesBySite);
     siteSwitch.routeTo(activeSite);

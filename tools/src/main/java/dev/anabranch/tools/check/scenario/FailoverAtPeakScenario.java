@@ -23,8 +23,10 @@ import org.HdrHistogram.Histogram;
 /**
  * Kills the active site under the cold workload, and measures how soon a site that has never been
  * active carries the whole load. The check fails after a wrong result or a failed call.
+ *
+ * @param pollerCount the concurrent polls per node and task kind
  */
-public record FailoverAtPeakScenario(int stepsPerSecond) implements Scenario {
+public record FailoverAtPeakScenario(int stepsPerSecond, int pollerCount) implements Scenario {
   /** The mean time between two signals to one workflow, which sets the number of workflows. */
   private static final int WAKE_INTERVAL_SECONDS = 5;
 
@@ -37,6 +39,7 @@ public record FailoverAtPeakScenario(int stepsPerSecond) implements Scenario {
 
   public FailoverAtPeakScenario {
     checkArgument(stepsPerSecond > 0, "the rate is %s, expected at least 1", stepsPerSecond);
+    checkArgument(pollerCount > 0, "the poller count is %s, expected at least 1", pollerCount);
   }
 
   @Override
@@ -90,7 +93,7 @@ public record FailoverAtPeakScenario(int stepsPerSecond) implements Scenario {
         deployment.addressesBySite(),
         site,
         deployment.namespace(),
-        WAKE_INTERVAL_SECONDS * stepsPerSecond);
+        WAKE_INTERVAL_SECONDS * stepsPerSecond, pollerCount);
   }
 
   private void startSignals(CheckRun run, FailoverLoad load) throws IOException {
