@@ -47,6 +47,7 @@ final class StandbyWarmUp implements Closeable {
   private final Stopwatch sampleAge = Stopwatch.createStarted();
   private double sampledDecidedCount;
   private volatile int remainingStepCount;
+  private volatile boolean isRunning;
 
   /** What the real node has done: its total counts of transitions, and its current utilization. */
   record NodeLoad(
@@ -66,11 +67,12 @@ final class StandbyWarmUp implements Closeable {
   }
 
   void start() {
+    isRunning = true;
     thread.start();
   }
 
   boolean isRunning() {
-    return thread.isAlive();
+    return isRunning;
   }
 
   int getRemainingStepCount() {
@@ -96,6 +98,8 @@ final class StandbyWarmUp implements Closeable {
         | InterruptedException
         | RuntimeException failure) {
       LOG.warn("The warm-up failed, so the first minute after a failover can be slow", failure);
+    } finally {
+      isRunning = false;
     }
   }
 
