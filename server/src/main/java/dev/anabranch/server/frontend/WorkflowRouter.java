@@ -94,7 +94,7 @@ public final class WorkflowRouter {
             new OverloadDetector(
                 runtime.getClock(),
                 runtime.getRandom(),
-                matcher.getBacklogWaits()::getWaitMillis,
+                matcher::getExpectedWaitMillis,
                 matcher.getBacklogWaits()::getNamespaceWaitMillis));
   }
 

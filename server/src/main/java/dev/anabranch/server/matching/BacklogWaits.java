@@ -28,6 +28,12 @@ public final class BacklogWaits {
     ACTIVITY
   }
 
+  /** Whether a mean covers the tasks of this node's partitions, or those that its polls take. */
+  private enum Scope {
+    PARTITIONS,
+    POLLS
+  }
+
   private final NodeClock clock;
   private final BooleanSupplier isSaturated;
   private final List<IntervalMean> means;
@@ -44,6 +50,15 @@ public final class BacklogWaits {
 
   /** A wait counts only if this node or the poll's is saturated. Otherwise workers are too few. */
   public void recordWait(StartTaskRequest request) {
+    recordSample(Scope.PARTITIONS, request);
+  }
+
+  /** Records the wait of a task that one of this node's polls takes. */
+  void recordWaitForLocalPoll(StartTaskRequest request) {
+    recordSample(Scope.POLLS, request);
+  }
+
+  private void recordSample(Scope scope, StartTaskRequest request) {
     if (!isSaturated.getAsBoolean() && !request.getIsSenderSaturated()) {
       return;
     }
@@ -51,9 +66,11 @@ public final class BacklogWaits {
     QueueKey queue = QueueKey.fromProto(request.getPoller().getQueue());
     long waitMillis =
         Math.clamp(clock.getWallClockMillis() - hint.getReadyTimeMillis(), 0, MAX_SAMPLE_MILLIS);
-    getMean(queue.namespaceId(), hint.getNormalQueue(), classifyTask(queue, hint))
+    getMean(scope, queue.namespaceId(), hint.getNormalQueue(), classifyTask(queue, hint))
         .addSample(waitMillis, clock.getMonotonicNanos());
-    getNamespaceMean(queue.namespaceId()).addSample(waitMillis, clock.getMonotonicNanos());
+    if (scope == Scope.PARTITIONS) {
+      getNamespaceMean(queue.namespaceId()).addSample(waitMillis, clock.getMonotonicNanos());
+    }
   }
 
   /** Records a task that started in the transition that scheduled it. */
@@ -67,10 +84,22 @@ public final class BacklogWaits {
   }
 
   /** Returns the highest mean wait among the kinds of task that have the name of {@code queue}. */
-  public double getWaitMillis(QueueKey queue) {
+  double getWaitMillis(QueueKey queue) {
+    return getHighestMean(Scope.PARTITIONS, queue);
+  }
+
+  /**
+   * Gives the tasks of this node's polls half of the weight. A workflow that starts here stays with
+   * a worker of this node, so the node whose workers are behind must admit the fewest.
+   */
+  double getWaitMillisForLocalPolls(QueueKey queue) {
+    return (getWaitMillis(queue) + getHighestMean(Scope.POLLS, queue)) / 2;
+  }
+
+  private double getHighestMean(Scope scope, QueueKey queue) {
     double waitMillis = 0;
     for (TaskClass taskClass : TaskClass.values()) {
-      IntervalMean mean = getMean(queue.namespaceId(), queue.name(), taskClass);
+      IntervalMean mean = getMean(scope, queue.namespaceId(), queue.name(), taskClass);
       waitMillis = Math.max(waitMillis, mean.getMean(clock.getMonotonicNanos()));
     }
     return waitMillis;
@@ -89,8 +118,8 @@ public final class BacklogWaits {
     return means.get(Math.floorMod(namespaceId.hashCode(), MEAN_COUNT));
   }
 
-  private IntervalMean getMean(String namespaceId, String queueName, TaskClass taskClass) {
+  private IntervalMean getMean(Scope scope, String namespaceId, String queueName, TaskClass taskClass) {
     return means.get(
-        Math.floorMod(Objects.hash(namespaceId, queueName, taskClass.name()), MEAN_COUNT));
+        Math.floorMod(Objects.hash(scope.name(), namespaceId, queueName, taskClass.name()), MEAN_COUNT));
   }
 }

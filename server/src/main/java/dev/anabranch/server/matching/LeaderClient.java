@@ -37,14 +37,16 @@ final class LeaderClient {
 
   private final MatchingContext context;
   private final GroupRouter router;
+  private final BacklogWaits backlogWaits;
   private final String claimIdPrefix;
   private final AtomicLong claimCount = new AtomicLong();
   private final Counter releasedTasks;
   private final CacheEvictions evictions;
 
-  LeaderClient(MatchingContext context, GroupRouter router) {
+  LeaderClient(MatchingContext context, GroupRouter router, BacklogWaits backlogWaits) {
     this.context = context;
     this.router = router;
+    this.backlogWaits = backlogWaits;
     long processId = context.runtime().getRandom().nextLong();
     this.claimIdPrefix = Long.toUnsignedString(processId, Character.MAX_RADIX) + "-";
     this.releasedTasks =
@@ -69,6 +71,7 @@ final class LeaderClient {
             .setHint(hint)
             .setIsSenderSaturated(context.isSaturated())
             .build();
+    backlogWaits.recordWaitForLocalPoll(request);
     WorkflowKey workflow =
         new WorkflowKey(poller.getQueue().getNamespaceId(), hint.getWorkflowId());
     Futures.handleOutcome(

@@ -53,8 +53,8 @@ public final class Matcher {
             authority,
             selector,
             new OverdueQueues(runtime.getClock()));
-    leaderClient = new LeaderClient(context, router);
     backlogWaits = new BacklogWaits(runtime.getClock(), context::isSaturated);
+    leaderClient = new LeaderClient(context, router, backlogWaits);
     rendezvous = new Rendezvous(context);
     transport.register(MatchingMethods.ASSIGN_TASKS, this::assignTasks);
     transport.register(MatchingMethods.ANNOUNCE_TASKS, this::receiveAnnouncement);
@@ -83,6 +83,13 @@ public final class Matcher {
 
   public OverdueQueues getOverdueQueues() {
     return context.overdueQueues();
+  }
+
+  /** Returns how long the tasks of a workflow that this node starts are expected to wait. */
+  public double getExpectedWaitMillis(QueueKey key) {
+    return queues.containsKey(key)
+        ? backlogWaits.getWaitMillisForLocalPolls(key)
+        : backlogWaits.getWaitMillis(key);
   }
 
   public BacklogWaits getBacklogWaits() {

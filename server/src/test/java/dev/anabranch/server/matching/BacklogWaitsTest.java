@@ -57,8 +57,29 @@ class BacklogWaitsTest {
     assertThat(waits.getNamespaceWaitMillis(QUEUE.namespaceId())).isEqualTo(100);
   }
 
+  @Test
+  void nodeWhoseWorkersAreBehindExpectsTheLongerWait() {
+    recordWaits(STICKY_QUEUE, 10, 200, /* isSenderSaturated= */ true);
+    clock.advanceTime(IntervalMean.INTERVAL);
+    assertThat(waits.getWaitMillisForLocalPolls(QUEUE)).isEqualTo(100);
+
+    recordWaits(STICKY_QUEUE, 10, 200, /* isSenderSaturated= */ true);
+    for (int index = 0; index < 10; index++) {
+      waits.recordWaitForLocalPoll(createRequest(STICKY_QUEUE, 300, /* isSenderSaturated= */ true));
+    }
+
+    assertThat(finishInterval(QUEUE)).isEqualTo(200);
+    assertThat(waits.getWaitMillisForLocalPolls(QUEUE)).isEqualTo(250);
+  }
+
   private void recordWaits(
       QueueKey polledQueue, int taskCount, long waitMillis, boolean isSenderSaturated) {
+    for (int index = 0; index < taskCount; index++) {
+      waits.recordWait(createRequest(polledQueue, waitMillis, isSenderSaturated));
+    }
+  }
+
+  private StartTaskRequest createRequest(QueueKey polledQueue, long waitMillis, boolean isSenderSaturated) {
     StartTaskRequest.Builder request =
         StartTaskRequest.newBuilder().setIsSenderSaturated(isSenderSaturated);
     request.getPollerBuilder().setQueue(polledQueue.toProto());
@@ -66,9 +87,7 @@ class BacklogWaitsTest {
         .getHintBuilder()
         .setNormalQueue(QUEUE.name())
         .setReadyTimeMillis(clock.getWallClockMillis() - waitMillis);
-    for (int index = 0; index < taskCount; index++) {
-      waits.recordWait(request.build());
-    }
+    return request.build();
   }
 
   private double finishInterval(QueueKey queue) {
