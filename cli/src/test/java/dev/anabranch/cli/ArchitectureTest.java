@@ -33,10 +33,10 @@ class ArchitectureTest {
           String.join(
               "|",
               ".*\\.cluster\\.runtime\\.(System|Threaded).*",
-              ".*\\.cluster\\.storage\\.(Rocks|File).*",
+              ".*\\.cluster\\.storage\\.(Rocks|File|CompactionPacer).*",
               ".*\\.cluster\\.transport\\.tcp\\..*",
-              ".*\\.server\\.(config|http|security|frontend\\.grpc)\\..*",
-              ".*\\.server\\.node\\.Server.*"));
+              ".*\\.server\\.(config|http|security|warmup|frontend\\.grpc)\\..*",
+              ".*\\.server\\.node\\.(Server|\\w*WarmUp).*"));
 
   private static final Pattern NONDETERMINISTIC_MEMBERS =
       Pattern.compile(

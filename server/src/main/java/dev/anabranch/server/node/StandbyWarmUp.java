@@ -34,6 +34,7 @@ final class StandbyWarmUp implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(StandbyWarmUp.class);
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration PAUSE = Duration.ofMillis(100);
+  private static final Duration RESTART_DELAY = Duration.ofMinutes(1);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
   private static final int STEPS_PER_SECOND_AND_PROCESSOR = 100;
   private static final int TRANSITIONS_PER_STEP = 2;
@@ -91,6 +92,9 @@ final class StandbyWarmUp implements Closeable {
         LOG.info("Warming up for a failover with {} synthetic steps", remainingStepCount);
         WarmUpDeployment.runWithLoad(dataDirectory, this::canContinue, this::runSteps);
         LOG.info("The warm-up has ended with {} steps remaining", remainingStepCount);
+        if (remainingStepCount > 0 && Uninterruptibles.awaitUninterruptibly(stopRequest, RESTART_DELAY)) {
+          return;
+        }
       }
     } catch (IOException
         | ExecutionException
@@ -120,8 +124,10 @@ final class StandbyWarmUp implements Closeable {
   /** Real requests need the processors, and compile the same code. */
   private boolean canContinue() {
     double decidedCount = nodeLoad.decidedCount().getAsDouble();
-    boolean isServing = decidedCount - sampledDecidedCount >= MIN_TRANSITIONS_PER_INTERVAL;
-    if (sampleAge.elapsed().compareTo(SAMPLE_INTERVAL) >= 0) {
+    double intervalCount = (double) sampleAge.elapsed().toNanos() / SAMPLE_INTERVAL.toNanos();
+    boolean isServing =
+        decidedCount - sampledDecidedCount >= MIN_TRANSITIONS_PER_INTERVAL * Math.max(1, intervalCount);
+    if (intervalCount >= 1) {
       sampledDecidedCount = decidedCount;
       sampleAge.reset().start();
     }

@@ -37,7 +37,7 @@ class StandbyWarmUpTest {
     try (StandbyWarmUp warmUp = startWarmUp(Integer.MAX_VALUE)) {
       waitUntil(() -> warmUp.getRemainingStepCount() < Integer.MAX_VALUE);
       replicatedCountPerSample = 0;
-      decidedCount.set(BUSY_COUNT);
+      decidedCount.set(100 * BUSY_COUNT);
 
       waitUntil(() -> !Files.exists(directory.resolve(WarmUpDeployment.NAME)));
 
