@@ -186,7 +186,8 @@ public final class CheckCommand implements Callable<Integer> {
   @Option(
       names = "--pollers",
       paramLabel = "N",
-      description = "failover-at-peak, overload: concurrent polls per node and task kind. Default: ${DEFAULT-VALUE}.")
+      description =
+          "failover-at-peak, overload: concurrent polls per node and task kind. Default: ${DEFAULT-VALUE}.")
   private int pollerCount = 128;
 
   @Option(

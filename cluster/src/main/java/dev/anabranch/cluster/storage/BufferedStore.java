@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +28,9 @@ public final class BufferedStore implements KeyValueStore {
   /** A writer that finds this many times the buffer size waits for the target. */
   private static final int STALL_FACTOR = 64;
 
+  /** Far above what the other writers can have added before they wait. */
+  private static final int PRIORITY_STALL_FACTOR = 16 * STALL_FACTOR;
+
   private final KeyValueStore target;
   private final int bufferBytes;
 
@@ -36,6 +40,7 @@ public final class BufferedStore implements KeyValueStore {
   private final Object writeLock = new Object();
   private volatile Buffers buffers = new Buffers(new WriteBuffer(), null);
   private volatile Executor drainExecutor = Runnable::run;
+  private volatile BooleanSupplier isPriorityWriter = () -> false;
   private long activeBytes;
 
   private record Buffers(WriteBuffer active, @Nullable WriteBuffer draining) {}
@@ -50,6 +55,11 @@ public final class BufferedStore implements KeyValueStore {
     drainExecutor = executor;
   }
 
+  /** Lets a thread with few writes, for which {@code isCurrent} is true, pass a stalled target. */
+  public void setPriorityWriter(BooleanSupplier isCurrent) {
+    isPriorityWriter = isCurrent;
+  }
+
   @Override
   public void write(Consumer<KeyValueWriter> batch) {
     var recorded = new RecordedBatch();
@@ -62,7 +72,8 @@ public final class BufferedStore implements KeyValueStore {
       previousBytes = activeBytes;
       activeBytes += recorded.byteCount;
     }
-    if (previousBytes >= (long) STALL_FACTOR * bufferBytes) {
+    int stallFactor = isPriorityWriter.getAsBoolean() ? PRIORITY_STALL_FACTOR : STALL_FACTOR;
+    if (previousBytes >= (long) stallFactor * bufferBytes) {
       drainBuffers();
     } else if (previousBytes < bufferBytes && previousBytes + recorded.byteCount >= bufferBytes) {
       drainExecutor.execute(this::drainBuffers);
@@ -83,6 +94,11 @@ public final class BufferedStore implements KeyValueStore {
       }
       base.close();
     }
+  }
+
+  @Override
+  public double getWritePressure() {
+    return target.getWritePressure();
   }
 
   @Override

@@ -60,6 +60,11 @@ public final class ExtentStore implements KeyValueStore {
   }
 
   @Override
+  public double getWritePressure() {
+    return base.getWritePressure();
+  }
+
+  @Override
   public void flush() {
     base.flush();
   }

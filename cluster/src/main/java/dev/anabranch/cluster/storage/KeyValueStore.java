@@ -14,6 +14,11 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
   /** Blocks until all earlier batches are durable. */
   void flush();
 
+  /** Returns 0 while compactions keep up, and rises to 1 shortly before writes would stall. */
+  default double getWritePressure() {
+    return 0;
+  }
+
   Snapshot openSnapshot();
 
   @Override

@@ -61,8 +61,7 @@ final class RocksReclaimer implements AutoCloseable {
     obsoleteBytes += byteCount;
     if (!isScheduled
         && obsoleteBytes >= MIN_OBSOLETE_BYTES
-        && obsoleteBytes
-            >= getStoreBytes() / OBSOLETE_SHARE_DIVISOR) {
+        && obsoleteBytes >= getStoreBytes() / OBSOLETE_SHARE_DIVISOR) {
       isScheduled = true;
       var _ = executor.schedule(this::compactStore, DELAY_SECONDS, TimeUnit.SECONDS);
     }

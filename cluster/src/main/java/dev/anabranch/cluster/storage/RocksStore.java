@@ -106,9 +106,15 @@ public final class RocksStore implements AppendableStore, MeterBinder {
       runOnDatabase(
           () -> {
             database.write(writeOptions, writeBatch);
-            tuning.getCompactionPacer().updateRate(database, reclaimer.getCompactingBytes());
+            sampleCompactionDebt();
           });
     }
+  }
+
+  @Override
+  public double getWritePressure() {
+    runOnDatabase(this::sampleCompactionDebt);
+    return tuning.getCompactionPacer().getWritePressure();
   }
 
   @Override
@@ -172,6 +178,10 @@ public final class RocksStore implements AppendableStore, MeterBinder {
     } finally {
       closeLock.writeLock().unlock();
     }
+  }
+
+  private void sampleCompactionDebt() throws RocksDBException {
+    tuning.getCompactionPacer().sampleDebt(database, reclaimer.getCompactingBytes());
   }
 
   private void scanRows(

@@ -32,6 +32,9 @@ final class RocksTuning implements AutoCloseable {
    */
   static final int FILTER_PREFIX_BYTES = 44;
 
+  static final int SLOWDOWN_LEVEL_0_FILE_COUNT = 48;
+  static final long SLOWDOWN_PENDING_BYTES = 64L << 30;
+
   private static final long MEBIBYTE = 1 << 20;
   private static final long MIN_BUDGET_BYTES = 8 * MEBIBYTE;
   private static final long MAX_MEMTABLE_BYTES = 128 * MEBIBYTE;
@@ -165,7 +168,8 @@ final class RocksTuning implements AutoCloseable {
         .setLevel0FileNumCompactionTrigger(
             ThreadLocalRandom.current().nextInt(MIN_LEVEL_0_FILE_COUNT, MAX_LEVEL_0_FILE_COUNT + 1))
         // A write stall blocks an event loop, so it is the last resort.
-        .setLevel0SlowdownWritesTrigger(48)
+        .setLevel0SlowdownWritesTrigger(SLOWDOWN_LEVEL_0_FILE_COUNT)
+        .setSoftPendingCompactionBytesLimit(SLOWDOWN_PENDING_BYTES)
         .setLevel0StopWritesTrigger(96)
         .setMaxBytesForLevelBase(Math.max(64 * MEBIBYTE, BASE_LEVEL_MEMTABLE_COUNT * memtableBytes))
         .setMaxBytesForLevelMultiplier(LEVEL_SIZE_MULTIPLIER)

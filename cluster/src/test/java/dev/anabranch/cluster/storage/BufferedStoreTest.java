@@ -49,6 +49,21 @@ class BufferedStoreTest {
   }
 
   @Test
+  void priorityWriterDoesNotWaitForStalledDrain() {
+    store.setDrainExecutor(_ -> {});
+    store.write(writer -> writer.put(new byte[] {3}, new byte[32 << 10]));
+
+    store.setPriorityWriter(() -> true);
+    store.write(writer -> writer.put(KEY, VALUE));
+    assertThat(store.get(KEY)).isEqualTo(VALUE);
+    assertThat(target.get(KEY)).isNull();
+
+    store.setPriorityWriter(() -> false);
+    store.write(writer -> writer.put(KEY, VALUE));
+    assertThat(target.get(KEY)).isEqualTo(VALUE);
+  }
+
+  @Test
   void flushIncludesBufferedBatches() {
     store.write(writer -> writer.put(KEY, VALUE));
     store.flush();

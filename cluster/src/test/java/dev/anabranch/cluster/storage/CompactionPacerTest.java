@@ -17,6 +17,16 @@ final class CompactionPacerTest {
   }
 
   @Test
+  void writePressureRisesGraduallyAndIsFullBeforeWritesSlowDown() {
+    assertThat(CompactionPacer.computeWritePressure(8L << 30, 28)).isZero();
+    assertThat(CompactionPacer.computeWritePressure(0, 36)).isBetween(0.4, 0.6);
+    assertThat(CompactionPacer.computeWritePressure(0, RocksTuning.SLOWDOWN_LEVEL_0_FILE_COUNT - 4))
+        .isOne();
+    assertThat(CompactionPacer.computeWritePressure(RocksTuning.SLOWDOWN_PENDING_BYTES - 1, 0))
+        .isOne();
+  }
+
+  @Test
   void rateIsAtItsMaximumBeforeWritesSlowDown() {
     RocksDB.loadLibrary();
     try (RocksTuning tuning = new RocksTuning(8 << 20)) {

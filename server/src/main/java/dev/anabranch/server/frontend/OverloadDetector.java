@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 
@@ -48,20 +49,26 @@ final class OverloadDetector {
   private final RandomGenerator random;
   private final ToDoubleFunction<QueueKey> queueWaitMillis;
   private final ToDoubleFunction<String> namespaceWaitMillis;
+  private final DoubleSupplier writePressure;
   private final IntervalMean slowResultShare;
   private final IntervalMean resultLatencyMillis;
   private final Map<String, NamespaceState> statesByNamespaceId = new ConcurrentHashMap<>();
 
-  /** The two functions return the mean time that tasks wait for saturated nodes. */
+  /**
+   * The two functions return the mean time that tasks wait for saturated nodes. {@code
+   * writePressure} returns the share of new work that the store needs refused.
+   */
   OverloadDetector(
       NodeClock clock,
       RandomGenerator random,
       ToDoubleFunction<QueueKey> queueWaitMillis,
-      ToDoubleFunction<String> namespaceWaitMillis) {
+      ToDoubleFunction<String> namespaceWaitMillis,
+      DoubleSupplier writePressure) {
     this.clock = clock;
     this.random = random;
     this.queueWaitMillis = queueWaitMillis;
     this.namespaceWaitMillis = namespaceWaitMillis;
+    this.writePressure = writePressure;
     this.slowResultShare = new IntervalMean(MIN_RESULT_COUNT, clock.getMonotonicNanos());
     this.resultLatencyMillis = new IntervalMean(MIN_RESULT_COUNT, clock.getMonotonicNanos());
   }
@@ -75,6 +82,7 @@ final class OverloadDetector {
 
   /** Throws {@code RESOURCE_EXHAUSTED} if a start on {@code queues} is to be refused. */
   void checkStart(String namespaceId, List<QueueKey> queues) {
+    checkWritePressure();
     long nowNanos = clock.getMonotonicNanos();
     double waitMillis = queues.stream().mapToDouble(queueWaitMillis).max().orElse(0);
     double delayMillis = Math.max(waitMillis, getResultDelayMillis(nowNanos));
@@ -87,6 +95,7 @@ final class OverloadDetector {
 
   /** Throws {@code RESOURCE_EXHAUSTED} if a signal or an update is to be refused. */
   void checkSignal(String namespaceId) {
+    checkWritePressure();
     long nowNanos = clock.getMonotonicNanos();
     double delayMillis =
         namespaceWaitMillis.applyAsDouble(namespaceId) + getResultDelayMillis(nowNanos);
@@ -96,6 +105,17 @@ final class OverloadDetector {
       throw createRefusal("Some signals and updates", delayMillis);
     }
     state.countSignal();
+  }
+
+  /** A write stall would also block the steps in progress. */
+  private void checkWritePressure() {
+    double pressure = writePressure.getAsDouble();
+    if (pressure > 0 && random.nextDouble() < pressure) {
+      throw Errors.createResourceExhausted(
+          ResourceExhaustedCause.RESOURCE_EXHAUSTED_CAUSE_SYSTEM_OVERLOADED,
+          "%d%% of starts, signals and updates are refused while this node's compactions are behind"
+              .formatted(Math.round(100 * pressure)));
+    }
   }
 
   private double getResultDelayMillis(long nowNanos) {

@@ -12,6 +12,7 @@ import dev.anabranch.server.namespace.NamespaceAuthority;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.workflow.WorkflowEndpoint;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.util.function.DoubleSupplier;
 
 /** A node's workflow, task and activity calls, from the client API to the partition leader. */
 public final class WorkflowApi {
@@ -29,11 +30,14 @@ public final class WorkflowApi {
       NamespaceDirectory directory,
       NamespaceAuthority authority,
       PartitionHost partitionHost,
+      DoubleSupplier writePressure,
       ApiDispatcher dispatcher) {
     matcher = new Matcher(runtime, topology, transport, groupRouter, authority);
     endpoint =
         new WorkflowEndpoint(partitionHost, matcher, directory, runtime, groupRouter, topology);
-    router = new WorkflowRouter(runtime, topology, groupRouter, directory, authority, matcher);
+    router =
+        new WorkflowRouter(
+            runtime, topology, groupRouter, directory, authority, matcher, writePressure);
     WorkerRegistry workers = new WorkerRegistry(runtime, topology, transport, directory);
     workers.registerHandlers(dispatcher);
     pollCalls =

@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -80,7 +81,8 @@ public final class WorkflowRouter {
       GroupRouter groupRouter,
       NamespaceDirectory directory,
       NamespaceAuthority authority,
-      Matcher matcher) {
+      Matcher matcher,
+      DoubleSupplier writePressure) {
     this.runtime = runtime;
     this.topology = topology;
     this.groupRouter = groupRouter;
@@ -95,7 +97,8 @@ public final class WorkflowRouter {
                 runtime.getClock(),
                 runtime.getRandom(),
                 matcher::getExpectedWaitMillis,
-                matcher.getBacklogWaits()::getNamespaceWaitMillis));
+                matcher.getBacklogWaits()::getNamespaceWaitMillis,
+                writePressure));
   }
 
   /** Validates the names that a request gives for its workflow, and returns the workflow's key. */

@@ -118,8 +118,10 @@ public final class BacklogWaits {
     return means.get(Math.floorMod(namespaceId.hashCode(), MEAN_COUNT));
   }
 
-  private IntervalMean getMean(Scope scope, String namespaceId, String queueName, TaskClass taskClass) {
+  private IntervalMean getMean(
+      Scope scope, String namespaceId, String queueName, TaskClass taskClass) {
     return means.get(
-        Math.floorMod(Objects.hash(scope.name(), namespaceId, queueName, taskClass.name()), MEAN_COUNT));
+        Math.floorMod(
+            Objects.hash(scope.name(), namespaceId, queueName, taskClass.name()), MEAN_COUNT));
   }
 }

@@ -114,6 +114,7 @@ public final class Node implements AutoCloseable {
             failover.getDirectory(),
             failover.getAuthority(),
             partitionHost,
+            environment.store()::getWritePressure,
             api);
     new VisibilityCalls(runtime, topology, router, failover.getDirectory(), partitionHost)
         .registerCalls(api);

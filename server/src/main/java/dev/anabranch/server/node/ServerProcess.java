@@ -87,6 +87,8 @@ public final class ServerProcess implements Closeable {
         ThreadedRuntime.start(createRuntimeSettings(config.resources()), registry, haltHandler);
     resources.register(runtime::close);
     store.setDrainExecutor(runtime.createSerialExecutor("store-writer"));
+    // Leases must be renewed during a write stall.
+    store.setPriorityWriter(runtime.getControlLoop()::isCurrent);
     network =
         new TcpPeerNetwork(
             createTcpOptions(config, security),

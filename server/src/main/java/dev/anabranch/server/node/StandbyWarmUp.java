@@ -92,7 +92,8 @@ final class StandbyWarmUp implements Closeable {
         LOG.info("Warming up for a failover with {} synthetic steps", remainingStepCount);
         WarmUpDeployment.runWithLoad(dataDirectory, this::canContinue, this::runSteps);
         LOG.info("The warm-up has ended with {} steps remaining", remainingStepCount);
-        if (remainingStepCount > 0 && Uninterruptibles.awaitUninterruptibly(stopRequest, RESTART_DELAY)) {
+        if (remainingStepCount > 0
+            && Uninterruptibles.awaitUninterruptibly(stopRequest, RESTART_DELAY)) {
           return;
         }
       }
@@ -126,7 +127,8 @@ final class StandbyWarmUp implements Closeable {
     double decidedCount = nodeLoad.decidedCount().getAsDouble();
     double intervalCount = (double) sampleAge.elapsed().toNanos() / SAMPLE_INTERVAL.toNanos();
     boolean isServing =
-        decidedCount - sampledDecidedCount >= MIN_TRANSITIONS_PER_INTERVAL * Math.max(1, intervalCount);
+        decidedCount - sampledDecidedCount
+            >= MIN_TRANSITIONS_PER_INTERVAL * Math.max(1, intervalCount);
     if (intervalCount >= 1) {
       sampledDecidedCount = decidedCount;
       sampleAge.reset().start();

@@ -24,11 +24,16 @@ class AdmissionControllerTest {
 
   private final ManualClock clock = new ManualClock();
   private double backlogWaitMillis;
+  private double writePressure;
   private final AdmissionController admission =
       new AdmissionController(
           clock,
           new OverloadDetector(
-              clock, new SplittableRandom(1), _ -> backlogWaitMillis, _ -> backlogWaitMillis));
+              clock,
+              new SplittableRandom(1),
+              _ -> backlogWaitMillis,
+              _ -> backlogWaitMillis,
+              () -> writePressure));
   private final List<Runnable> callsInProgress = new ArrayList<>();
 
   @Test
@@ -122,13 +127,28 @@ class AdmissionControllerTest {
     admitCall(namespace, "any", SIGNAL);
   }
 
+  @Test
+  void refusesNewWorkInProportionToTheWritePressure() {
+    writePressure = 0.25;
+    assertThat(countAdmittedStarts(1_000)).isBetween(700, 800);
+
+    writePressure = 1;
+    assertThat(countAdmittedStarts(100)).isZero();
+    assertThat(admitUntilRefused(FREIGHT, SIGNAL)).isZero();
+    admitCall(FREIGHT, "running", COMPLETE_ACTIVITY);
+
+    writePressure = 0;
+    assertThat(countAdmittedStarts(100)).isEqualTo(100);
+  }
+
   private int countAdmittedStarts(int attemptCount) {
     int previousCount = callsInProgress.size();
     for (int index = 0; index < attemptCount; index++) {
       try {
         admitCall(FREIGHT, "workflow-" + index, START);
       } catch (ApiException refusal) {
-        assertThat(refusal).hasMessageContaining("saturated nodes");
+        assertThat(refusal)
+            .hasMessageContaining(writePressure > 0 ? "compactions" : "saturated nodes");
       }
     }
     return callsInProgress.size() - previousCount;

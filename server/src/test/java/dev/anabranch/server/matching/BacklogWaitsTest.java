@@ -79,7 +79,8 @@ class BacklogWaitsTest {
     }
   }
 
-  private StartTaskRequest createRequest(QueueKey polledQueue, long waitMillis, boolean isSenderSaturated) {
+  private StartTaskRequest createRequest(
+      QueueKey polledQueue, long waitMillis, boolean isSenderSaturated) {
     StartTaskRequest.Builder request =
         StartTaskRequest.newBuilder().setIsSenderSaturated(isSenderSaturated);
     request.getPollerBuilder().setQueue(polledQueue.toProto());

@@ -24,7 +24,10 @@ public final class FailoverLoad implements AutoCloseable {
   private final SignalWorkload workload;
   private final LoadSource source;
 
-  /** Starts one worker with {@code pollerCount} polls of each kind for each address of {@code activeSite}. */
+  /**
+   * Starts one worker with {@code pollerCount} polls of each kind for each address of {@code
+   * activeSite}.
+   */
   public FailoverLoad(
       Map<String, List<String>> addressesBySite,
       String activeSite,

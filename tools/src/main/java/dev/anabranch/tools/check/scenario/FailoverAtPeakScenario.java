@@ -93,7 +93,8 @@ public record FailoverAtPeakScenario(int stepsPerSecond, int pollerCount) implem
         deployment.addressesBySite(),
         site,
         deployment.namespace(),
-        WAKE_INTERVAL_SECONDS * stepsPerSecond, pollerCount);
+        WAKE_INTERVAL_SECONDS * stepsPerSecond,
+        pollerCount);
   }
 
   private void startSignals(CheckRun run, FailoverLoad load) throws IOException {
