@@ -51,4 +51,9 @@ At first every fix that needed version 2 waited for the last site. Three no long
 
 Only the last was built. A chain that began under version 1 keeps asking after the upgrade, if it predates a lossy failover. That costs
 one call inside the site per ancestor and task, and an answer is valid for 200 ms. A descendant of a terminated orphan ends at its next task.
-Version 1 does not record a schedule's starts, so their orphans are not found.
+The termination that a parent sends under version 1 at first lacked the orphan's identity, so `REJECT_DUPLICATE` refused the next child.
+
+Version 1 has no record of a schedule's start, but the memo with its progress lists the starting actions. A scheduled workflow asks its
+schedule in the same way, and `ScheduledRunCheck` compares the memos of the branches (`UpgradeScheduleOrphanTest`). Writing the version 2 receipt
+instead would not cover the starts of 0.1.0. If the evidence is purged, the workflow runs. So does that of a trigger or a backfill:
+only version 2 buffers a lost trigger again, so a termination would lose an acknowledged request. It can then overlap another.

@@ -64,8 +64,11 @@ Three signals of that audit got `NOT_FOUND` and were delivered. Its record is no
 | Knows of no run that was open at the failover, so the start must be stranded too | `NOT_FOUND` with the window | The same. The message says what the site does not know |
 | Has closed or deleted a run that was open at the failover | `NOT_FOUND`, then delivered to the next run | `UNAVAILABLE` |
 
-The last row has a cost. The site cannot tell a retry from a new signal, so all signals to such an ID get `UNAVAILABLE` until the old site
-returns or is retired. A time limit would miss an application's later retry. Schedules and batch operations still get `NOT_FOUND`.
+The last row has a cost. The site cannot tell a retry from a new signal, so all signals to such an ID get `UNAVAILABLE`. At first that lasted until the old site
+returned or was retired, because a time limit misses an application's later retry. A review reversed this. In an outage of days, "signal, or else
+start" never starts, a queue consumer blocks on one late message, and the only remedy, retiring the site, gives up its stranded signals. The limit
+is now 15 minutes after the failover. An application that retries later has seen its first attempt end without an answer. Discarding the stranded
+attempt after a `NOT_FOUND` was rejected, because that attempt can have been acknowledged. Schedules and batch operations still get `NOT_FOUND`.
 
 Two siblings failed too. A termination got `NOT_FOUND`, and ended the run that a stranded signal had reopened. A start got "already
 started", and its stranded run then extended the history. `UNAVAILABLE` for that would block "start, or else signal" on every idle

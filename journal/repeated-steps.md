@@ -134,3 +134,10 @@ In the `payments` scenario children now make two thirds of the payments, with an
 | --- | --- | --- | --- | --- |
 | By ordinal | 1,217 | 57 | 14 | 51 |
 | By exclusion | 1,473 | 61 | 0 | 71 |
+
+## Children that leave no fork in their parent
+
+| Gap | Options | Choice |
+| --- | --- | --- |
+| A rival run takes a child's workflow ID, and the parent retries under another ID | Call every such report incomplete; or read the parent | Read it. What the parent starts under a later version counts as a child of the lost child's winning branch, so the matcher is unchanged. A parent that fails adds its own parent. |
+| A deleted child whose parent never saw it start looks like one that never started | Count all of them; or look for a tombstone | Count it if its workflow ID has deleted runs, or if a tombstone can have expired, unless its start is known to have failed. |

@@ -24,6 +24,7 @@ import dev.anabranch.protocol.transition.ChildModeMessage;
 import dev.anabranch.protocol.transition.SuspensionChanged;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
+import io.temporal.api.common.v1.SearchAttributes;
 import io.temporal.api.common.v1.WorkflowExecution;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * parent's branch. A site that takes over therefore has that branch, or sends the report again.
  */
 public final class ChildModes {
-  private static final String TERMINATION_REASON =
+  static final String TERMINATION_REASON =
       "Rolled back after a failover: only a losing branch started this workflow or its ancestor.";
 
   private static final String SCHEDULED_BY_ATTRIBUTE = "TemporalScheduledById";
@@ -166,8 +167,11 @@ public final class ChildModes {
 
   /** A continue-as-new command can omit the search attribute that names the schedule. */
   public static boolean isScheduledChain(RunState run) {
-    return run.getContinuesScheduledRun()
-        || run.getSearchAttributes().containsIndexedFields(SCHEDULED_BY_ATTRIBUTE);
+    return run.getContinuesScheduledRun() || namesSchedule(run.getSearchAttributes());
+  }
+
+  public static boolean namesSchedule(SearchAttributes attributes) {
+    return attributes.containsIndexedFields(SCHEDULED_BY_ATTRIBUTE);
   }
 
   /** Call it after the chain {@code startId} has closed, which detaches its pending children. */

@@ -44,7 +44,7 @@ public final class ParentClosePolicies {
         children.stream().filter(child -> !inheritedIds.contains(child.getMessageId())).toList());
   }
 
-  static void closeChild(
+  private static void closeChild(
       Decision decision, String startMessageId, String workflowId, ParentClosePolicy policy) {
     if (policy == PARENT_CLOSE_POLICY_ABANDON) {
       return;
@@ -58,6 +58,11 @@ public final class ParentClosePolicies {
                         .setIdentity(Runs.SERVER_IDENTITY)
                         .setExternalWorkflowExecution(decision.getExecution()))
             : TerminateHandler.createEvent(decision, REASON);
+    sendCloseRequest(decision, startMessageId, workflowId, event);
+  }
+
+  static void sendCloseRequest(
+      Decision decision, String startMessageId, String workflowId, HistoryEvent.Builder event) {
     Outbox.enqueueMessage(
         decision,
         WorkflowMessage.newBuilder()

@@ -12,11 +12,13 @@ import dev.anabranch.protocol.transition.ChildMode;
 import dev.anabranch.protocol.transition.ChildOrphaned;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.ScheduleActionStarted;
+import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.common.v1.WorkflowExecution;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,10 @@ final class ChildTracker {
   private final HistoryTree tree;
   private final Branch winner;
   private final Map<ChildKey, TrackedChild> children = new LinkedHashMap<>();
+  private final Map<InitiatedEvent, TrackedChild> childrenByEvent = new HashMap<>();
   private int winningChildCount;
+
+  private record InitiatedEvent(String childWorkflowId, long eventId) {}
 
   /** A schedule that is updated can use one start ID for two workflow IDs. */
   private record ChildKey(String workflowId, String startId) {}
@@ -37,12 +42,14 @@ final class ChildTracker {
   /**
    * @param orphaningIds the transitions that record the child as an orphan
    * @param terminationIds the transitions that command its termination
+   * @param refusalIds the transitions that record the failure of its start
    */
   private record TrackedChild(
       StartedChild.Builder report,
       List<TransitionId> occurrenceIds,
       List<TransitionId> orphaningIds,
-      List<TransitionId> terminationIds) {}
+      List<TransitionId> terminationIds,
+      List<TransitionId> refusalIds) {}
 
   ChildTracker(HistoryTree tree) {
     this.tree = tree;
@@ -59,18 +66,24 @@ final class ChildTracker {
         && Transitions.getEvent(record).hasStartChildWorkflowExecutionInitiatedEventAttributes();
   }
 
-  /** Adds a record of the transition {@code id}. Transitions are added by ascending ID. */
-  void addRecord(TransitionId id, TransitionRecord record) {
+  /** Adds a record of {@code transition}. Transitions are added by ascending ID. */
+  void addRecord(Transition transition, TransitionRecord record) {
+    TransitionId id = transition.getId();
     if (isInitiationInput(record)) {
       var initiation =
           Transitions.getEvent(record).getStartChildWorkflowExecutionInitiatedEventAttributes();
       ChildKey key =
           new ChildKey(initiation.getWorkflowId(), record.getInput().getChildMessageId());
-      addInitiation(id, key, record.getInput().getScheduledAction());
+      addInitiation(transition, key, record.getInput().getScheduledAction());
+      findChild(key.workflowId(), key.startId())
+          .ifPresent(
+              child ->
+                  childrenByEvent.put(
+                      new InitiatedEvent(key.workflowId(), record.getEvent().getEventId()), child));
     } else if (record.hasScheduleActionStarted()) {
       ScheduleActionStarted start = record.getScheduleActionStarted();
       ChildKey key = new ChildKey(start.getWorkflowId(), start.getRequestId());
-      addInitiation(id, key, start.getScheduledAction());
+      addInitiation(transition, key, start.getScheduledAction());
     } else if (record.hasChildReplaced()) {
       String startId = record.getChildReplaced().getMessageId();
       children.values().stream()
@@ -93,6 +106,14 @@ final class ChildTracker {
               .getWorkflowExecution();
       findChild(firstRun.getWorkflowId(), firstRun.getRunId())
           .ifPresent(child -> child.report().setAcknowledged(true));
+    } else if (record.getEvent().hasStartChildWorkflowExecutionFailedEventAttributes()) {
+      var failure = record.getEvent().getStartChildWorkflowExecutionFailedEventAttributes();
+      TrackedChild child =
+          childrenByEvent.remove(
+              new InitiatedEvent(failure.getWorkflowId(), failure.getInitiatedEventId()));
+      if (child != null) {
+        child.refusalIds().add(id);
+      }
     }
   }
 
@@ -103,6 +124,7 @@ final class ChildTracker {
             child ->
                 child
                     .report()
+                    .setRefused(child.refusalIds().size() >= child.occurrenceIds().size())
                     .setOccurrences(StepOrigin.createOccurrences(tree, child.occurrenceIds()))
                     .build())
         .sorted(Comparator.comparing(child -> child.getOccurrences().getWinning()))
@@ -121,7 +143,8 @@ final class ChildTracker {
     }
   }
 
-  private void addInitiation(TransitionId id, ChildKey key, ByteString scheduledAction) {
+  private void addInitiation(Transition transition, ChildKey key, ByteString scheduledAction) {
+    TransitionId id = transition.getId();
     TrackedChild child = children.get(key);
     if (child == null) {
       if (winner.contains(id) && ++winningChildCount > MAX_WINNING_CHILD_COUNT) {
@@ -131,8 +154,11 @@ final class ChildTracker {
           StartedChild.newBuilder()
               .setWorkflowId(key.workflowId())
               .setStartId(key.startId())
+              .setInitiationTimeMillis(transition.getTimestampMillis())
               .setNominalTimeMillis(getNominalTimeMillis(scheduledAction));
-      child = new TrackedChild(report, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+      child =
+          new TrackedChild(
+              report, new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
       children.put(key, child);
     }
     child.occurrenceIds().add(id);

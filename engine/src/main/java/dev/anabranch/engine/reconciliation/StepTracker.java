@@ -63,6 +63,7 @@ public final class StepTracker {
   private final ReadStepsRequest request;
   private final StepSelector selector;
   private final ChildTracker children;
+  private final ParentTracker parents;
   private final Set<TrackedActivity> retainedActivities = new LinkedHashSet<>();
   private final Map<TransitionId, PathState> statesByForkId = new HashMap<>();
   private final WorkflowSteps.Builder result = WorkflowSteps.newBuilder();
@@ -111,6 +112,7 @@ public final class StepTracker {
     this.firstForkId = getFirstForkId(tree);
     this.selector = new StepSelector(request.getLostStepsList());
     this.children = new ChildTracker(tree);
+    this.parents = new ParentTracker(tree, request);
     this.path = new PathState(Suspensions.getStartId(baseState.getRun()));
     this.transition = Transition.newBuilder().setId(baseState.getTipId()).build();
     tree.getSegments()
@@ -175,6 +177,7 @@ public final class StepTracker {
         .forEach(steps::addSteps);
     return steps
         .addAllChildren(children.listChildren())
+        .addAllChildren(parents.listParents())
         .setTruncated(children.isTruncated())
         .build();
   }
@@ -188,12 +191,13 @@ public final class StepTracker {
       RunState run = RunState.newBuilder().setOrigin(record.getRunStarted()).build();
       path = new PathState(Suspensions.getStartId(run));
     }
-    boolean selectsChain = !request.getStartId().isEmpty();
-    if (selectsChain && !path.startId().equals(request.getStartId())) {
+    if (request.getStartId().isEmpty()) {
+      parents.addRecord(transition.getId(), record);
+    } else if (!path.startId().equals(request.getStartId())) {
       return;
     }
-    if (selectsChain || isAfterFork()) {
-      children.addRecord(transition.getId(), record);
+    if (canRepeatLostStep()) {
+      children.addRecord(transition, record);
     }
     if (isLocalActivity(record) && isOnWinner()) {
       result.setWinningLocalActivityCount(result.getWinningLocalActivityCount() + 1);
@@ -317,10 +321,10 @@ public final class StepTracker {
     boolean isRetained = request.getOrphaned() || !isOnWinner() || tracked.hasSeveralExecutions();
     if (!activity.hasOccurred()) {
       tracked.addOccurrence(transition.getId());
-      boolean canRepeatLostStep = isAfterFork() || !request.getStartId().isEmpty();
-      isRetained = isRetained || (canRepeatLostStep && selector.selectStep(tracked.getKeys()));
+
+      isRetained = isRetained || (canRepeatLostStep() && selector.selectStep(tracked.getKeys()));
     }
-    if (isRetained) {
+    if (isRetained && parents.selectsTransition(transition.getId())) {
       retainedActivities.add(tracked);
     }
   }
@@ -341,7 +345,11 @@ public final class StepTracker {
     return winner.contains(transition.getId());
   }
 
-  private boolean isAfterFork() {
-    return TransitionIds.isAfter(transition.getId(), firstForkId);
+  private boolean canRepeatLostStep() {
+    if (request.hasChildLoss()) {
+      return parents.selectsTransition(transition.getId());
+    }
+    return !request.getStartId().isEmpty()
+        || TransitionIds.isAfter(transition.getId(), firstForkId);
   }
 }

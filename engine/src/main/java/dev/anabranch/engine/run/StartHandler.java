@@ -9,6 +9,8 @@ import static io.temporal.api.enums.v1.WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_P
 import static io.temporal.api.enums.v1.WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_POLICY_TERMINATE_IF_RUNNING;
 
 import com.google.rpc.Code;
+import dev.anabranch.engine.child.ChildModes;
+import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
@@ -83,7 +85,10 @@ public final class StartHandler {
         request,
         RunStarted.newBuilder()
             .setRunId(decision.generateUuid())
-            .setRootVersion(decision.getFailoverVersion()),
+            .setRootVersion(decision.getFailoverVersion())
+            .setIsSuspendable(
+                Suspensions.isSupported(decision)
+                    && ChildModes.namesSchedule(request.getSearchAttributes())),
         StartRequests.createStartedEvent(decision, request),
         TransitionRecord.newBuilder());
   }

@@ -32,7 +32,8 @@ import java.util.concurrent.CompletableFuture;
  * its first fork. The tree of an orphan need not have a fork, so only the root shows which of their
  * steps exclude each other.
  *
- * <p>It reads the orphans first. Their steps then select what it reads of the winning branch.
+ * <p>It reads the orphans first. Their steps then select what it reads of the winning branch. If
+ * the root is a lost child, that includes what its parent does after the loss.
  */
 final class DescendantStepReport {
   private static final int MAX_CONCURRENT_CALLS = 4;
@@ -141,23 +142,37 @@ final class DescendantStepReport {
   }
 
   private CompletableFuture<WorkflowSteps> readChain(Chain chain) {
-    return reader.readSteps(
+    ReadStepsRequest.Builder request =
         ReadStepsRequest.newBuilder()
             .setWorkflowId(chain.start().getWorkflowId())
             .setStartId(chain.start().getStartId())
             .setOrphaned(chain.isOrphaned())
-            .addAllLostSteps(lostSteps));
+            .setInitiationTimeMillis(chain.start().getInitiationTimeMillis())
+            .addAllLostSteps(lostSteps);
+    if (chain.start().hasChildLoss()) {
+      request.setChildLoss(chain.start().getChildLoss());
+    }
+    return reader.readSteps(request);
   }
 
   private void addDescendant(Chain chain, WorkflowSteps steps) {
     addSteps(chain, steps);
     steps.getChildrenList().forEach(child -> pendingChains.add(chain.createChild(child)));
-    if (chain.start().getAcknowledged() && !steps.getChainFound()) {
+    if (canBeDeleted(chain.start(), steps)) {
       unreadWorkflowCount++;
     }
     if (!chain.origins().getFirst().isWinning()) {
       lostLocalActivityCount += steps.getWinningLocalActivityCount();
     }
+  }
+
+  /** A chain that is not stored has been deleted, or has never started. */
+  private static boolean canBeDeleted(StartedChild start, WorkflowSteps steps) {
+    if (start.hasChildLoss()) {
+      return !steps.getChainFound() || steps.getMayHaveDeletedRuns();
+    }
+    return !steps.getChainFound()
+        && (start.getAcknowledged() || (!start.getRefused() && steps.getMayHaveDeletedRuns()));
   }
 
   private void addSteps(Chain chain, WorkflowSteps steps) {

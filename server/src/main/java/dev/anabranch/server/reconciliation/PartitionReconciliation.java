@@ -99,8 +99,13 @@ public final class PartitionReconciliation {
 
   public CompletableFuture<WorkflowSteps> readSteps(ReadStepsRequest request) {
     WorkflowKey key = new WorkflowKey(request.getNamespaceId(), request.getWorkflowId());
+    long reclamationMillis =
+        store.getContext().getWallClockMillis()
+            - store.getContext().getOptions().tombstoneRetention().toMillis();
     return readLongReport(
-        reader -> StepHistory.readSelectedSteps(new WorkflowRows(reader, key), request));
+        reader ->
+            StepHistory.readSelectedSteps(
+                new WorkflowRows(reader, key), request, reclamationMillis));
   }
 
   public CompletableFuture<LostChild> describeLostChild(DescribeLostChildRequest request) {

@@ -3,7 +3,6 @@ package dev.anabranch.server.reconciliation;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.engine.reconciliation.TrackedStep;
-import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.reconciliation.ListRepeatedStepsRequest;
 import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
 import dev.anabranch.protocol.reconciliation.RepeatedStep;
@@ -44,7 +43,7 @@ final class RepeatedStepReport {
     if (!request.getWorkflowId().isEmpty()) {
       WorkflowRows rows = new WorkflowRows(reader, getKey(request.getWorkflowId()));
       StepHistory history = StepHistory.readAllSteps(rows);
-      addSteps(request.getWorkflowId(), history, hasPurgedRuns(rows));
+      addSteps(request.getWorkflowId(), history, StepHistory.hasPurgedRuns(rows));
       return response.build();
     }
     int workflowCount = 0;
@@ -96,7 +95,7 @@ final class RepeatedStepReport {
         causes.contains(RepetitionRisk.Cause.ROLLBACK)
             ? history.getTree().getLosingBranches().isEmpty()
             : history.getTree().isEmpty();
-    addSteps(rows.getKey().workflowId(), history, isReclaimed || hasPurgedRuns(rows));
+    addSteps(rows.getKey().workflowId(), history, isReclaimed || StepHistory.hasPurgedRuns(rows));
   }
 
   private void addSteps(String workflowId, StepHistory history, boolean isPartial) {
@@ -127,11 +126,6 @@ final class RepeatedStepReport {
     boolean hasLostStep = steps.stream().anyMatch(TrackedStep::isLost);
     return history.getSteps().getChildrenList().stream()
         .anyMatch(child -> hasLostStep || !child.getOccurrences().getWinning());
-  }
-
-  private static boolean hasPurgedRuns(WorkflowRows rows) {
-    WorkflowHead head = rows.findHead();
-    return head != null && head.hasPurgeBoundaryId();
   }
 
   private void setNextPage(String workflowId, Stage stage, int stepIndex) {

@@ -12,6 +12,7 @@ import dev.anabranch.engine.reconciliation.StepTracker;
 import dev.anabranch.engine.reconciliation.TrackedStep;
 import dev.anabranch.engine.state.ReservedIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.reconciliation.LostChild;
 import dev.anabranch.protocol.reconciliation.ReadStepsRequest;
 import dev.anabranch.protocol.reconciliation.ScheduledStep;
@@ -70,18 +71,25 @@ final class StepHistory {
     return new StepHistory(rows, ReadStepsRequest.getDefaultInstance(), /* startsAtFork= */ true);
   }
 
-  static WorkflowSteps readSelectedSteps(WorkflowRows rows, ReadStepsRequest request) {
+  /**
+   * A run that was deleted before {@code reclamationMillis} can have left no tombstone. Blocking.
+   */
+  static WorkflowSteps readSelectedSteps(
+      WorkflowRows rows, ReadStepsRequest request, long reclamationMillis) {
     boolean startsAtFork = request.getStartId().isEmpty() && !request.getListParents();
     StepHistory history = new StepHistory(rows, request, startsAtFork);
     WorkflowSteps all = history.steps;
     List<ScheduledStep> steps = limitBytes(all.getStepsList());
     List<StartedChild> children = limitBytes(all.getChildrenList());
+    boolean canBeReclaimed =
+        !request.getStartId().isEmpty() && request.getInitiationTimeMillis() < reclamationMillis;
     return all.toBuilder()
         .clearSteps()
         .addAllSteps(steps)
         .clearChildren()
         .addAllChildren(children)
         .addAllParentWorkflowIds(history.parentIds)
+        .setMayHaveDeletedRuns(canBeReclaimed || hasPurgedRuns(rows))
         .setTruncated(
             all.getTruncated()
                 || steps.size() < all.getStepsCount()
@@ -111,6 +119,11 @@ final class StepHistory {
           .setStatus(execution.getStatus());
     }
     return report.build();
+  }
+
+  static boolean hasPurgedRuns(WorkflowRows rows) {
+    WorkflowHead head = rows.findHead();
+    return head != null && head.hasPurgeBoundaryId();
   }
 
   HistoryTree getTree() {
@@ -168,11 +181,47 @@ final class StepHistory {
           tracker.addTransition(transition);
           if (request.getListParents() && parentIds.size() < MAX_PARENT_COUNT) {
             transition.getRecordsList().forEach(record -> addParentId(record.getEvent()));
+            if (transition.getId().getFailoverVersion() > ranges.getFirst().failoverVersion()) {
+              transition.getRecordsList().forEach(record -> addFailedChildId(record.getEvent()));
+            }
           }
           readCost += BackgroundPacer.getCost(1, transition.getSerializedSize());
           return true;
         });
     return tracker.buildSteps();
+  }
+
+  /** The report of a child that failed after a failover can match the steps of its parent. */
+  private void addFailedChildId(HistoryEvent event) {
+    String childId =
+        switch (event.getEventType()) {
+          case EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_FAILED ->
+              event.getStartChildWorkflowExecutionFailedEventAttributes().getWorkflowId();
+          case EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_TERMINATED ->
+              event
+                  .getChildWorkflowExecutionTerminatedEventAttributes()
+                  .getWorkflowExecution()
+                  .getWorkflowId();
+          case EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_FAILED ->
+              event
+                  .getChildWorkflowExecutionFailedEventAttributes()
+                  .getWorkflowExecution()
+                  .getWorkflowId();
+          case EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_TIMED_OUT ->
+              event
+                  .getChildWorkflowExecutionTimedOutEventAttributes()
+                  .getWorkflowExecution()
+                  .getWorkflowId();
+          case EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_CANCELED ->
+              event
+                  .getChildWorkflowExecutionCanceledEventAttributes()
+                  .getWorkflowExecution()
+                  .getWorkflowId();
+          default -> "";
+        };
+    if (!childId.isEmpty()) {
+      parentIds.add(childId);
+    }
   }
 
   private void addParentId(HistoryEvent event) {

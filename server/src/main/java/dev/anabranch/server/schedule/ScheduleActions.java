@@ -17,6 +17,7 @@ import io.temporal.api.schedule.v1.ScheduleInfo;
 import io.temporal.api.schedule.v1.ScheduleState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,6 +147,27 @@ final class ScheduleActions {
   static boolean hasBufferedPolicy(ScheduleEditor schedule, ScheduleOverlapPolicy policy) {
     return schedule.getProgress().getBufferedActionsList().stream()
         .anyMatch(action -> action.getOverlapPolicy() == policy);
+  }
+
+  /** Returns whether {@code action} is buffered or starting, or has yet to be buffered. */
+  static boolean isPending(ScheduleEditor schedule, ScheduledAction action) {
+    ScheduleProgress.Builder progress = schedule.getProgress();
+    String manualRequestId = action.getManualRequestId();
+    boolean isQueued =
+        Stream.concat(
+                progress.getBufferedActionsList().stream(),
+                progress.getStartingActionsList().stream())
+            .filter(queued -> queued.getNominalTimeMillis() == action.getNominalTimeMillis())
+            .anyMatch(queued -> queued.getManualRequestId().equals(manualRequestId));
+    if (isQueued) {
+      return true;
+    }
+    if (manualRequestId.isEmpty()) {
+      long nextTimeMillis = schedule.getTimes().getNextTime(progress.getProcessedThroughMillis());
+      return schedule.isEnabled() && nextTimeMillis <= action.getNominalTimeMillis();
+    }
+    return progress.getBackfillsList().stream()
+        .anyMatch(backfill -> backfill.getRequestId().equals(manualRequestId));
   }
 
   private static boolean stopsOtherWorkflow(ScheduleOverlapPolicy policy) {

@@ -96,6 +96,7 @@ public final class ScheduleCalls {
                 decision -> ScheduleHandlers.deleteSchedule(decision, call.isRetry())));
     endpoint.register(DESCRIBE, new ScheduleHandlers(calls, clock)::describeSchedule);
     endpoint.register(LIST_TIMES, ScheduleHandlers::listMatchingTimes);
+    endpoint.registerScheduleCheck(ScheduledRunCheck::readMode);
   }
 
   public void registerCalls(ApiDispatcher api) {

@@ -21,7 +21,6 @@ import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflow.v1.NewWorkflowExecutionInfo;
 import java.time.Instant;
-import java.util.stream.Stream;
 
 /**
  * Keeps a schedule's overlap policy through forced failovers. A schedule and its workflows are in
@@ -49,7 +48,7 @@ record ScheduleRollbacks(Decision decision, ScheduleEditor schedule) {
       ScheduledAction action = parseAction(orphan);
       if (!action.getManualRequestId().isEmpty()
           && matchesDefinition(orphan)
-          && !isPending(action)) {
+          && !ScheduleActions.isPending(schedule, action)) {
         schedule.bufferAction(
             action.getNominalTimeMillis(),
             action.getDueTimeMillis(),
@@ -112,34 +111,16 @@ record ScheduleRollbacks(Decision decision, ScheduleEditor schedule) {
   /** Terminates each orphan whose action this branch will not start. */
   void terminateSkippedOrphans() {
     Orphans.terminateOrphans(
-        decision, orphan -> !matchesDefinition(orphan) || !isPending(parseAction(orphan)));
+        decision,
+        orphan ->
+            !matchesDefinition(orphan)
+                || !ScheduleActions.isPending(schedule, parseAction(orphan)));
   }
 
   private boolean matchesDefinition(ChildOrphaned orphan) {
     ScheduledAction action = parseAction(orphan);
     return orphan.getMessageId().equals(schedule.getStartRequestId(action))
         && orphan.getWorkflowId().equals(getWorkflowId(action));
-  }
-
-  /** Returns whether {@code action} is buffered or starting, or has yet to be buffered. */
-  private boolean isPending(ScheduledAction action) {
-    ScheduleProgress.Builder progress = schedule.getProgress();
-    String manualRequestId = action.getManualRequestId();
-    boolean isQueued =
-        Stream.concat(
-                progress.getBufferedActionsList().stream(),
-                progress.getStartingActionsList().stream())
-            .filter(queued -> queued.getNominalTimeMillis() == action.getNominalTimeMillis())
-            .anyMatch(queued -> queued.getManualRequestId().equals(manualRequestId));
-    if (isQueued) {
-      return true;
-    }
-    if (manualRequestId.isEmpty()) {
-      long nextTimeMillis = schedule.getTimes().getNextTime(progress.getProcessedThroughMillis());
-      return schedule.isEnabled() && nextTimeMillis <= action.getNominalTimeMillis();
-    }
-    return progress.getBackfillsList().stream()
-        .anyMatch(backfill -> backfill.getRequestId().equals(manualRequestId));
   }
 
   private String getWorkflowId(ScheduledAction action) {

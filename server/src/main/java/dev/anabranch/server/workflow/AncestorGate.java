@@ -66,7 +66,7 @@ final class AncestorGate {
             decision.getFailoverVersion())) {
       return false;
     }
-    Long permitNanos = permitNanosByStartId.get(run.getOrigin().getParentMessageId());
+    Long permitNanos = permitNanosByStartId.get(Suspensions.getStartId(run));
     return permitNanos == null
         || node.clock().getMonotonicNanos() - permitNanos > PERMIT_LIFETIME.toNanos();
   }
@@ -105,7 +105,11 @@ final class AncestorGate {
     GroupId group = ChildCheck.getParentKey(request).getGroupId(topology.getPartitionCount());
     return node.router()
         .callLeader(
-            topology.getLocalNode().site(), group, ChildCheck.METHOD, request, RETRY_INTERVAL)
+            topology.getLocalNode().site(),
+            group,
+            ChildCheck.selectMethod(request),
+            request,
+            RETRY_INTERVAL)
         .thenCompose(
             response ->
                 response.hasParentCheck() && ancestorCount < MAX_ANCESTOR_COUNT

@@ -1,13 +1,17 @@
 package dev.anabranch.server.workflow;
 
+import static dev.anabranch.server.attribute.SearchAttributeTypes.SCHEDULED_BY_ID;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.engine.child.Orphans;
+import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.ReservedIds;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.CheckChildRequest;
 import dev.anabranch.protocol.frontend.CheckChildResponse;
@@ -18,6 +22,7 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.ChildMode;
 import dev.anabranch.protocol.transition.RunStarted;
 import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.attribute.AttributeValues;
 import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowSnapshot;
@@ -29,26 +34,49 @@ import java.util.concurrent.CompletableFuture;
 /** Derives the mode of one child from its parent's history tree, at the parent's leader. */
 record ChildCheck(Partition partition, CheckChildRequest request) {
   static final PeerMethod<CheckChildRequest, CheckChildResponse> METHOD =
-      new PeerMethod<>(
-          "workflow.CheckChild",
-          TrafficClass.DATA,
-          CheckChildRequest.parser(),
-          CheckChildResponse.parser());
+      createMethod("workflow.CheckChild");
+  static final PeerMethod<CheckChildRequest, CheckChildResponse> SCHEDULE_METHOD =
+      createMethod("workflow.CheckScheduledRun");
 
-  /** Returns whether {@code run} is a child of format version 1 that no operator has reset. */
+  /**
+   * Returns whether a parent or a schedule started the chain of {@code run} under format version 1,
+   * and no operator has reset it.
+   */
   static boolean isRequired(RunState run) {
     RunStarted origin = run.getOrigin();
-    return !origin.getIsSuspendable()
-        && run.getStart().hasParentWorkflowExecution()
-        && origin.getParentMessageId().equals(origin.getLineage().getOriginRunId());
+    if (origin.getIsSuspendable()) {
+      return false;
+    }
+    return run.getStart().hasParentWorkflowExecution()
+        ? origin.getParentMessageId().equals(origin.getLineage().getOriginRunId())
+        : origin.getBaseRunId().isEmpty()
+            && run.getSearchAttributes().containsIndexedFields(SCHEDULED_BY_ID);
   }
 
   static CheckChildRequest createRequest(String namespaceId, RunState child) {
-    return CheckChildRequest.newBuilder()
-        .setNamespaceId(namespaceId)
-        .setParent(child.getStart().getParentWorkflowExecution())
-        .setStartId(child.getOrigin().getParentMessageId())
-        .build();
+    CheckChildRequest.Builder request =
+        CheckChildRequest.newBuilder()
+            .setNamespaceId(namespaceId)
+            .setParent(child.getStart().getParentWorkflowExecution())
+            .setStartId(Suspensions.getStartId(child));
+    if (!child.getStart().hasParentWorkflowExecution()) {
+      String scheduleId =
+          AttributeValues.parseElements(
+                  child.getSearchAttributes().getIndexedFieldsOrThrow(SCHEDULED_BY_ID))
+              .stream()
+              .map(JsonNode::asText)
+              .findFirst()
+              .orElse("");
+      request
+          .getParentBuilder()
+          .setWorkflowId(ReservedIds.getJobWorkflowId(ReservedIds.SCHEDULE_PREFIX, scheduleId));
+    }
+    return request.build();
+  }
+
+  /** The request for a schedule names no run. */
+  static PeerMethod<CheckChildRequest, CheckChildResponse> selectMethod(CheckChildRequest request) {
+    return request.getParent().getRunId().isEmpty() ? SCHEDULE_METHOD : METHOD;
   }
 
   static WorkflowKey getParentKey(CheckChildRequest request) {
@@ -56,14 +84,23 @@ record ChildCheck(Partition partition, CheckChildRequest request) {
   }
 
   CompletableFuture<CheckChildResponse> checkChild() {
+    return checkChild((rows, parent, _) -> readMode(rows, parent));
+  }
+
+  CompletableFuture<CheckChildResponse> checkChild(ChildModeReader reader) {
     WorkflowKey key = getParentKey(request);
     return partition
         .readWorkflow(key)
         .thenCompose(
             parent ->
                 partition
-                    .readRows(key, rows -> readMode(rows, parent))
+                    .readRows(key, rows -> reader.readMode(rows, parent, request.getStartId()))
                     .thenCompose(mode -> buildResponse(parent, mode)));
+  }
+
+  private static PeerMethod<CheckChildRequest, CheckChildResponse> createMethod(String name) {
+    return new PeerMethod<>(
+        name, TrafficClass.DATA, CheckChildRequest.parser(), CheckChildResponse.parser());
   }
 
   private ChildMode readMode(WorkflowRows rows, WorkflowSnapshot parent) {

@@ -1,7 +1,9 @@
 package dev.anabranch.server.workflow;
 
 import com.google.common.base.CharMatcher;
+import com.google.protobuf.util.Timestamps;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.frontend.RetryAtClient;
 import dev.anabranch.protocol.namespace.FailoverKind;
@@ -9,13 +11,20 @@ import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.NamespaceDirectory;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** Tells a client that a workflow which is not found can still arrive from another site. */
 final class LagWindowErrors {
-  private final NamespaceDirectory directory;
+  /** Far longer than an SDK retries one call by default. */
+  private static final Duration RETRY_PERIOD = Duration.ofMinutes(15);
 
-  LagWindowErrors(NamespaceDirectory directory) {
+  private final NamespaceDirectory directory;
+  private final NodeClock clock;
+
+  LagWindowErrors(NamespaceDirectory directory, NodeClock clock) {
+    this.clock = clock;
     this.directory = directory;
   }
 
@@ -42,6 +51,14 @@ final class LagWindowErrors {
         Code.UNAVAILABLE, describeWindow(namespaceId, refusal), RetryAtClient.getDefaultInstance());
   }
 
+  /** Returns whether a client can still be retrying a call that it began at the earlier site. */
+  boolean isInRetryPeriod(String namespaceId) {
+    return findLossyFailover(namespaceId)
+        .map(failover -> Timestamps.toMillis(failover.getEndTime()) + RETRY_PERIOD.toMillis())
+        .map(endMillis -> clock.getWallClockMillis() < endMillis)
+        .orElse(true);
+  }
+
   private String describeWindow(String namespaceId, ApiException error) {
     return "%s. The replication-lag window of %s is open, so this site does not know all that the earlier site accepted. A start of this workflow ID can still arrive. This attempt had no effect, but one that the earlier site stored can still take effect: reuse the request ID if you send the request again."
         .formatted(
@@ -49,13 +66,17 @@ final class LagWindowErrors {
             describeFailover(namespaceId));
   }
 
-  private String describeFailover(String namespaceId) {
+  private Optional<FailoverRecord> findLossyFailover(String namespaceId) {
     NamespaceRecord namespace = directory.findById(namespaceId);
     List<FailoverRecord> failovers = namespace == null ? List.of() : namespace.getFailoversList();
     return failovers.reversed().stream()
         .filter(failover -> failover.getState() == FailoverState.FAILOVER_STATE_COMPLETED)
         .filter(failover -> failover.getKind() != FailoverKind.FAILOVER_KIND_GRACEFUL)
-        .findFirst()
+        .findFirst();
+  }
+
+  private String describeFailover(String namespaceId) {
+    return findLossyFailover(namespaceId)
         .map(
             failover ->
                 "the failover from %s (version %d) to %s (version %d)"

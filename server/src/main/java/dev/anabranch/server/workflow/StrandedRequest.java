@@ -25,7 +25,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A write that this site refuses in an open lag window. Its first attempt can be in the tail of the
- * earlier site, and must not take effect after a definite refusal.
+ * earlier site, and must not take effect after a refusal that hides it from the application. After
+ * the retry period, an application has seen that attempt fail or time out.
  */
 record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors) {
   /** Fails with {@code failure} if the refusal stands, and otherwise with {@code UNAVAILABLE}. */
@@ -45,7 +46,9 @@ record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors)
         .readWorkflow(call.getKey())
         .thenCompose(
             snapshot ->
-                canBeReinjected(snapshot.state().getRun()) && !snapshot.tree().isEmpty()
+                canBeReinjected(snapshot.state().getRun())
+                        && !snapshot.tree().isEmpty()
+                        && errors.isInRetryPeriod(namespaceId)
                     ? partition.readRows(
                         call.getKey(), rows -> hadOpenRun(rows, snapshot, awaitedVersions))
                     : completedFuture(false))

@@ -43,7 +43,7 @@ public final class WorkflowEndpoint {
       Topology topology) {
     branchVerifier = new BranchVerifier(groupRouter, directory);
     storedRequests = new StoredRequests(topology.getLocalNode().site(), directory);
-    lagWindowErrors = new LagWindowErrors(directory);
+    lagWindowErrors = new LagWindowErrors(directory, runtime.getClock());
     WorkerCachePolicy cachePolicy = new WorkerCachePolicy(directory);
     AtomicInteger waitingPartitionCount = new AtomicInteger();
     runtime
@@ -76,6 +76,13 @@ public final class WorkflowEndpoint {
     register(
         WorkflowMethods.COMPLETE_QUERY,
         (call, request) -> call.getQueries().completeQueryTask(call, request));
+  }
+
+  /** Serves the checks of the workflows that a schedule started under format version 1. */
+  public void registerScheduleCheck(ChildModeReader reader) {
+    endpoint.register(
+        ChildCheck.SCHEDULE_METHOD,
+        (leader, request) -> new ChildCheck(leader.partition(), request).checkChild(reader));
   }
 
   /** Serves {@code method}. The handler runs on the partition's loop. Call it before the start. */

@@ -6,12 +6,14 @@ import static dev.anabranch.tools.simulation.scenario.ManualTasks.createChildSta
 import static dev.anabranch.tools.simulation.scenario.ManualTasks.createCompletion;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
+import static io.temporal.api.enums.v1.WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.VirtualEnvironment;
+import io.temporal.api.command.v1.Command;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import java.time.Duration;
 import java.util.List;
@@ -72,6 +74,25 @@ final class UpgradeOrphanScenarioTest {
 
     assertNothingIsDispatched();
     assertStatuses(WORKFLOW_EXECUTION_STATUS_TERMINATED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orphanYieldsItsWorkflowIdWhateverTheReusePolicy(boolean isUpgraded) {
+    if (isUpgraded) {
+      upgradeSites();
+    }
+    Command.Builder start = createChildStart("leg", "Detour").toBuilder();
+    start
+        .getStartChildWorkflowExecutionCommandAttributesBuilder()
+        .setWorkflowIdReusePolicy(WORKFLOW_ID_REUSE_POLICY_REJECT_DUPLICATE);
+
+    completeTask(west, "Shipment", List.of(start.build()));
+    scenario.runFor(DELIVERY_DELAY);
+
+    assertThat(west.describeRun("leg", "").getWorkflowExecutionInfo().getType().getName())
+        .isEqualTo("Detour");
+    assertNothingIsDispatched();
   }
 
   private void upgradeSites() {

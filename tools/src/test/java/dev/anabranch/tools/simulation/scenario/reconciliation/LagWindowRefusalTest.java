@@ -76,6 +76,34 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
   }
 
   @Test
+  void signalToAClosedRunIsNotFoundWithTheWindowAfterTheRetryPeriod() {
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    east.getClient().sendSignal(signal);
+    east.killNodes();
+    west.getClient().failOverByForce();
+    west.getClient().terminateWorkflow(WORKFLOW_ID);
+    scenario.runFor(Duration.ofMinutes(14));
+    assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
+
+    scenario.runFor(Duration.ofMinutes(1));
+    ApiException error =
+        catchApiException(
+            () ->
+                west.getClient()
+                    .callOnce(
+                        getSignalWorkflowExecutionMethod(),
+                        requests.createSignal(WORKFLOW_ID, "tracking")));
+
+    assertThat(error.getCode()).isEqualTo(Code.NOT_FOUND);
+    assertThat(error.getMessage())
+        .contains("window of the failover from east", "can still take effect");
+    west.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    finishScenario();
+    assertThat(getSignals(west)).containsExactly(signal.getRequestId());
+  }
+
+  @Test
   void signalToARunThatClosedBeforeTheFailoverIsNotFound() {
     startReplicated(AWAIT_RELEASE);
     east.getClient().terminateWorkflow(WORKFLOW_ID);

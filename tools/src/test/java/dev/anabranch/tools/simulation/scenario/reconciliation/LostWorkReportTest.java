@@ -4,12 +4,14 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECU
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.protocol.reconciliation.ExecutionStatus;
+import dev.anabranch.protocol.reconciliation.ListRepeatedStepsResponse;
 import dev.anabranch.protocol.reconciliation.LostChild;
 import dev.anabranch.protocol.reconciliation.LostChildStep;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.enums.v1.CommandType;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +27,7 @@ class LostWorkReportTest extends PaymentFixture {
     central.getClient().failOverByForce();
     central.getClient().terminateWorkflow(WORKFLOW_ID);
     finishScenario();
+    scenario.runFor(Duration.ofSeconds(5));
 
     LostChild child =
         listRollbacks(west).stream()
@@ -38,7 +41,8 @@ class LostWorkReportTest extends PaymentFixture {
         .map(LostChildStep::getStatus)
         .hasSize(2)
         .containsOnly(ExecutionStatus.EXECUTION_STATUS_COMPLETED);
-    assertThat(west.getClient().listRepeatedSteps().getUnreadWorkflowCount()).isZero();
+    assertThat(west.getClient().listRepeatedSteps())
+        .isEqualTo(ListRepeatedStepsResponse.getDefaultInstance());
   }
 
   @Test

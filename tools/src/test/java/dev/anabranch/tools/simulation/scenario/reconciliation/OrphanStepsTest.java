@@ -164,15 +164,6 @@ class OrphanStepsTest extends PaymentFixture {
     assertThat(readReport(west, "payment-2").getUnreadWorkflowCount()).isOne();
   }
 
-  /** Forks the parent only, so that the runs of its children stay on their winning branches. */
-  private void rollBackParent(SimulatedSite newSite) {
-    newSite.getClient().failOverByForce();
-    sendSignal(newSite, "rival");
-    scenario.healFaults();
-    scenario.awaitReplication();
-    scenario.runFor(Duration.ofSeconds(5));
-  }
-
   /** Checks the reports of the namespace, of the parent, and of each execution's workflow. */
   private void assertOnlyStep(StepOutcome expectedOutcome, String... expectedWorkflowIds) {
     for (SimulatedSite site : scenario.getSites()) {

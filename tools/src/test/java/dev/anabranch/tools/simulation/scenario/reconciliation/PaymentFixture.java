@@ -45,6 +45,10 @@ abstract class PaymentFixture extends ThreeSiteFixture {
     super(options);
   }
 
+  PaymentFixture(ScenarioOptions options, int formatVersion) {
+    super(options, formatVersion);
+  }
+
   /** Sends a signal, and schedules a charge for each input in the workflow task that follows. */
   void scheduleCharges(SimulatedSite site, String... inputs) {
     sendSignal(site, "invoice");
@@ -84,7 +88,7 @@ abstract class PaymentFixture extends ThreeSiteFixture {
   }
 
   /** Signals {@code workflowId}, and completes its next task. Other tasks get no commands. */
-  void issueCommand(SimulatedSite site, String workflowId, Command command) {
+  void issueCommand(SimulatedSite site, String workflowId, Command... commands) {
     site.getClient().signalWorkflow(workflowId, "command");
     boolean isIssued = false;
     while (!isIssued) {
@@ -96,13 +100,17 @@ abstract class PaymentFixture extends ThreeSiteFixture {
               RespondWorkflowTaskCompletedRequest.newBuilder()
                   .setNamespace(Scenario.NAMESPACE)
                   .setTaskToken(task.getTaskToken())
-                  .addAllCommands(isIssued ? List.of(command) : List.of())
+                  .addAllCommands(isIssued ? List.of(commands) : List.of())
                   .build());
     }
     scenario.runFor(MESSAGE_DELIVERY_TIME);
   }
 
   void startChild(SimulatedSite site, String parentId, String childId, String childInput) {
+    issueCommand(site, parentId, createChildStart(childId, childInput).build());
+  }
+
+  static Command.Builder createChildStart(String childId, String childInput) {
     Command.Builder command =
         Command.newBuilder()
             .setCommandType(CommandType.COMMAND_TYPE_START_CHILD_WORKFLOW_EXECUTION);
@@ -111,7 +119,7 @@ abstract class PaymentFixture extends ThreeSiteFixture {
         .setWorkflowId(childId)
         .setWorkflowType(RequestFactory.WORKFLOW_TYPE)
         .setInput(TextPayloads.encodeText(childInput));
-    issueCommand(site, parentId, command.build());
+    return command;
   }
 
   void runChargeIn(SimulatedSite site, String workflowId, String input) {
@@ -128,10 +136,23 @@ abstract class PaymentFixture extends ThreeSiteFixture {
   }
 
   void completeWorkflow(SimulatedSite site, String workflowId) {
+    issueCommand(site, workflowId, createCompletion());
+  }
+
+  static Command createCompletion() {
     Command.Builder completion =
         Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION);
     completion.getCompleteWorkflowExecutionCommandAttributesBuilder();
-    issueCommand(site, workflowId, completion.build());
+    return completion.build();
+  }
+
+  /** Forks the parent only, so that the runs of its children stay on their winning branches. */
+  void rollBackParent(SimulatedSite newSite) {
+    newSite.getClient().failOverByForce();
+    sendSignal(newSite, "rival");
+    scenario.healFaults();
+    scenario.awaitReplication();
+    scenario.runFor(Duration.ofSeconds(5));
   }
 
   void runCharge(SimulatedSite site, String input) {
