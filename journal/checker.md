@@ -120,6 +120,10 @@ verdict. A node now restarts inside its process and repairs itself. On 488af7f, 
 On separate machines at 0491e9e, `external` passed through power cuts that dropped unsynced writes: of one
 node, of two of three, of a site, and of all nine nodes. It saw 13,693 saved steps and 6,631 signals.
 
+After the redesign of the store, it passed again on seven machines with delays between the sites, while the other sites kept running.
+One run cut the power of the whole active site (20,964 steps, 14,491 signals). Another cut one active node, and 25 s after its
+restart the other two (13,117 steps, 8,799 signals). Each had one automatic failover, which rolled back and reported 2 and 3 steps.
+
 On ad6cae4, with all faults and rules, both scenarios passed seeds 201 to 220. `failover` had 160 failovers, 49,856 saved
 steps and 2,421 forked workflows. `node-faults` had 320 node faults and 87 failovers, and 107 logs lost unsynced writes.
 

@@ -67,6 +67,21 @@ could not be told from noise in [runs of under a minute](cold-steps.md#the-gain-
 The first rate limiter tuned itself (6d869a0). That was a mistake: a quiet node lowered the limit, and the flushes of the next burst
 then stopped writes for over 6 s. The limit is fixed since 9d8e745.
 
+The low priority was a mistake too. On saturated processors, a thread at nice 19 was runnable for seconds without running, possibly with
+RocksDB's mutex. On a store of several GB, level 0 then reached 48 files, the stall blocked every loop, and leases expired. The limit on writes
+did nothing: it had to be high enough for flushes, and a compaction still took 60 to 80% of a core while it ran.
+
+| Now | Why |
+| --- | --- |
+| Normal priority | No priority inversion |
+| `CompactionPacer` limits reads to the pending bytes over 45 s, and doubles that for every two files in level 0 above 20 | A flush reads nothing, so the limit can be low |
+| Starts and signals are refused in proportion, from 60 to 90% of the debt at which RocksDB slows writes | A stall also stops the steps in progress |
+| The control loop may buffer 16 times as much as a data loop | Leases and Raft heartbeats of the metadata groups continue in a stall |
+
+In ten minutes of overload on nodes of 3 cores, samples of the compaction thread rose evenly from 10 to 27% of a core. The refusals and the
+control loop's buffer have unit tests only. A node judges by its own debt: replicas store the same rows, and one slow follower must not stop
+a site. The size of the write buffer is not a signal, because it grows only once the stall has begun.
+
 ## Deleted data on an idle node
 
 RocksDB compacts only in response to writes, so a node kept the space of deleted workflows until new ones arrived.
