@@ -13,11 +13,14 @@ import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.MergeOperator;
 import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.StringAppendOperator;
 import org.rocksdb.TablePropertiesCollectorFactory;
 
@@ -56,7 +59,12 @@ final class RocksTuning implements AutoCloseable {
   private static final int MAX_COMPACTION_COUNT = 4;
   private static final int LEVEL_COUNT = 7;
 
+  private static final long DELETED_BYTES_PER_SECOND = 256 * MEBIBYTE;
+  private static final long DELETION_CHUNK_BYTES = 4 * MEBIBYTE;
+  private static final double MAX_UNDELETED_STORE_RATIO = 4;
+
   private final Cache blockCache;
+  private final SstFileManager fileManager = createFileManager();
 
   private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
 
@@ -80,6 +88,7 @@ final class RocksTuning implements AutoCloseable {
     options
         .setCreateIfMissing(true)
         .setMergeOperator(appendOperator)
+        .setSstFileManager(fileManager)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setKeepLogFileNum(4)
         .setMaxLogFileSize(16 * MEBIBYTE)
@@ -107,6 +116,7 @@ final class RocksTuning implements AutoCloseable {
     deletionCollector.close();
     appendOperator.close();
     compactionPacer.close();
+    fileManager.close();
     bloomFilter.close();
 
     blockCache.close();
@@ -124,6 +134,23 @@ final class RocksTuning implements AutoCloseable {
             ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
       // Concurrent insertion ignores the hints.
       return new Options(databaseOptions, familyOptions).setAllowConcurrentMemtableWrite(false);
+    }
+  }
+
+  /**
+   * Frees the inputs of a compaction in small steps. A file system that discards freed blocks would
+   * otherwise stall every sync of the log. See journal/cold-steps.md.
+   */
+  private static SstFileManager createFileManager() {
+    try {
+      return new SstFileManager(
+          Env.getDefault(),
+          /* logger= */ null,
+          DELETED_BYTES_PER_SECOND,
+          MAX_UNDELETED_STORE_RATIO,
+          DELETION_CHUNK_BYTES);
+    } catch (RocksDBException exception) {
+      throw new IllegalStateException("cannot create RocksDB's file manager", exception);
     }
   }
 

@@ -333,7 +333,7 @@ public final class ServerProcess implements Closeable {
     int processorCount = Runtime.getRuntime().availableProcessors();
     return configuredCount > 0
         ? configuredCount
-        : Math.clamp((processorCount + 1) / processorsPerThread, 1, maxCount);
+        : Math.clamp(processorCount / processorsPerThread, 1, maxCount);
   }
 
   private static TcpOptions createTcpOptions(NodeConfig config, NodeSecurity security)

@@ -25,7 +25,7 @@ final class PageCacheEvictor implements AutoCloseable {
   PageCacheEvictor(List<Path> storeDirectories) {
     List<String> command = new ArrayList<>(List.of("find"));
     storeDirectories.forEach(directory -> command.add(directory.toString()));
-    command.addAll(List.of("-ignore_readdir_race", "-type", "f", "-size", "+1M", "-exec"));
+    command.addAll(List.of("-ignore_readdir_race", "-name", "*.sst", "-size", "+1M", "-exec"));
     command.addAll(List.of("dd", "if={}", "iflag=nocache", "count=0", "status=none", ";"));
     schedule = executor.scheduleWithFixedDelay(() -> runCommand(command), 0, 1, TimeUnit.SECONDS);
   }
