@@ -68,8 +68,12 @@ final class SnapshotTransferSender {
   }
 
   /** Completes with the receiver's positions. It sends nothing if they prove to be in the logs. */
-  CompletableFuture<List<Watermark>> sendSnapshot() {
-    requestAdmission();
+  CompletableFuture<List<Watermark>> sendSnapshot(Duration delay) {
+    if (delay.isZero()) {
+      requestAdmission();
+    } else {
+      session.schedule(delay, this::requestAdmission);
+    }
     return result;
   }
 
