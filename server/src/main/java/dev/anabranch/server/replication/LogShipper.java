@@ -34,11 +34,6 @@ final class LogShipper {
   private static final int INITIAL_IN_FLIGHT_BYTES = 2 * SEGMENT_BYTES;
   private static final int MAX_IN_FLIGHT_BYTES = 1 << 20;
 
-  /** Exceeds the two exchanges after which a relay offers its snapshot. */
-  private static final Duration ORIGIN_SNAPSHOT_DELAY = Duration.ofSeconds(5);
-
-  private static final long LARGE_SNAPSHOT_BYTES = 16 << 20;
-
   private final ReplicationSession session;
   private final OriginLog log;
   private final PeerSite peer;
@@ -139,12 +134,6 @@ final class LogShipper {
     return Duration.ofMillis(BATCH_INTERVAL_MILLIS - elapsedMillis);
   }
 
-  /** The receiver admits the first source. A large transfer from the origin slows its live steps. */
-  private Duration getSnapshotDelay() {
-    long missingBytes = log.getCommitted().getByteCount() - acknowledged.getByteCount();
-    return isOrigin && missingBytes >= LARGE_SNAPSHOT_BYTES ? ORIGIN_SNAPSHOT_DELAY : Duration.ZERO;
-  }
-
   private CompletableFuture<ShipResponse> callShip(LogSegment segment, boolean isHedged) {
     ShipRequest request =
         ShipRequest.newBuilder()
@@ -215,7 +204,7 @@ final class LogShipper {
         return;
       }
       if (firstSequence <= log.getDescriptor().getTrimmedThrough().getSequence()) {
-        peer.startSnapshotTransfer(log.getNamespaceId(), getSnapshotDelay());
+        peer.startSnapshotTransfer(log.getNamespaceId());
         return;
       }
       isPaused = true;

@@ -261,11 +261,11 @@ final class PeerSite {
     }
   }
 
-  /** Sends a snapshot of the namespace after {@code delay}, in place of log entries that have been trimmed. */
-  void startSnapshotTransfer(String namespaceId, Duration delay) {
+  /** Sends a snapshot of the namespace, in place of log entries that have been trimmed. */
+  void startSnapshotTransfer(String namespaceId) {
     transferringNamespaceIds.add(namespaceId);
     session.continueWith(
-        new SnapshotTransferSender(session, logs, sink, this, namespaceId).sendSnapshot(delay),
+        new SnapshotTransferSender(session, logs, sink, this, namespaceId).sendSnapshot(),
         watermarks -> {
           transferringNamespaceIds.remove(namespaceId);
           for (OriginLog log : logs.listLogs(namespaceId)) {

@@ -68,12 +68,8 @@ final class SnapshotTransferSender {
   }
 
   /** Completes with the receiver's positions. It sends nothing if they prove to be in the logs. */
-  CompletableFuture<List<Watermark>> sendSnapshot(Duration delay) {
-    if (delay.isZero()) {
-      requestAdmission();
-    } else {
-      session.schedule(delay, this::requestAdmission);
-    }
+  CompletableFuture<List<Watermark>> sendSnapshot() {
+    requestAdmission();
     return result;
   }
 

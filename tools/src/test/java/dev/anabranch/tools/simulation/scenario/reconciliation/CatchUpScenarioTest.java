@@ -133,23 +133,6 @@ class CatchUpScenarioTest {
     scenario.finish();
   }
 
-  @Test
-  void standbyIsTheSourceOfALargeTransferEvenOverASlowerLink() {
-    startWorkflows();
-    for (int index = 0; index < WORKFLOW_COUNT; index++) {
-      sendLargeSignal("shipment-" + index);
-    }
-    scenario.runFor(TWO_TRIM_INTERVALS);
-    scenario.getNetwork().delayFrames(route -> route.source().site().equals("central") && route.trafficClass() == TrafficClass.BULK, Duration.ofMillis(500));
-
-    wipeWest();
-    scenario.runFor(TWO_TRIM_INTERVALS);
-
-    assertThat(sumCounter(SNAPSHOT_READS)).isEqualTo(3L * WORKFLOW_COUNT);
-    assertThat(east.getCounterTotal(SNAPSHOT_READS)).isZero();
-    scenario.finish();
-  }
-
   private void signalForTenSeconds() {
     for (int index = 0; index < 20; index++) {
       east.getClient().signalWorkflow("shipment", "moved");
