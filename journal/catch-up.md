@@ -63,6 +63,22 @@ That run also showed a returning site that stored 950 transitions/s at 24% CPU, 
 time, and each read waits for its saturated loop more than once. A read of the latest log now fills the free window, up to 1 MiB.
 The run was not repeated after that change.
 
+## Separate machines
+
+[The slow-node runs](slow-nodes.md#separate-machines) describe the machines.
+
+An empty node copied 984 MB in 17 s under load, at a limit of 64 MiB/s. A node that had been away for 60 s started no copy.
+
+An empty site of one 2-core node received 5.06 million transitions, or 941 MB, in 97 s. The first source to ask gets a partition, so one
+node of the active site sent four of the twelve. The step p99 of a second, normally about 65 ms, had a median of about 135 ms and reached 453 ms.
+
+The commit "Prefer a standby as the source of a large snapshot transfer" made the origin wait 5 s. It gained nothing: the same node again
+sent a third of 6.6 million transitions, and p99 reached 1.4 s. "Remove the preference for a standby as snapshot source" reverts it. Why the
+standby did not ask first is unknown. A receiver that prefers a standby, and pacing at an active source, were not tried.
+
+3,000 namespaces were created in 15 s on ten nodes. One node was evicted for 22 s meanwhile, for its CPU. In the second minute afterwards
+nodes used 2.8 to 11% of a core, and in the third 2.1 to 4.1%. With one namespace they had used 2.1 to 4.2%.
+
 ## The order of branches in a snapshot
 
 Seed 82640 of f591a15 failed `RollbackReportInvariant`. A snapshot sent one workflow in key order: the purge boundary and the winning branch
