@@ -216,8 +216,44 @@ Single runs with phases of 5 s, on guests whose speed varies, so only a large ga
 At 4,500 steps/s, several of these runs had stalls of seconds in which a lease expired. No result was wrong. The cause was not
 found; the guests' disks are a suspect.
 
-### Next
+## The second redesign
 
-- Find what makes the p99 at half utilization, from the log of slow steps.
-- The load generator costs as much per step as the active site, on the same machine. Give it its own.
-- The gRPC stack and the allocation rate are the largest costs that this redesign left alone.
+| Commit | Change | Gain by itself |
+| --- | --- | --- |
+| ffad8dfa | [A disk cache](extents.md#the-disk-cache) with the head and the history in one slot | 15% of the CPU |
+| 6b40c1f3 | [No trap limits](jvm-options.md#recompilation) | 10% of the loops' CPU |
+| 3e29259b | [Fewer cycles per call](socket-loops.md#fewer-cycles-per-call) | A third of the p50, and half of the p99, on a busy loop |
+
+### Why the profile is flat
+
+A random walk over 2 MB takes 224 ns per load on these guests, as long as one over 64 MB: under load they have no usable third-level
+cache. A loop's code does not fit the second level, so each cycle fetches most of it from memory. That fits a loop that is as busy at
+1,700 steps/s as at 2,400, and an engine that is ten times slower in a node than in its micro-benchmark. The guests have no
+performance counters with which to confirm it.
+
+The cost per step therefore falls with the rate: 1,763 µs at 3,000 steps/s, 1,282 at 4,500 and 1,007 at 6,750.
+
+| At 6,750 steps/s, 3e29259b | µs per step | Roofline |
+| --- | --- | --- |
+| Data loops: deciding, Raft, peer sockets | 420 | 25–230 for four commits |
+| gRPC, with parsing and routing | 215 | 195–255 for 5.2 calls |
+| Memtable inserts, flushes and compactions | 260 | 290 |
+| Reads | 85 | none counted |
+| Write-ahead log | 45 | |
+
+### The tail
+
+The main number did not follow the CPU. Alternating runs on an idle 32-vCPU guest, in steps/s per core:
+
+| Old | New |
+| --- | --- |
+| ba58fae: 263; 291; 250 | 3e29259b: 356; 250; 375 |
+| 0998b2c: 263; 250; 291 | bb76733d: 250; 237; 322 |
+
+The p90 stayed near 20 ms while the p99 jumped between 23 and 110 ms at the same rate. The guesses were the collector, whose pauses
+were only 5 to 10 ms, the scheduler, and the load generator's connections. A probe that synced one block every 20 ms settled it: in the
+second comparison, every phase of the new build that failed had a sync of 27 to 62 ms, and the phases without one had a p99 below 30 ms.
+
+Writing 2 GB caused no such stall, and deleting it caused one of 25 ms per 128 MB. The file system discards freed blocks
+synchronously, and a compaction deleted all its inputs at once. RocksDB now truncates them in steps of 4 MiB (3cc45c0c).
+

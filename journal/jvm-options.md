@@ -72,5 +72,13 @@ just when the node was busiest.
 `InlineSmallCode=1000` keep the methods small. With the four, compilation ends after about 50 s of load. What they cost a
 node that has run for hours was not measured.
 
+**The trap limits were a mistake** (removed in 6b40c1f3). A limit of zero also turns off intrinsics that need a trap, so compiled code
+allocated each capturing lambda through a native call. In one site with different options on each node, the data loop took 41 to 43% of
+a core with them and 37 to 39% without. Compilation still ends after about 50 s. The JVM's default inlining was no faster and compiled
+twice as long. Halving the two inlining limits cost 14%.
+
+The parallel collector without compact headers, a young generation of 12 MB, more allocation prefetching and huge pages for `malloc`
+each changed a node's total by less than the noise.
+
 `G1NewSizePercent=25` keeps the pause goal from shrinking the young generation, which would promote the objects of steps that
 are still running. Its gain alone was not measured.

@@ -106,3 +106,25 @@ would need longer timeouts, or one message per pair of nodes for all of them.
 
 Aligned ticks can follow an overdue one at once. The wait of `Admission` counts ticks for safety, so it
 has one more.
+
+## Fewer cycles per call
+
+Under `cold`, a data loop's cycle takes 2 ms at 70% utilization, and a forwarded write waited for about nine of them: two at the node
+that forwards it, and the rest at the leader and a follower. Most of those visits do almost no work, but left with the cycle's last write.
+
+- **Forwarding stripes** join a client loop of one node to a data loop of another, which removes both visits at the forwarding node.
+- **Urgent tasks** handle Raft messages and finished syncs at the start of a cycle, and write before its requests run.
+
+Three nodes of 3 cores at 3,000 steps/s on a busy machine, with the setting changed every 9 s in one running cluster (3e29259b):
+
+| | p50, ms | p99, ms |
+| --- | --- | --- |
+| Neither | 47, 51 | 214, 173 |
+| Forwarding stripes | 36, 35 | 103, 119 |
+| Urgent tasks | 34, and one phase lost to a stall | 151 |
+| Both | 36, 31 | 117, 83 |
+
+CPU per step did not change. The price is three times as many data connections inside a site.
+
+Giving the compaction, flush and compiler threads `SCHED_IDLE`, or the log's thread a short time slice, changed nothing.
+Pinning the two loops of a single node to cores saved 6% in one run, and was not pursued.
