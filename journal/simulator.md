@@ -36,19 +36,19 @@ would schedule a new task, and so hide a lost one.
 
 ## Can the checks fail?
 
-Each rule was removed in a scratch copy. Seeds ran in order from 1, on the server between 0655b53 and 0cca3e9.
+Each rule was removed in a scratch copy. Seeds ran in order from 1, at 29ff636b. The last two rows are from 0cca3e9.
 
 | Removed | Caught by | First seed |
 | --- | --- | --- |
-| R1: the lease never expires | `SingleActiveSiteInvariant` | 45 |
-| R1: no lease check between commit and reply, in the partition and in the router | `SingleActiveSiteInvariant` | 49 |
-| R4: reply and dispatch before the commit | `SavedStepInvariant` | 1 |
-| R4: a token's transition ID is not compared | `WinningBranchDispatchInvariant` | 6 |
+| R1: the lease never expires | `SingleActiveSiteInvariant` | 63 |
+| R1: no lease check between commit and reply, in the partition and in the router | `SingleActiveSiteInvariant` | 14 |
+| R4: reply and dispatch before the commit | `SingleEffectInvariant` | 1 |
+| R4: a token's transition ID is not compared | `WinningBranchDispatchInvariant` | 4 |
 | R5: a transition is stored without its parent | `TransitionLedger` | 2 |
-| R6: only the origin ships its log | `PartialOutage` | 22 |
-| R7: lost inputs are not indexed | `SignalDeliveryInvariant` | 1 |
+| R6: only the origin ships its log | `PartialOutage` | 2 |
+| R7: lost inputs are not indexed | `SignalDeliveryInvariant` | 2 |
 | R8: no rollback record | `RollbackReportInvariant` | 1 |
-| R8: page tokens are not pinned | `StableHistoryInvariant` | 7 |
+| R8: page tokens are not pinned | `StableHistoryInvariant` | 1 |
 | Step salvage | `SavedStepInvariant` | 1 |
 | Eviction of worker caches | `WinningBranchDispatchInvariant` | 27 |
 
@@ -58,6 +58,8 @@ This found gaps in the simulator:
   now keep a site down first.
 - Without the token check, 250 seeds passed. A stale result is usually the right result, so the
   invariant now checks the branch of each accepted completion.
+- At 4562a94f, 400 seeds passed without the token check again, and only the scripted test failed. A worker that receives an
+  attempt which another branch has also started now first sends the result of that other task.
 - Without eviction, 1 seed in 160 failed, since workers rarely moved. With workers that follow
   failovers, 7 in 250 do.
 - Without the partition's lease check after the commit, 200 seeds and the scripted test pass,

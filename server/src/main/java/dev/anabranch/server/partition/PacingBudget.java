@@ -27,7 +27,7 @@ final class PacingBudget {
   private static final long MAX_DEBT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final double MARGIN_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
   private static final double MAX_MARGIN_SHARE = 0.5;
-  private static final double MIN_MARGIN_SHARE = 0.2;
+  private static final double MIN_MARGIN_SHARE = 0.38;
 
   /** Above this rate, the margin falls with the square root of the rate. */
   private static final double FULL_MARGIN_RATE_PER_LOOP = 2_500;

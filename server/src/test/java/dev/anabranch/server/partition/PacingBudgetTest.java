@@ -64,7 +64,7 @@ class PacingBudgetTest {
 
   @Test
   void sameLatencyRaisesALowRateAndLowersAHighRate() {
-    Duration sharedLatency = Duration.ofNanos(3_100_000);
+    Duration sharedLatency = Duration.ofNanos(3_400_000);
     runWindows(10, STEADY_LATENCY, false);
     double initialRate = budget.getRate();
     runWindows(20, sharedLatency, true);
