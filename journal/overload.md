@@ -106,3 +106,35 @@ limit is a multiple of the recently admitted rate. By calculation, that integrat
 80% of the peak is not shown. The lowest 8 s at 2,500 offered were 45% of the highest; the light load that followed also cost 60% more CPU per step than
 in an earlier run, which was not explained. With starts (`--workload warm --size 50`), 1,413 to 1,667 steps/s at twice the saturation load fell to 521 to
 1,003 at six times, where retries caused 8,000 refusals per second. That suggests 50 µs per refusal, and cheaper refusals as the next thing to try.
+
+## The busiest worker got the new workflows
+
+Two sites of three machines with 3 cores and 1 GiB of heap, and a third site of one. Each row is one run at three times the saturation
+load. Other changes, and the machines' varying speed, lie between the rows too.
+
+| Build | Length | Peak steps/s | Mean, lowest 10 s | Latency normal after |
+| --- | --- | --- | --- | --- |
+| Compactions at a low priority | 2 min | 7,419 | 81%, 72% | 4 s |
+| [Paced compactions](compaction.md#pacing) | 10 min | 6,007 | 72%, 61% | 10 s |
+| Also weigh the node's own polls | 10 min | 7,222 | 87%, 43% | 11 s |
+
+The guess was that compactions caused the dips, and the second row refuted it. There, the gRPC threads of the three nodes used 35, 47 and 17% of a
+core. A start takes a poll of the node that admits it, and its workflow stays with that worker. The admitted share falls from all to none
+within 100 ms of wait, so a node that measures slightly less admits most starts. Probably that is the node of the backlogged worker, whose own
+partitions are served first. A node with polls now takes the mean of its partitions' wait and the wait of the tasks that those polls took. The three
+threads then used 32 to 41%.
+
+### Signals at twice the saturation load
+
+`cold` with 10,000 workflows, before that last change. **80% for two minutes is not shown.**
+
+| Machines | Offered steps/s | Saved steps/s | Step p50; p90 |
+| --- | --- | --- | --- |
+| The first site, 30 s | 7,000 | 4,061 to 5,153 in each 5 s | 0.2 s; 0.6 to 1.6 s |
+| The slower second site, 40 s | 10,000 | 3,998 to 4,497 in each 10 s | 0.2 to 0.4 s; 1.5 to 2.8 s |
+| The next 40 s, after a pause | 10,000 | 2,112 to 2,489 | 0.04 to 0.07 s; 0.8 to 1.1 s |
+
+After the first row, p99 was 48 ms in the first phase at 1,000 steps/s. In the last, one node was saturated while the others had a core idle, and the gap
+between p50 and p90 suggests one backlogged worker again. The limit on signals uses the mean wait of a namespace, so it also refuses signals for
+the idle workers. Refusing at the partition leader, which knows a workflow's sticky queue, is the next thing to try. The second run was stopped before its
+recovery and its check of results.
