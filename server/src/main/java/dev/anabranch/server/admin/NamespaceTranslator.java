@@ -129,6 +129,7 @@ final class NamespaceTranslator {
                 .setSyncUpdate(true)
                 .setAsyncUpdate(true)
                 .setPollerAutoscaling(true)
+                .setPollerAutoscalingAutoEnroll(true)
                 .setStandaloneActivities(true)
                 .setWorkerHeartbeats(true))
         .setLimits(
