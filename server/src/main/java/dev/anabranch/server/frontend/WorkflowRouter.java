@@ -59,6 +59,12 @@ public final class WorkflowRouter {
    */
   private static final Duration MAX_LEASE_CHECK_AGE = Duration.ofMillis(250);
 
+  /**
+   * A larger request creates a large task. In the call's reply, that task would delay the
+   * acknowledgement by more than the extra commit delays the task.
+   */
+  private static final int MAX_CLAIMING_REQUEST_BYTES = 512 << 10;
+
   /** A read with a larger response is repeated once memory is reserved for it. */
   private static final int UNRESERVED_RESPONSE_BYTES = 128 << 10;
 
@@ -170,7 +176,8 @@ public final class WorkflowRouter {
     }
     RoutedCall call = new RoutedCall(method, key, requestBytes, context);
     Futures.handleOutcome(call.result, (reply, failure) -> endCall.run());
-    Futures.logUnexpectedFailure(call.sendAttempt(expectedQueues));
+    boolean claimsPolls = requestBytes.size() <= MAX_CLAIMING_REQUEST_BYTES;
+    Futures.logUnexpectedFailure(call.sendAttempt(claimsPolls ? expectedQueues : List.of()));
     return call.result.thenApply(WorkflowReply::getResponse);
   }
 
