@@ -69,9 +69,7 @@ final class HistoryScan {
     return EncodedEvents.copyEvents(events);
   }
 
-  List<HistoryEvent> parseEvents() {
-    return events.stream()
-        .map(event -> StoredRows.parseRow(HistoryEvent.parser(), event.toByteArray()))
+  List<HistoryEvent> parseInheritedEvents() { return events.stream().map(InheritedEvents::parseEvent)
         .toList();
   }
 

@@ -22,7 +22,7 @@ record RecentEvents(@Nullable EncodedEvents earlier, EncodedEvents unseen) {
 
   /** Returns the recent events after {@code transition}, which leaves {@code run} current. */
   RecentEvents addTransition(SerializedTransition transition, RunState run) {
-    if (run.getRunId().isEmpty()) {
+    if (run.getRunId().isEmpty() || transition.bytes().length > 2 * MAX_BYTE_COUNT) {
       return EMPTY;
     }
     EncodedEvents added =
