@@ -1,5 +1,6 @@
 package dev.anabranch.tools.frontend;
 
+import io.temporal.worker.WorkerOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.tools.cluster.ClusterOptions;
@@ -66,7 +67,9 @@ class LateQueryTaskIT {
                 .build());
     client = WorkflowClient.newInstance(service);
     workers = WorkerFactory.newInstance(client);
-    workers.newWorker(TASK_QUEUE).registerWorkflowImplementationTypes(SignalCounter.class);
+    // QueryTaskDelay blocks a poll's thread, and only fixed pollers have a thread each.
+    var workerOptions = WorkerOptions.newBuilder().setMaxConcurrentWorkflowTaskPollers(5).build();
+    workers.newWorker(TASK_QUEUE, workerOptions).registerWorkflowImplementationTypes(SignalCounter.class);
     workers.start();
   }
 
