@@ -13,7 +13,7 @@ A poll is occupied from its claim until the task's start has committed. On nodes
 | Tell workers how many pollers they need | Chosen (7c396cd). Temporal's API has a field for it. |
 
 A worker must opt in. The API can also enroll every worker, but that changes the poller implementation
-of workers that the fault checks have never run with.
+of workers that the fault checks have never run with. It was [turned on later](sdk-workers.md).
 
 `anabranch bench --workload fanout --pollers 5 --concurrency 16`, with one site of three nodes and the Java SDK
 on 8 cores. The closed-loop phase of three alternating runs:
@@ -56,3 +56,13 @@ The median still rises by half and the p99 doubles, so the target of no slowdown
 
 A pause of 2 ms took 1.85 s, too close to the target of 2 s. What remains for the neighbours is probably the
 client calls themselves, which share the node's gRPC loop and, in this test, its cores.
+
+### The load generator's share
+
+With the generator on two cores, neighbours had a p99 of 190 to 860 ms in 15 of 16 bursts: its thousand virtual threads queued
+ahead of its workers. It now sends from one thread, still with 1,000 calls in flight, and the p99 was 44 to 105 ms on partly compiled nodes.
+Without loop pacing it was 23 to 113 ms, so pacing is not the cause.
+
+With compiled nodes on four cores, one partition and the generator on three cores, eight bursts of one run took 1.44 to 1.56 s.
+The p99 before and during each was 18/21, 16/21, 11/16, 11/17, 11/24, 11/22, 15/22 and 12/35 ms. The target is still missed.
+In a profile, deciding the signals took 2% of the CPU. The rest is their calls and their commits, on loops and a log that the neighbours share.

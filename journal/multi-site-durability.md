@@ -63,3 +63,13 @@ again without an event. It now shares the list of `LosingBranchRule`.
 
 327 random seeds with multi-site durability found no violation of it. Three found a refusal that a site relayed for
 a signal that it stored itself, which needs a lost reply and so is rare without the setting.
+
+## Overlapping the confirmations
+
+On eight idle cores a marked step still added 100 and 103 ms at p99, so the shared cores were not the main cause of the miss. The next
+workflow task travelled in the reply to the result, and so waited for its confirmation. No promise needs that, and tasks from the
+backlog never waited. The log is ordered, so the confirmation of the next start covers the result.
+
+A marked step's token now names no queue, so its result claims no poll. In three alternating pairs, the unmarked p99 was 12.5, 14.5
+and 12.1 ms, and the marked one 57.4, 55.3 and 56.4 ms. The longest step took 89 ms. **The target is met.** The price is one more
+local commit when the worker's poll is not at the leader's node.

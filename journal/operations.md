@@ -38,7 +38,7 @@ With more nodes than processors, `cluster up` uses the serial collector and no o
 with * ran that way. The others got a server's options through `--jvm-option`. A first series overlooked
 this, and its warm nodes were no faster than the dev server.
 
-## What is still slower
+## What was slower in 0.1.0
 
 - **Small writes on a new node** run mostly in the interpreter. See [jvm-options.md](jvm-options.md).
 - **A start with 2 MB** was not profiled. It is timed three times after one warm-up call, and its payload
@@ -48,3 +48,20 @@ this, and its warm nodes were no faster than the dev server.
   during which the loop serves nothing else. The rest, which includes reading and replicating them, is near
   the dev server's total. Only a reference to the base run would close the gap, and retention,
   replication and deletion would all have to follow it.
+
+## Second attempt
+
+docs/performance.md has the method and the medians. Ratios are to the dev server in the same run.
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| A reset leaves markers serialized, and a large transition skips the cache of recent events | 314 and 303 ms before, 158 ms in the run between them. Beside the dev server, 212 against 261 and 151 against 256 ms. | Yes |
+| A request above 512 KiB claims no poll, so its reply carries no task | Three repeated series of starts with 2 MB: 0.85–0.94, against 1.08–1.19 without it. The first series was 1.84 against 1.26. One cluster each, so the gain is uncertain. | Yes |
+| Also a Raft entry cache of 16 MB instead of 2 | 0.93–1.04 | No |
+
+The guess that only a reference to the base run could close the reset's gap was wrong. Parsing, sizing, serializing and collecting the
+markers' nested maps was half of its time. A history of activities or signals does not get that gain, and was not timed.
+
+Still slower on new nodes: start (1.36, 1.11, 1.19), signal (1.12, 1.19, 1.18), reset (1.09, 1.10), start with 2 MB (1.07, 1.10, 1.17) and
+signal with 2 MB (1.07, 1.17, 1.14). After load, a start with 2 MB had 1.40, 1.22 and 0.99. Its profile is flat: the payload is forwarded,
+replicated and synced three times. A warm-up of every new node would fix the small writes, at a core for minutes, and was not tried.
