@@ -155,7 +155,10 @@ public final class HistoryReader {
                     .build());
   }
 
-  /** Reads all events of a run, or of the current one if {@code runId} is empty, for a reset. Markers lack their attributes; see {@link InheritedEvents}. */
+  /**
+   * Reads all events of a run, or of the current one if {@code runId} is empty, for a reset.
+   * Markers lack their attributes; see {@link InheritedEvents}.
+   */
   public CompletableFuture<RunHistory> readRunEvents(WorkflowKey key, String runId) {
     return store
         .readWorkflow(key)
@@ -206,7 +209,8 @@ public final class HistoryReader {
             run, run.getFirstTransitionId(), 1, lastEventId, Integer.MAX_VALUE, Long.MAX_VALUE);
     Function<WorkflowRows, RunHistory> query =
         rows ->
-            new RunHistory(run, scan.readEvents(rows, snapshot.getBranch()).parseInheritedEvents(), tipId);
+            new RunHistory(
+                run, scan.readEvents(rows, snapshot.getBranch()).parseInheritedEvents(), tipId);
     return limiter.runRead(
         Math.max(ReadLimiter.ESTIMATED_READ_BYTES, 2 * run.getHistorySizeBytes()),
         () -> store.readRows(snapshot.key(), query));

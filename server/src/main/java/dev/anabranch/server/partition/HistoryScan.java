@@ -2,7 +2,6 @@ package dev.anabranch.server.partition;
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.storage.KeyValueReader;
-import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.RunState;
@@ -69,8 +68,8 @@ final class HistoryScan {
     return EncodedEvents.copyEvents(events);
   }
 
-  List<HistoryEvent> parseInheritedEvents() { return events.stream().map(InheritedEvents::parseEvent)
-        .toList();
+  List<HistoryEvent> parseInheritedEvents() {
+    return events.stream().map(InheritedEvents::parseEvent).toList();
   }
 
   int getMaxEventCount() {

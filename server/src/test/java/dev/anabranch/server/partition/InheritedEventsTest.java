@@ -44,7 +44,8 @@ class InheritedEventsTest {
     HistoryEvent event =
         HistoryEvent.newBuilder()
             .setEventId(5)
-            .setTimerStartedEventAttributes(TimerStartedEventAttributes.newBuilder().setTimerId("1"))
+            .setTimerStartedEventAttributes(
+                TimerStartedEventAttributes.newBuilder().setTimerId("1"))
             .build();
 
     assertThat(InheritedEvents.parseEvent(event.toByteString())).isEqualTo(event);

@@ -1,6 +1,5 @@
 package dev.anabranch.tools.frontend;
 
-import io.temporal.worker.WorkerOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.tools.cluster.ClusterOptions;
@@ -23,6 +22,7 @@ import io.temporal.client.WorkflowOptions;
 import io.temporal.serviceclient.WorkflowServiceStubs;
 import io.temporal.serviceclient.WorkflowServiceStubsOptions;
 import io.temporal.worker.WorkerFactory;
+import io.temporal.worker.WorkerOptions;
 import io.temporal.workflow.QueryMethod;
 import io.temporal.workflow.SignalMethod;
 import io.temporal.workflow.Workflow;
@@ -69,7 +69,9 @@ class LateQueryTaskIT {
     workers = WorkerFactory.newInstance(client);
     // QueryTaskDelay blocks a poll's thread, and only fixed pollers have a thread each.
     var workerOptions = WorkerOptions.newBuilder().setMaxConcurrentWorkflowTaskPollers(5).build();
-    workers.newWorker(TASK_QUEUE, workerOptions).registerWorkflowImplementationTypes(SignalCounter.class);
+    workers
+        .newWorker(TASK_QUEUE, workerOptions)
+        .registerWorkflowImplementationTypes(SignalCounter.class);
     workers.start();
   }
 
@@ -89,7 +91,9 @@ class LateQueryTaskIT {
     waitForCompletedTasks(1);
     resetStickyQueue(execution);
 
-    CompletableFuture<Integer> lateAnswer = CompletableFuture.supplyAsync(counter::getCount);
+    // On two cores the common pool has one thread, which the SDK needs to read a history.
+    CompletableFuture<Integer> lateAnswer =
+        CompletableFuture.supplyAsync(counter::getCount, Thread::startVirtualThread);
     queryTaskDelay.arrival.join();
     counter.increment();
     waitForCompletedTasks(2);
