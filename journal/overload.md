@@ -124,6 +124,10 @@ within 100 ms of wait, so a node that measures slightly less admits most starts.
 partitions are served first. A node with polls now takes the mean of its partitions' wait and the wait of the tasks that those polls took. The three
 threads then used 32 to 41%.
 
+Both long runs passed the check without a failover. The last one had five of 60 intervals below 80%. Four of them coincided with the eviction of
+one node as slow, for its disk, and its return 33 s later. That node was losing 0.4 cores to other guests. Whether the eviction cost more than it
+gained was not determined. One second with a p99 of 85 ms, against a limit of 81, moved the recovery from 8 to 11 s.
+
 ### Signals at twice the saturation load
 
 `cold` with 10,000 workflows, before that last change. **80% for two minutes is not shown.**

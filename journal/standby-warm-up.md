@@ -35,8 +35,8 @@ so 1,500 was taken as the highest rate. Each row is one run.
 | | on | 70 | 1,372 | 1,051; 195 | 143; 95; 101 |
 
 The first two rows were a mistake in the set-up: the load generator stayed at the dead site, and its polls limited the rate.
-The scenario now takes `--pollers`, so that it has the workers with which its rate was found. The script ended the runs with the warm-up
-after their results had been read, and before the checker had printed its verdict.
+The scenario now takes `--pollers`, so that it has the workers with which its rate was found. The script ended all runs but the first
+before the checker had printed its verdict.
 
 With the warm-up, the backlog of 7 s was gone 5 s after the takeover. Without it, the site refused most of those signals, and
 `AdaptiveRateLimit` then needed 10 s to rise from its minimum.
