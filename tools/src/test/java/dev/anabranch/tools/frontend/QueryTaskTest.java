@@ -21,6 +21,7 @@ import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.enums.v1.QueryResultType;
 import io.temporal.api.enums.v1.TaskQueueKind;
+import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import io.temporal.api.taskqueue.v1.StickyExecutionAttributes;
 import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
@@ -107,8 +108,12 @@ class QueryTaskTest {
     client.signalWorkflow(WORKFLOW_ID, "tracking");
     ScenarioClient central = scenario.getSite("central").getClient();
     central.failOverByForce();
-    central.terminateWorkflow(WORKFLOW_ID);
-    String laterRunId = central.startWorkflow(WORKFLOW_ID);
+    // One transition replaces the run. Between two, the query could select the terminated run.
+    var start =
+        scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance()).toBuilder()
+            .setWorkflowIdConflictPolicy(WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING)
+            .build();
+    String laterRunId = central.call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start).getRunId();
     ManualWorker westWorker = new ManualWorker(scenario, "west", "west-worker");
     westWorker.getClient().failOverByForce();
     eastHold.heal();
