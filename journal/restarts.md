@@ -69,14 +69,20 @@ An isolated site cannot tell a power cut from a copy that predates a second site
 
 | Option | Outcome |
 | --- | --- |
-| Wait for the voters | Safe, but a power cut stops a namespace that 0.1.0 served and that is designed to work in isolation |
+| Wait for the voters | Chosen. A power cut during isolation stops a namespace that 0.1.0 served, until an operator runs `declare-lost`. |
 | Resume at the same version | An unmarked copy issues transition IDs twice, and the sites diverge silently |
 | Resume at a version that loses later | Impossible: it must exceed the version that the copy shares with the lost writes |
-| After 5 s the site makes a declaration itself, unless it was started with `--restored` | Chosen. An unmarked, isolated copy causes a reported rollback. docs/guarantees.md lists the assumption. |
+| After 5 s the site makes a declaration itself, unless it was started with `--restored` | Built in 1a86f2a0, and removed in "Keep a restarted, isolated site blocked until an operator decides" |
 
-Under format version 1 there are no declarations, so such a namespace resumes at the same version, as in 0.1.0.
+Choosing the last option was a mistake. An unmarked, isolated copy served its old state beside the active site, and its writes later
+won over confirmed history. That broke promises 1, 2 and 5. Its tests had to disable the simulator's invariants, and docs/guarantees.md
+needed a new assumption. A restart may cost time but never a correct answer, so the assumption and that switch are gone too.
+`VersionRaiser` stays, because an operator's declaration can also be discarded. It has no test now: its script reverted the only copy of
+a namespace twice, and `ConfirmedHistoryInvariant` reports the entry that this destroys.
 
-One wait remains: an active site that restarts before a dead site is detached.
+Under format version 1 there are no declarations, so an isolated site can only wait for the voters.
+
+An active site that restarts before a dead site is detached also waits.
 
 ## Recovery time
 

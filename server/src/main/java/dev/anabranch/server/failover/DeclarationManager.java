@@ -15,7 +15,6 @@ import dev.anabranch.protocol.admin.DeclareSitesLostResponse;
 import dev.anabranch.protocol.namespace.DirectoryCommand;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SurvivorDeclaration;
-import dev.anabranch.server.namespace.DirectoryClient;
 import dev.anabranch.server.namespace.DirectorySnapshot;
 import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.server.namespace.MetadataTable;
@@ -95,56 +94,20 @@ final class DeclarationManager {
             namespace -> SurvivorDeclarations.canTakeOver(namespace, site, directory.getRevision()))
         .forEach(namespace -> response.addNamespaces(namespace.toBuilder().clearFailovers()));
     if (request.getConfirmed()) {
-      String reason = "an operator declared the sites " + request.getLostSitesList() + " lost";
-      SurvivorDeclaration declaration =
-          createDeclaration(directory)
-              .setReason(
-                  request.getReason().isEmpty() ? reason : reason + ": " + request.getReason())
-              .build();
-      return storeDeclaration(declaration).thenApply(_ -> response.build());
+      SurvivorDeclaration declaration = createDeclaration(request, directory);
+      LOGGER.warn(
+          "Site {} becomes active without a lease at failover version {}: {}",
+          site,
+          declaration.getFailoverVersion(),
+          declaration.getReason());
+      staged = declaration;
+      session.put(MetadataTable.SURVIVOR_DECLARATION.startKey().build(), declaration.toByteArray());
+      return session
+          .awaitCommit()
+          .thenRun(() -> publishDeclaration(declaration))
+          .thenApply(_ -> response.build());
     }
     return session.confirmLeadership().thenApply(_ -> response.build());
-  }
-
-  /** See {@link DirectoryClient#renewDeclaration}. */
-  CompletableFuture<SurvivorDeclaration> renewDeclaration(SurvivorDeclaration previous) {
-    if (!previous.equals(staged) || !siteDirectory.isSiteRegistered()) {
-      return confirmDeclaration();
-    }
-    DirectorySnapshot directory = context.cache().getSnapshot();
-    if (SurvivorDeclarations.declaresSitesLost(staged)
-        && SurvivorDeclarations.isPending(directory, staged)) {
-      return storeDeclaration(createDeclaration(directory).setReason(staged.getReason()).build());
-    }
-    String site = context.getLocalSite();
-    List<String> localNamespaceIds =
-        directory.listLiveNamespaces().stream()
-            .filter(
-                namespace -> !namespace.getReplicated() && namespace.getActiveSite().equals(site))
-            .map(NamespaceRecord::getId)
-            .toList();
-    if (localNamespaceIds.isEmpty()) {
-      return confirmDeclaration();
-    }
-    return storeDeclaration(
-        createDeclaration(directory)
-            .addAllLocalNamespaceIds(localNamespaceIds)
-            .setReason("partitions of site " + site + " restarted without the other sites")
-            .build());
-  }
-
-  private CompletableFuture<SurvivorDeclaration> storeDeclaration(SurvivorDeclaration declaration) {
-    LOGGER.warn(
-        "Site {} becomes active without a lease at failover version {}: {}",
-        declaration.getSite(),
-        declaration.getFailoverVersion(),
-        declaration.getReason());
-    staged = declaration;
-    session.put(MetadataTable.SURVIVOR_DECLARATION.startKey().build(), declaration.toByteArray());
-    return session
-        .awaitCommit()
-        .thenRun(() -> publishDeclaration(declaration))
-        .thenApply(_ -> declaration);
   }
 
   private void validateRequest(DeclareSitesLostRequest request, DirectorySnapshot directory) {
@@ -180,7 +143,8 @@ final class DeclarationManager {
     }
   }
 
-  private SurvivorDeclaration.Builder createDeclaration(DirectorySnapshot directory) {
+  private SurvivorDeclaration createDeclaration(
+      DeclareSitesLostRequest request, DirectorySnapshot directory) {
     String site = context.getLocalSite();
     long highestVersion =
         directory.listNamespaces().stream()
@@ -188,13 +152,16 @@ final class DeclarationManager {
             .reduce(staged.getFailoverVersion(), Math::max);
     int siteIndex = context.topology().getSites().indexOf(site);
     long nowMillis = context.runtime().getClock().getWallClockMillis();
+    String reason = "an operator declared the sites " + request.getLostSitesList() + " lost";
     return SurvivorDeclaration.newBuilder()
         .setSite(site)
         .setIncarnation(directory.getSite(site).getIncarnation())
         .setFailoverVersion(
             FailoverVersions.getDeclaredVersion(highestVersion, siteIndex, nowMillis))
         .setRevision(directory.getRevision())
-        .setDeclareTime(Timestamps.fromMillis(nowMillis));
+        .setDeclareTime(Timestamps.fromMillis(nowMillis))
+        .setReason(request.getReason().isEmpty() ? reason : reason + ": " + request.getReason())
+        .build();
   }
 
   private void publishDeclaration(SurvivorDeclaration declaration) {
@@ -213,8 +180,7 @@ final class DeclarationManager {
     }
     Runnable scheduleRetry =
         () -> session.getLoop().schedule(RETRY_INTERVAL, () -> submitDeclaration(declaration));
-    if (SurvivorDeclarations.declaresSitesLost(declaration)
-        && leaseHolder.getStatus().getHeldMillis() < MIN_LEASE_AGE.toMillis()) {
+    if (leaseHolder.getStatus().getHeldMillis() < MIN_LEASE_AGE.toMillis()) {
       scheduleRetry.run();
       return;
     }

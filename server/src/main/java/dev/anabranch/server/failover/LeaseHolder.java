@@ -189,8 +189,7 @@ final class LeaseHolder {
     }
     registering = true;
     DirectoryCommand.Builder command = DirectoryCommand.newBuilder();
-    if (SurvivorDeclarations.isPending(
-        context.cache().getSnapshot(), context.cache().getDeclaration())) {
+    if (context.cache().hasPendingDeclaration()) {
       // A registration would discard the declaration, whose version this site's logs can contain.
       command.setCommitDeclaration(context.cache().getDeclaration());
     } else {

@@ -37,9 +37,6 @@ final class SiteMetadataLeader implements GroupLeader {
     endpoint.register(
         DirectoryClient.READ_DECLARATION, (leader, _) -> leader.declarations.confirmDeclaration());
     endpoint.register(
-        DirectoryClient.RENEW_DECLARATION,
-        (leader, previous) -> leader.declarations.renewDeclaration(previous));
-    endpoint.register(
         LeaseProtocol.DECLARE_SITES_LOST,
         (leader, request) -> leader.declarations.declareSitesLost(request));
     endpoint.register(

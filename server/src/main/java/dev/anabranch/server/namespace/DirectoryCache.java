@@ -40,11 +40,8 @@ public final class DirectoryCache implements NamespaceDirectory {
     return declaration;
   }
 
-  /** Returns whether the global group has yet to commit that the other sites were declared lost. */
   public boolean hasPendingDeclaration() {
-    SurvivorDeclaration current = declaration;
-    return SurvivorDeclarations.declaresSitesLost(current)
-        && SurvivorDeclarations.isPending(snapshot, current);
+    return SurvivorDeclarations.isPending(snapshot, declaration);
   }
 
   /** Applies a declaration that the site has stored. Call it on the control loop. */

@@ -41,14 +41,6 @@ public final class DirectoryClient {
           Empty.parser(),
           SurvivorDeclaration.parser());
 
-  /** Served by a site's metadata leader. The request is the declaration to replace. */
-  public static final PeerMethod<SurvivorDeclaration, SurvivorDeclaration> RENEW_DECLARATION =
-      new PeerMethod<>(
-          "directory.renew-declaration",
-          TrafficClass.CONTROL,
-          SurvivorDeclaration.parser(),
-          SurvivorDeclaration.parser());
-
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(1);
 
@@ -106,16 +98,6 @@ public final class DirectoryClient {
   public CompletableFuture<SurvivorDeclaration> readDeclaration(Duration timeout) {
     return router.callLeader(
         localSite, GroupId.SITE_METADATA, READ_DECLARATION, Empty.getDefaultInstance(), timeout);
-  }
-
-  /**
-   * Gives the local site's namespaces that need no lease a new version, unless a later declaration
-   * has replaced {@code previous}. Returns the site's last declaration.
-   */
-  public CompletableFuture<SurvivorDeclaration> renewDeclaration(
-      SurvivorDeclaration previous, Duration timeout) {
-    return router.callLeader(
-        localSite, GroupId.SITE_METADATA, RENEW_DECLARATION, previous, timeout);
   }
 
   private CompletableFuture<DirectorySnapshot> storeAtLocalSite(

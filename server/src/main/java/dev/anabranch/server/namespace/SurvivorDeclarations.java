@@ -12,6 +12,19 @@ import dev.anabranch.protocol.namespace.SurvivorDeclaration;
  * in the global group.
  */
 public final class SurvivorDeclarations {
+  /** What a site's last declaration permits to one of its partitions. */
+  public enum State {
+    /** There is no declaration, or the global group has committed or discarded it. */
+    NOT_PENDING,
+    /** The partition activates the declared version without a lease or a second site. */
+    IN_EFFECT,
+    /**
+     * The declaration can predate the partition's restart, and permits nothing. Its log can lack
+     * entries, and the global group can have committed and replaced its version.
+     */
+    SUSPENDED
+  }
+
   private SurvivorDeclarations() {}
 
   /** Returns whether {@code directory} lacks {@code declaration} and can still commit it. */
@@ -21,9 +34,17 @@ public final class SurvivorDeclarations {
         && site.getDeclaredVersion() < declaration.getFailoverVersion();
   }
 
-  /** Returns false if {@code declaration} only renews the versions of namespaces of one site. */
-  public static boolean declaresSitesLost(SurvivorDeclaration declaration) {
-    return declaration.getLocalNamespaceIdsCount() == 0;
+  /**
+   * Returns the state of {@code declaration} for a partition that has restarted.
+   *
+   * @param versionAtRestart the version of the site's last declaration at some time after that
+   */
+  public static State getState(
+      DirectorySnapshot directory, SurvivorDeclaration declaration, long versionAtRestart) {
+    if (!isPending(directory, declaration)) {
+      return State.NOT_PENDING;
+    }
+    return declaration.getFailoverVersion() > versionAtRestart ? State.IN_EFFECT : State.SUSPENDED;
   }
 
   /** Clears the field that exists only in the view of a site with a pending declaration. */
@@ -57,13 +78,7 @@ public final class SurvivorDeclarations {
             .setDeclaredVersion(declaration.getFailoverVersion())
             .build());
     for (NamespaceRecord namespace : directory.listLiveNamespaces()) {
-      boolean hasGainedSites =
-          declaration.getLocalNamespaceIdsList().contains(namespace.getId())
-              && !NamespaceSites.isOnlySite(namespace, declaration.getSite());
-      NamespaceRecord updated =
-          hasGainedSites
-              ? overrideDeclaration(namespace, declaration)
-              : applyDeclaration(namespace, declaration);
+      NamespaceRecord updated = applyDeclaration(namespace, declaration);
       if (!updated.equals(namespace)) {
         change.putNamespace(clearPendingState(updated));
       }
@@ -77,13 +92,15 @@ public final class SurvivorDeclarations {
     if (namespace.getDeleted() || namespace.getFailoverVersion() >= version) {
       return namespace;
     }
-    if (!declaresSitesLost(declaration)
-        && !(declaration.getLocalNamespaceIdsList().contains(namespace.getId())
-            && NamespaceSites.isOnlySite(namespace, site))) {
-      return namespace;
-    }
     if (namespace.getRetiredSitesList().contains(site)) {
-      return overrideDeclaration(namespace, declaration);
+      // The other sites were running. The active one stops if it receives a version above its own.
+      int activeIndex = FailoverVersions.getSiteIndex(namespace.getFailoverVersion());
+      return recordFailover(
+              namespace,
+              declaration,
+              namespace.getActiveSite(),
+              FailoverVersions.getNextVersion(version, activeIndex))
+          .build();
     }
     return canTakeOver(namespace, site, declaration.getRevision())
         ? recordFailover(namespace, declaration, site, version)
@@ -91,17 +108,6 @@ public final class SurvivorDeclarations {
             .setDeclarationPending(true)
             .build()
         : namespace;
-  }
-
-  /** The other sites were running. The active one stops if it receives a version above its own. */
-  private static NamespaceRecord overrideDeclaration(
-      NamespaceRecord namespace, SurvivorDeclaration declaration) {
-    if (namespace.getFailoverVersion() >= declaration.getFailoverVersion()) {
-      return namespace;
-    }
-    int activeIndex = FailoverVersions.getSiteIndex(namespace.getFailoverVersion());
-    long version = FailoverVersions.getNextVersion(declaration.getFailoverVersion(), activeIndex);
-    return recordFailover(namespace, declaration, namespace.getActiveSite(), version).build();
   }
 
   private static NamespaceRecord.Builder recordFailover(
@@ -120,10 +126,7 @@ public final class SurvivorDeclarations {
     updated
         .addFailoversBuilder()
         .setAttemptId(declaration.getRevision())
-        .setKind(
-            declaresSitesLost(declaration)
-                ? FailoverKind.FAILOVER_KIND_FORCED
-                : FailoverKind.FAILOVER_KIND_AUTOMATIC)
+        .setKind(FailoverKind.FAILOVER_KIND_FORCED)
         .setState(FailoverState.FAILOVER_STATE_COMPLETED)
         .setSourceSite(namespace.getActiveSite())
         .setSourceVersion(namespace.getFailoverVersion())

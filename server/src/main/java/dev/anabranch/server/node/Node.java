@@ -100,7 +100,6 @@ public final class Node implements AutoCloseable {
             failover.getAuthority(),
             new ReplicationMetrics(runtime.getMeterRegistry()),
             config.replication().logLimit().bytes(),
-            environment.consensusOptions().restored(),
             new ConcurrentHashMap<>());
     PartitionHost partitionHost =
         new PartitionHost(

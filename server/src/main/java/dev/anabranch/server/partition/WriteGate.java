@@ -67,7 +67,8 @@ public interface WriteGate {
         : CompletableFuture.failedFuture(
             new ApiException(
                 Code.UNAVAILABLE,
-                "This site has restarted, and has not yet caught up from the other sites."));
+                "This site has restarted, and has not yet caught up from the other sites."
+                    + " If they are lost, run `anabranch namespace declare-lost`."));
   }
 
   /** Returns whether every site of the namespace is known to store the transition {@code id}. */

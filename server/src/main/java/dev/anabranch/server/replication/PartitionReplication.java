@@ -148,7 +148,7 @@ public final class PartitionReplication implements PeerBranches {
     subscriptions.add(
         context.directory().addListener(namespace -> submitNamespaceChange(namespace.getId())));
     submitAllNamespaces();
-    new RestartRecovery(session, versionFences, this::submitAllNamespaces).start();
+    new RestartRecovery(session, versionFences, this::submitAllNamespaces).startAttempt();
   }
 
   /** Returns the lag window that {@code failoverVersion} reported, if this site has it. */

@@ -313,6 +313,13 @@ final class PartitionWriteGate implements WriteGate {
                   .setCurrentCluster(site)
                   .setActiveCluster(activeSite)
                   .build());
+      case Authority.Unconfirmed _ when session.restartGuard().isBlocked(namespaceId) ->
+          new ApiException(
+              Code.UNAVAILABLE,
+              ("Site %s cannot confirm that it is active for namespace %s. It has restarted, and"
+                      + " waits until it reaches the other sites or an operator runs"
+                      + " `anabranch namespace declare-lost`.")
+                  .formatted(site, name));
       case Authority.Unconfirmed _ ->
           new ApiException(
               Code.UNAVAILABLE,

@@ -14,7 +14,6 @@ import java.util.concurrent.ConcurrentMap;
  *
  * @param logLimitBytes the size above which an origin log is trimmed although a site still needs
  *     it; that site then receives a snapshot
- * @param isDiskRestored whether the node was started with {@code --restored}
  * @param backlogBudgetsBySite initially empty; see {@link BacklogWindow}
  */
 public record ReplicationContext(
@@ -26,7 +25,6 @@ public record ReplicationContext(
     NamespaceAuthority authority,
     ReplicationMetrics metrics,
     long logLimitBytes,
-    boolean isDiskRestored,
     ConcurrentMap<String, MemoryBudget> backlogBudgetsBySite) {
   MemoryBudget getBacklogBudget(String site) {
     return backlogBudgetsBySite.computeIfAbsent(

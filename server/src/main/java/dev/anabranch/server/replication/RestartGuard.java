@@ -16,16 +16,13 @@ final class RestartGuard {
   private final LeaderSession leader;
   private final NamespaceDirectory directory;
   private final long restartId;
-  private final boolean isDiskRestored;
   private RestartRecord record;
-  private boolean resumesLocalNamespaces;
 
   RestartGuard(LeaderSession leader, ReplicationContext context, RestartRecord stored) {
     this.leader = leader;
     this.directory = context.directory();
     // In a deployment of one site, no entry exists outside the partition's own disks.
     this.restartId = context.topology().getSites().size() > 1 ? leader.getRestartId() : 0;
-    this.isDiskRestored = context.isDiskRestored() || stored.getDiskRestored();
     this.record = stored.getRestartId() == restartId ? stored : RestartRecord.getDefaultInstance();
   }
 
@@ -44,35 +41,7 @@ final class RestartGuard {
       return directory.getRevision() < record.getRenewedRevision();
     }
     NamespaceRecord namespace = directory.findById(namespaceId);
-    if (namespace == null) {
-      return true;
-    }
-    return !isDeclaredSinceRestart(namespace)
-        && (namespace.getReplicated() || !resumesLocalNamespaces);
-  }
-
-  /**
-   * Returns whether the partition still has to resume its namespaces that need no lease, and may.
-   */
-  boolean canResumeInIsolation() {
-    return !isDiskRestored && !resumesLocalNamespaces && !record.hasDeclaredVersion();
-  }
-
-  /** Returns the version of the declaration that has unblocked the partition, or 0. */
-  long getDeclaredVersion() {
-    return record.getDeclaredVersion();
-  }
-
-  /** Unblocks the namespaces of one site at their present versions, for this session. */
-  void resumeLocalNamespaces() {
-    resumesLocalNamespaces = true;
-  }
-
-  /** Keeps the effect of {@code --restored} for later leaders and restarts. */
-  void recordRestoredDisk() {
-    if (isDiskRestored && !isRenewed() && !record.hasDeclaredVersion()) {
-      storeRecord(RestartRecord.newBuilder().setDiskRestored(true));
-    }
+    return namespace == null || !isDeclaredSinceRestart(namespace);
   }
 
   /** Returns whether the directory has replaced this site's versions from before the restart. */

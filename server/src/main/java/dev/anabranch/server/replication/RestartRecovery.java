@@ -25,24 +25,23 @@ import java.util.function.Consumer;
  *       StandbyRecovery} has caught it up.
  * </ol>
  *
- * <p>A declaration from after the restart replaces these steps for its namespaces: its version is
- * unused, and it gives up what only other sites have. If the steps time out, the site itself makes
- * one for the namespaces that need no lease, unless the disks are known to be copies.
+ * <p>A declaration that an operator makes after the restart replaces these steps for its
+ * namespaces: its version is unused, and it gives up what only other sites have.
  */
 final class RestartRecovery {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
-  private static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(5);
 
   private final ReplicationSession session;
   private final RestartGuard guard;
   private final DirectoryClient directoryClient;
   private final VersionFences fences;
   private final Runnable unblockListener;
-  private final long startNanos;
 
-  /** Declarations up to this version can predate the restart. */
-  private long staleDeclaredVersion;
+  /** The version of the site's declaration at the first read of this session. */
+  private long firstDeclaredVersion = Long.MAX_VALUE;
+
+  private long recordedDeclaredVersion;
 
   RestartRecovery(ReplicationSession session, VersionFences fences, Runnable unblockListener) {
     this.session = session;
@@ -50,61 +49,36 @@ final class RestartRecovery {
     this.directoryClient = session.context().directoryClient();
     this.fences = fences;
     this.unblockListener = unblockListener;
-    this.startNanos = session.getMonotonicNanos();
-    this.staleDeclaredVersion =
-        guard.getDeclaredVersion() == 0 ? Long.MAX_VALUE : guard.getDeclaredVersion() - 1;
   }
 
-  void start() {
-    guard.recordRestoredDisk();
-    startAttempt();
-  }
-
-  private void startAttempt() {
+  void startAttempt() {
     if (!guard.isRenewed()) {
       continueOrRetry(directoryClient.readDeclaration(CALL_TIMEOUT), this::handleDeclaration);
     }
   }
 
   private void handleDeclaration(SurvivorDeclaration declaration) {
-    staleDeclaredVersion = Math.min(staleDeclaredVersion, declaration.getFailoverVersion());
-    boolean hasTimedOut = session.getMonotonicNanos() - startNanos >= ISOLATION_TIMEOUT.toNanos();
-    if (!hasTimedOut
-        || !guard.canResumeInIsolation()
-        || isInEffect(declaration)
-        || !session.context().authority().isSiteRegistered()) {
-      applyDeclaration(declaration);
-    } else if (session.context().directory().getFormatVersion() == FormatVersions.VERSION_1) {
-      // That format has no declarations, and no namespace gains a site under it.
-      guard.resumeLocalNamespaces();
-      unblockListener.run();
-      applyDeclaration(declaration);
-    } else {
-      continueOrRetry(
-          directoryClient.renewDeclaration(declaration, CALL_TIMEOUT), this::applyDeclaration);
+    firstDeclaredVersion = Math.min(firstDeclaredVersion, declaration.getFailoverVersion());
+    DirectorySnapshot cachedDirectory = directoryClient.getCachedDirectory();
+    switch (SurvivorDeclarations.getState(cachedDirectory, declaration, firstDeclaredVersion)) {
+      case NOT_PENDING ->
+          continueOrRetry(
+              directoryClient.sendCommand(DirectoryCommand.newBuilder(), CALL_TIMEOUT),
+              directory -> handleDirectory(directory, declaration));
+      case IN_EFFECT -> {
+        recordDeclaration(declaration.getFailoverVersion());
+        scheduleAttempt();
+      }
+      case SUSPENDED -> scheduleAttempt();
     }
   }
 
-  private void applyDeclaration(SurvivorDeclaration declaration) {
-    if (!isPending(declaration)) {
-      continueOrRetry(
-          directoryClient.sendCommand(DirectoryCommand.newBuilder(), CALL_TIMEOUT),
-          directory -> handleDirectory(directory, declaration));
-      return;
-    }
-    if (isInEffect(declaration) && declaration.getFailoverVersion() != guard.getDeclaredVersion()) {
-      guard.recordDeclaration(declaration.getFailoverVersion());
+  private void recordDeclaration(long declaredVersion) {
+    if (declaredVersion != recordedDeclaredVersion) {
+      recordedDeclaredVersion = declaredVersion;
+      guard.recordDeclaration(declaredVersion);
       unblockListener.run();
     }
-    scheduleAttempt();
-  }
-
-  private boolean isPending(SurvivorDeclaration declaration) {
-    return SurvivorDeclarations.isPending(directoryClient.getCachedDirectory(), declaration);
-  }
-
-  private boolean isInEffect(SurvivorDeclaration declaration) {
-    return isPending(declaration) && declaration.getFailoverVersion() > staleDeclaredVersion;
   }
 
   private void handleDirectory(DirectorySnapshot directory, SurvivorDeclaration declaration) {

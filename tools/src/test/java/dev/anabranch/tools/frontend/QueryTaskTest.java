@@ -111,9 +111,11 @@ class QueryTaskTest {
     // One transition replaces the run. Between two, the query could select the terminated run.
     var start =
         scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance()).toBuilder()
-            .setWorkflowIdConflictPolicy(WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING)
+            .setWorkflowIdConflictPolicy(
+                WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING)
             .build();
-    String laterRunId = central.call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start).getRunId();
+    String laterRunId =
+        central.call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start).getRunId();
     ManualWorker westWorker = new ManualWorker(scenario, "west", "west-worker");
     westWorker.getClient().failOverByForce();
     eastHold.heal();

@@ -40,7 +40,6 @@ public final class InvariantMonitor implements WorkerListener {
   private final EventCounter eventCounter = new EventCounter(relays);
   private final List<Invariant> invariants;
   private final List<Runnable> commitListeners = new ArrayList<>();
-  private boolean areInvariantsDisabled;
 
   public InvariantMonitor(Scheduler scheduler, List<String> initialSites) {
     this.scheduler = scheduler;
@@ -183,15 +182,7 @@ public final class InvariantMonitor implements WorkerListener {
     }
   }
 
-  /** Ends the checks of all invariants. The ledger continues. */
-  public void disableInvariants() {
-    areInvariantsDisabled = true;
-  }
-
   private void runCheck(Object checker, Runnable check) {
-    if (areInvariantsDisabled && checker instanceof Invariant) {
-      return;
-    }
     try {
       check.run();
     } catch (VerifyException violation) {

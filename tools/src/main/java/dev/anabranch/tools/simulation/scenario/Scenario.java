@@ -241,11 +241,6 @@ public final class Scenario {
     }
   }
 
-  /** For a script that breaks an assumption of the guarantees, and asserts the outcome itself. */
-  public void disableInvariants() {
-    monitor.disableInvariants();
-  }
-
   /** Heals all faults, waits for convergence and checks the final state. Runs can stay open. */
   public void finish() {
     healFaults();

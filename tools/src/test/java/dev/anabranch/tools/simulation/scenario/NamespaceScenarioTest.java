@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.util.Durations;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.worker.Step;
@@ -59,7 +61,7 @@ final class NamespaceScenarioTest {
   }
 
   @Test
-  void namespaceOfOneSiteAcceptsWritesWhileThatSiteIsIsolatedAndRestarts() {
+  void namespaceOfOneSiteAcceptsWritesWhileIsolatedAndAfterARestartNeedsADeclaration() {
     Scenario scenario = Scenario.start(SMALL);
     SimulatedSite west = scenario.getSite("west");
     west.getClient()
@@ -79,6 +81,14 @@ final class NamespaceScenarioTest {
     west.cutPower();
     west.startNodes();
     scenario.runFor(Duration.ofSeconds(10));
+    assertThat(client.describeNamespace().getWritablePartitionCount()).isZero();
+    client.call(
+        AdminServiceGrpc.getDeclareSitesLostMethod(),
+        DeclareSitesLostRequest.newBuilder()
+            .addLostSites("east")
+            .addLostSites("central")
+            .setConfirmed(true)
+            .build());
 
     assertThat(client.startWorkflow("report", AWAIT_ARRIVAL)).isNotEmpty();
   }

@@ -72,7 +72,7 @@ class LastSiteTest extends ThreeSiteFixture {
   }
 
   @Test
-  void declarationSurvivesARestartAndARepetition() {
+  void restartedSurvivorResumesAfterAnotherDeclaration() {
     startReplicated(AWAIT_RELEASE);
     killOtherSites(east);
     declareLost(east, true, "central", "west");
@@ -82,7 +82,8 @@ class LastSiteTest extends ThreeSiteFixture {
     east.cutPower();
     scenario.runFor(Duration.ofSeconds(1));
     east.startNodes();
-    east.getClient().awaitActive();
+    scenario.runFor(RESTORE_DURATION);
+    assertThat(east.getClient().describeNamespace().getWritablePartitionCount()).isZero();
     declareLost(east, true, "central", "west");
     east.startWorker();
     sendSignal(east, "release");
@@ -137,33 +138,9 @@ class LastSiteTest extends ThreeSiteFixture {
     assertThat(getSignals(east)).containsExactly(second);
   }
 
-  @Test
-  void unmarkedCopyOfACommittedDeclarationLosesNoSignal() {
-    startReplicated(AWAIT_RELEASE);
-    killOtherSites(west);
-    declareLost(west, true, "east", "central");
-    String copied = sendSignal(west, "copied");
-    List<VirtualDisk.Image> images = west.copyDisks();
-    String shipped = sendSignal(west, "shipped");
-    finishScenario();
-
-    west.isolate();
-    scenario.disableInvariants();
-    west.restoreDisks(images, false);
-    String isolated = sendSignal(west, "isolated");
-
-    scenario.healFaults();
-    scenario.runFor(RESTORE_DURATION);
-    finishScenario();
-    for (SimulatedSite site : scenario.getSites()) {
-      assertThat(getSignals(site)).containsExactly(copied, isolated, shipped);
-    }
-    assertThat(listRollbacks(east)).hasSize(1);
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void restoredCopyOfACommittedDeclarationPermitsNoWrite(boolean isRestartedAgain) {
+  void restoredCopyOfACommittedDeclarationPermitsNoWrite(boolean hasRestoredOption) {
     startReplicated(AWAIT_RELEASE);
     killOtherSites(west);
     declareLost(west, true, "east", "central");
@@ -173,13 +150,8 @@ class LastSiteTest extends ThreeSiteFixture {
     finishScenario();
 
     west.isolate();
-    west.restoreDisks(images, true);
+    west.restoreDisks(images, hasRestoredOption);
     scenario.runFor(RESTORE_DURATION);
-    if (isRestartedAgain) {
-      west.cutPower();
-      west.startNodes();
-      scenario.runFor(RESTORE_DURATION);
-    }
 
     assertThat(west.getClient().describeNamespace().getWritablePartitionCount()).isZero();
     finishScenario();

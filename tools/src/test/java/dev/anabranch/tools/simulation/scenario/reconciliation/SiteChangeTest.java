@@ -89,30 +89,6 @@ class SiteChangeTest {
     assertThat(countSignals(east)).isEqualTo(1);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void unmarkedCopyFromBeforeAPromotionLosesNoSignal(boolean isIsolated) {
-    createNamespace("east");
-    SimulatedSite eastSite = scenario.getSite("east");
-    List<VirtualDisk.Image> images = eastSite.copyDisks();
-    changeSites("east", "central", "west", "north");
-    east.signalWorkflow(WORKFLOW_ID, "shipped");
-    scenario.runFor(SEVERAL_EXCHANGES);
-
-    eastSite.restoreDisks(images, false);
-    if (isIsolated) {
-      scenario.disableInvariants();
-      eastSite.isolate();
-      east.signalWorkflow(WORKFLOW_ID, "isolated");
-      scenario.healFaults();
-    }
-
-    scenario.runFor(SEVERAL_TRIMS);
-    scenario.finish();
-    assertThat(countSignals(east)).isEqualTo(isIsolated ? 2 : 1);
-    assertThat(west.getHistory(WORKFLOW_ID, "")).isEqualTo(east.getHistory(WORKFLOW_ID, ""));
-  }
-
   @Test
   void activeSiteOfTwoRestartsWithoutItsDetachedStandby() {
     createNamespace("east", "west");
@@ -128,28 +104,9 @@ class SiteChangeTest {
     scenario.waitUntil("the signal at west", () -> countSignals(west) == 1);
   }
 
-  @Test
-  void namespaceOfOneSiteOutlivesADiscardedDeclaration() {
-    createNamespace("east");
-    SimulatedSite eastSite = scenario.getSite("east");
-    List<VirtualDisk.Image> images = eastSite.copyDisks();
-    scenario.runFor(SEVERAL_EXCHANGES);
-    eastSite.restoreDisks(images, false);
-    scenario.runFor(SEVERAL_TRIMS);
-
-    scenario.disableInvariants();
-    eastSite.isolate();
-    eastSite.restoreDisks(images, false);
-    east.signalWorkflow(WORKFLOW_ID, "isolated");
-    scenario.healFaults();
-    scenario.runFor(SEVERAL_TRIMS);
-
-    signalOnce();
-    assertThat(countSignals(east)).isEqualTo(2);
-  }
-
-  @Test
-  void restoredCopyFromBeforeAPromotionPermitsNoWrite() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoredCopyFromBeforeAPromotionPermitsNoWrite(boolean hasRestoredOption) {
     createNamespace("east");
     SimulatedSite eastSite = scenario.getSite("east");
     List<VirtualDisk.Image> images = eastSite.copyDisks();
@@ -158,10 +115,11 @@ class SiteChangeTest {
     scenario.runFor(SEVERAL_EXCHANGES);
 
     NetworkFault isolation = eastSite.isolate();
-    eastSite.restoreDisks(images, true);
+    eastSite.restoreDisks(images, hasRestoredOption);
     scenario.runFor(SEVERAL_EXCHANGES);
 
     assertFailure(this::signalOnce, "cannot confirm");
+    assertFailure(this::signalOnce, "declare-lost");
     isolation.heal();
     scenario.runFor(SEVERAL_EXCHANGES);
     scenario.finish();
