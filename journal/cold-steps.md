@@ -251,9 +251,27 @@ The main number did not follow the CPU. Alternating runs on an idle 32-vCPU gues
 | 0998b2c: 263; 250; 291 | bb76733d: 250; 237; 322 |
 
 The p90 stayed near 20 ms while the p99 jumped between 23 and 110 ms at the same rate. The guesses were the collector, whose pauses
-were only 5 to 10 ms, the scheduler, and the load generator's connections. A probe that synced one block every 20 ms settled it: in the
-second comparison, every phase of the new build that failed had a sync of 27 to 62 ms, and the phases without one had a p99 below 30 ms.
+were only 5 to 10 ms, the scheduler, and the load generator's connections. A probe that synced one block every 20 ms found it: in the
+second comparison, every phase of the new build that failed had a sync of 27 to 62 ms, and its phases without one had a p99 below 30 ms.
 
 Writing 2 GB caused no such stall, and deleting it caused one of 25 ms per 128 MB. The file system discards freed blocks
 synchronously, and a compaction deleted all its inputs at once. RocksDB now truncates them in steps of 4 MiB (3cc45c0c).
 
+
+**That did not remove the stalls.** With it, 13 of 19 phases still had a sync above 15 ms.
+
+| | 0998b2c | 3cc45c0c |
+| --- | --- | --- |
+| Steps/s per core | 250; 250; 250 | 375; 250; 356 |
+| Active µs at 3,000 steps/s | 2,570; 2,208; 2,223 | 1,886; 1,759; 1,707 |
+| Active µs at 4,500 steps/s | 1,878; 1,897; 1,938 | 1,527; 1,452; 1,466 |
+| Standby µs at 4,500 steps/s | 700; 711; 696 | 431; 395; 377 |
+| p50 and p99 at 4,500 steps/s, ms | 31, 77; 22, 91; 23, 98 | 17, 45; 15, 59; 15, 66 |
+
+The new load generator has two workers per node and the old one has one. Its gain alone was not measured.
+
+### Next
+
+- Trace the block device during a stall. Nine nodes share it, and the remaining suspects are deleted log segments, a fixed cost
+  of each discard, and nine flushes at the same moment. One run held 6,750 steps/s at a p99 of 68 ms on 57% of the cores.
+- On a large store, compaction is the limit. See [large-store.md](large-store.md).
