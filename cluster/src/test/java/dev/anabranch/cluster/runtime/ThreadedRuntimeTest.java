@@ -40,6 +40,20 @@ final class ThreadedRuntimeTest {
   }
 
   @Test
+  void urgentTaskOvertakesABacklogAndWakesAnIdleLoop() {
+    List<Integer> indexes = new ArrayList<>();
+    CompletableFuture<Integer> earlierTaskCount = new CompletableFuture<>();
+    loop.executeUrgently(
+        () -> {
+          IntStream.range(0, 1000).forEach(index -> loop.execute(() -> indexes.add(index)));
+          loop.executeUrgently(() -> earlierTaskCount.complete(indexes.size()));
+        });
+
+    assertThat(earlierTaskCount.join()).isZero();
+    assertThat(CompletableFuture.supplyAsync(indexes::size, loop).join()).isEqualTo(1000);
+  }
+
+  @Test
   void losesNoWakeUp() {
     for (int index = 0; index < 5000; index++) {
       assertThat(CompletableFuture.supplyAsync(loop::isCurrent, loop).join()).isTrue();
