@@ -127,8 +127,10 @@ public final class InvariantMonitor implements WorkerListener {
     agreementInvariant.forgetLogs(site, /* includesGlobalGroup= */ intactSites.isEmpty());
   }
 
-  /** Records that all nodes of {@code site} are decommissioned, and new ones will found it. */
-  public void observeSiteRebuild(String site) {
+  /**
+   * Records that every disk of {@code site} is new or an old copy, so none has its latest terms.
+   */
+  public void observeLossOfAllDisks(String site) {
     observeMajorityLoss(site);
     electionInvariant.removeSiteGroups(site);
   }

@@ -100,7 +100,7 @@ public final class SimulatedSite {
       node.decommission();
       node.getMachine().getDisk().wipe();
     }
-    monitor.observeSiteRebuild(name);
+    monitor.observeLossOfAllDisks(name);
     nodes.clear();
     nodesWithReplacedDisk.clear();
     firstNodeNumber += nodeCount;
@@ -141,6 +141,7 @@ public final class SimulatedSite {
     for (int index = 0; index < nodes.size(); index++) {
       nodes.get(index).getMachine().getDisk().restoreImage(images.get(index));
     }
+    monitor.observeLossOfAllDisks(name);
   }
 
   public void killNodes() {
