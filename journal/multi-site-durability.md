@@ -73,3 +73,9 @@ backlog never waited. The log is ordered, so the confirmation of the next start 
 A marked step's token now names no queue, so its result claims no poll. In three alternating pairs, the unmarked p99 was 12.5, 14.5
 and 12.1 ms, and the marked one 57.4, 55.3 and 56.4 ms. The longest step took 89 ms. **The target is met.** The price is one more
 local commit when the worker's poll is not at the leader's node.
+
+## One step in ten marked
+
+2,250 unmarked and 250 other cold steps/s on 6 cores, with the second type marked and unmarked alternately in one running cluster.
+The request threads took 1,346, 1,368 and 1,291 µs per step without the mark, and 1,383, 1,308 and 1,343 with it. The unmarked steps' p99 was
+65, 86 and 231 ms without it, and 101, 238 and 323 with it. Other load on the machine rose throughout, so the latencies are inconclusive.

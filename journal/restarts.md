@@ -101,3 +101,20 @@ trips of 40, 95 and 150 ms, 1 s without power, automatic failover, five seeds.
 cores, passed with longest writes of 2.1 to 9.4 s. The cause of the earlier figures is unknown.
 
 Random simulation now reverts all disks of a site. 400 seeds passed, with 51 such restarts.
+
+## Unsolved: a failover during a standby's catch-up
+
+On 24ae0eef, with two local clusters on each 8-core machine, `check --scenario failover` failed 8 of 20 seeds. `payments` failed at its
+19th kill. None reported a violation, because none reached its verdict.
+
+| Seeds | Failure |
+| --- | --- |
+| 3, 4, 9, 11, 14, 16 | No site became active within 180 s |
+| 2, 15 | A forced failover to a restarted site was refused, with a message about a snapshot |
+
+In the three runs whose logs were read, a standby had restarted 7 to 15 s earlier. Presumably it was still recovering, so the third
+site had no second one to fence. Recovery needs an activated version, so it cannot end until the failed site returns. The simulator's
+0.7 s hid this, because it charges no CPU for a catch-up.
+
+A site that was completely detached when it restarted cannot have lost a confirmed entry that the others lack. It could count toward an
+activation at once, if the detachment lasted until each of its partitions had recorded that. This is not built.
