@@ -84,6 +84,17 @@ Under format version 1 there are no declarations, so an isolated site can only w
 
 An active site that restarts before a dead site is detached also waits.
 
+## A renewal reaches partitions at different times
+
+Seeds 77964 and 85001 failed `SingleActiveSiteInvariant`: one partition dispatched at the old version 4 ms and 154 ms after another
+partition of the same site had committed at the renewed one. The invariant assumed that every new version follows a revoked lease.
+A renewal keeps the lease, no other site writes, and the partition's activation includes all of its old log, so no branch loses.
+
+| Option | Outcome |
+| --- | --- |
+| Revoke the lease before a renewal | Not built. It pauses the partitions that did not restart, and excludes no second writer. |
+| The invariant orders a renewal per partition | Chosen. A version of any other site still ends the old version in all partitions. |
+
 ## Recovery time
 
 Virtual seconds from the start of the nodes until 24 workflow starts have succeeded. Three sites of three nodes, 8 partitions, round

@@ -10,7 +10,9 @@ import dev.anabranch.tools.simulation.ledger.StoredTransition;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Records when each partition of each site first applied the activation of a failover version. */
 final class ActivationLog {
@@ -41,6 +43,16 @@ final class ActivationLog {
             transition.getTree().getPartitionIndex(),
             transition.getTree().getKey().namespaceId());
     return getActivations(origin).tailMap(transition.getVersion(), false);
+  }
+
+  /** Returns the versions strictly between two transitions that any partition has activated. */
+  Set<Long> getVersionsBetween(StoredTransition earlier, StoredTransition later) {
+    String namespaceId = earlier.getTree().getKey().namespaceId();
+    return commitNanosByVersion.entrySet().stream()
+        .filter(entry -> entry.getKey().namespaceId().equals(namespaceId))
+        .flatMap(entry -> entry.getValue().keySet().stream())
+        .filter(version -> earlier.getVersion() < version && version < later.getVersion())
+        .collect(Collectors.toSet());
   }
 
   private NavigableMap<Long, Long> getActivations(Location location) {

@@ -25,6 +25,9 @@ import java.util.TreeMap;
  * A site that cannot confirm that it is active refuses writes (R1). Each version has one writer,
  * and a transition that commits after a later version has begun starts no task. Its site
  * acknowledges it only after becoming active again, from the winning branch.
+ *
+ * <p>A site that renews its own version keeps its lease, and its partitions activate the new
+ * version independently. Such a version begins separately in each partition.
  */
 final class SingleActiveSiteInvariant implements Invariant {
   private final TransitionLedger ledger;
@@ -111,8 +114,8 @@ final class SingleActiveSiteInvariant implements Invariant {
 
   /**
    * Returns whether the origin of {@code transition} could answer {@code call} as a duplicate: its
-   * partition has activated a later version of its own, that version had no successor yet, and the
-   * winning branch there held {@code write}, possibly from an attempt at another site.
+   * partition has since activated a later version of its own, that version had no successor yet,
+   * and the winning branch there held {@code write}, possibly from an attempt at another site.
    */
   private boolean isConfirmedByLaterVersion(
       StoredTransition transition, String write, CallRecord call) {
@@ -121,6 +124,7 @@ final class SingleActiveSiteInvariant implements Invariant {
       long version = activation.getKey();
       long sinceNanos = Math.max(activation.getValue(), call.startNanos());
       if (sites.get(FailoverVersions.getSiteIndex(version)).equals(site)
+          && transition.getCommitNanos() <= activation.getValue()
           && getFirstTransitions(transition).tailMap(version, false).values().stream()
               .allMatch(successor -> sinceNanos < successor.getCommitNanos())
           && transition.getTree().getTipsSince(site, sinceNanos).stream()
@@ -133,16 +137,34 @@ final class SingleActiveSiteInvariant implements Invariant {
   }
 
   private void checkNoSuccessor(StoredTransition transition, CallRecord call, String action) {
+    long timeNanos = Math.max(transition.getCommitNanos(), call.startNanos());
     for (StoredTransition successor :
         getFirstTransitions(transition).tailMap(transition.getVersion(), false).values()) {
       verify(
-          Math.max(transition.getCommitNanos(), call.startNanos()) < successor.getCommitNanos(),
+          timeNanos < successor.getCommitNanos()
+              || isPendingRenewal(transition, successor, timeNanos),
           "%s %s %s after the commit of %s",
           transition.getOriginSite(),
           action,
           transition,
           successor);
     }
+  }
+
+  /**
+   * Returns whether {@code successor} has a later version of the same site, no other site activated
+   * a version between the two, and the partition of {@code transition} had no later version at
+   * {@code timeNanos}.
+   */
+  private boolean isPendingRenewal(
+      StoredTransition transition, StoredTransition successor, long timeNanos) {
+    String site = transition.getOriginSite();
+    return successor.getOriginSite().equals(site)
+        && successor.getTree().getPartitionIndex() != transition.getTree().getPartitionIndex()
+        && activations.getVersionsBetween(transition, successor).stream()
+            .allMatch(version -> sites.get(FailoverVersions.getSiteIndex(version)).equals(site))
+        && activations.getLaterActivations(transition).values().stream()
+            .allMatch(activationNanos -> timeNanos < activationNanos);
   }
 
   private NavigableMap<Long, StoredTransition> getFirstTransitions(StoredTransition transition) {

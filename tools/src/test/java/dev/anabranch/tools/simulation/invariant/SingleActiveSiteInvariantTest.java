@@ -19,10 +19,9 @@ import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** East commits a start under version 10 during the call, after central has written under 11. */
+/** East commits a start under version 10 during the call, after a write under a later version. */
 final class SingleActiveSiteInvariantTest {
   private static final String NAMESPACE_ID = "namespace";
   private static final byte[] FIRST_PARTITION_PREFIX = {0, 3};
@@ -34,38 +33,37 @@ final class SingleActiveSiteInvariantTest {
       new SingleActiveSiteInvariant(
           ledger, new RelayLog(), new ActivationLog(scheduler), List.of("east", "central"));
 
-  @BeforeEach
-  void commitLateStart() {
-    storeStart("central", "shipment", 11);
-    storeStart("east", "shipment", 10);
-  }
-
   @Test
   void acceptsAcknowledgementAfterSiteIsActiveAgain() {
+    commitLateStart();
     storeActivation("east", FIRST_PARTITION_PREFIX, 20);
     assertThatCode(this::acknowledgeStart).doesNotThrowAnyException();
   }
 
   @Test
   void rejectsAcknowledgementWithoutLaterActivation() {
+    commitLateStart();
     storeActivation("east", FIRST_PARTITION_PREFIX, 10);
     assertViolation();
   }
 
   @Test
   void rejectsAcknowledgementAfterActivationOfAnotherSite() {
+    commitLateStart();
     storeActivation("east", FIRST_PARTITION_PREFIX, 11);
     assertViolation();
   }
 
   @Test
   void rejectsAcknowledgementAfterActivationOfAnotherPartition() {
+    commitLateStart();
     storeActivation("east", SECOND_PARTITION_PREFIX, 20);
     assertViolation();
   }
 
   @Test
   void rejectsAcknowledgementAfterSupersededActivation() {
+    commitLateStart();
     storeStart("central", "invoice", 21);
     storeActivation("east", FIRST_PARTITION_PREFIX, 20);
     assertViolation();
@@ -73,18 +71,72 @@ final class SingleActiveSiteInvariantTest {
 
   @Test
   void rejectsAcknowledgementOfLosingBranch() {
+    commitLateStart();
     storeStart("east", "shipment", 11);
     storeActivation("east", FIRST_PARTITION_PREFIX, 20);
     assertViolation();
   }
 
+  @Test
+  void acceptsOldVersionBeforePartitionActivatesRenewal() {
+    renewSecondPartition();
+    storeStart("east", "shipment", 10);
+    storeActivation("east", FIRST_PARTITION_PREFIX, 20);
+    assertThatCode(this::acknowledgeStart).doesNotThrowAnyException();
+  }
+
+  @Test
+  void rejectsOldVersionAfterPartitionActivatesRenewal() {
+    renewSecondPartition();
+    storeActivation("east", FIRST_PARTITION_PREFIX, 20);
+    storeStart("east", "shipment", 10);
+    assertViolation();
+  }
+
+  @Test
+  void rejectsOldVersionAfterRenewedTransitionInSamePartition() {
+    storeStart("east", "invoice", 20);
+    storeStart("east", "shipment", 10);
+    assertViolation();
+  }
+
+  @Test
+  void rejectsOldVersionAfterInterveningActivationOfAnotherSite() {
+    storeActivation("central", SECOND_PARTITION_PREFIX, 11);
+    renewSecondPartition();
+    storeStart("east", "shipment", 10);
+    assertViolation();
+  }
+
+  @Test
+  void rejectsOldVersionAfterRenewalAndTransitionOfAnotherSite() {
+    renewSecondPartition();
+    storeStart("central", SECOND_PARTITION_PREFIX, "payment", 21);
+    storeStart("east", "shipment", 10);
+    assertViolation();
+  }
+
+  private void commitLateStart() {
+    storeStart("central", "shipment", 11);
+    storeStart("east", "shipment", 10);
+  }
+
+  private void renewSecondPartition() {
+    storeActivation("east", SECOND_PARTITION_PREFIX, 20);
+    storeStart("east", SECOND_PARTITION_PREFIX, "invoice", 20);
+  }
+
   private void storeStart(String site, String workflowId, long version) {
+    storeStart(site, FIRST_PARTITION_PREFIX, workflowId, version);
+  }
+
+  private void storeStart(String site, byte[] partitionPrefix, String workflowId, long version) {
     Transition.Builder start =
         Transition.newBuilder().setWorkflowId(workflowId).setId(TransitionIds.createId(version, 2));
     start.addRecordsBuilder().getRunStartedBuilder().setRequestId("request-" + version);
     byte[] key =
         WorkflowRows.getTransitionKey(new WorkflowKey(NAMESPACE_ID, workflowId), start.getId());
-    var row = Map.entry(Bytes.concat(FIRST_PARTITION_PREFIX, key), start.build().toByteArray());
+    var row = Map.entry(Bytes.concat(partitionPrefix, key), start.build().toByteArray());
     scheduler.runFor(Duration.ofMillis(1));
     ledger.recordBatch(site, List.of(row)).stream()
         .filter(transition -> transition.getOriginSite().equals(site))
