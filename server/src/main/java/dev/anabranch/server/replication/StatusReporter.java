@@ -34,7 +34,7 @@ record StatusReporter(
   }
 
   private boolean awaitsSnapshot(String namespaceId) {
-    return !gate.isReadable(namespaceId)
+    return (!gate.isReadable(namespaceId) && !fences.isRecoveringWithItsDisks(namespaceId))
         || peers.listPeers(namespaceId).stream()
             .anyMatch(peer -> peer.isSnapshotExpected(namespaceId));
   }

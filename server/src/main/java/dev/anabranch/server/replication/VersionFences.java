@@ -54,6 +54,13 @@ final class VersionFences {
     return isRecoveringFromRestart(namespaceId) || isRecoveringFromDiskLoss(namespaceId);
   }
 
+  /** Returns whether the partition recovers from a restart alone, which an activation ends too. */
+  boolean isRecoveringWithItsDisks(String namespaceId) {
+    return session.context().authority().isSiteRegistered()
+        && isRecoveringFromRestart(namespaceId)
+        && !isRecoveringFromDiskLoss(namespaceId);
+  }
+
   /** Returns whether the partition is known to lack entries. After a restart, that is unknown. */
   boolean isRecoveringFromDiskLoss(String namespaceId) {
     NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
