@@ -79,3 +79,7 @@ local commit when the worker's poll is not at the leader's node.
 2,250 unmarked and 250 other cold steps/s on 6 cores, with the second type marked and unmarked alternately in one running cluster.
 The request threads took 1,346, 1,368 and 1,291 µs per step without the mark, and 1,383, 1,308 and 1,343 with it. The unmarked steps' p99 was
 65, 86 and 231 ms without it, and 101, 238 and 323 with it. Other load on the machine rose throughout, so the latencies are inconclusive.
+
+The main number's search, beside 400 steps/s of the second type, gave 261, 373 and 355 unmarked steps/s per core without the mark, and 337, 305 and
+225 with it. The host delayed the processors five times as much in the marked runs, and disk stalls decide each result
+([cold-steps.md](cold-steps.md#the-tail)). The median is 14% lower, so the limit of 5% is not shown.

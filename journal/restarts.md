@@ -121,10 +121,10 @@ On 24ae0eef, with two local clusters on each 8-core machine, `check --scenario f
 | Seeds | Failure |
 | --- | --- |
 | 3, 4, 9, 11, 14, 16 | No site became active within 180 s |
-| 2, 15 | A forced failover to a restarted site was refused, with a message about a snapshot |
+| 2, 15 | A forced failover to a restarted site was refused, with a message about a snapshot. This is fixed: its activation catches it up. |
 
-In the three runs whose logs were read, a standby had restarted 7 to 15 s earlier. Presumably it was still recovering, so the third
-site had no second one to fence. Recovery needs an activated version, so it cannot end until the failed site returns. The simulator's
+In the three runs whose logs were read, a standby had restarted 7 to 15 s earlier, and the scenario can hold its replication 1 s after
+it is ready. Presumably it was still recovering, so the third site had no second one to fence. Recovery needs an activated version, so it cannot end until the failed site returns. The simulator's
 0.7 s hid this, because it charges no CPU for a catch-up.
 
 A site that was completely detached when it restarted cannot have lost a confirmed entry that the others lack. It could count toward an
