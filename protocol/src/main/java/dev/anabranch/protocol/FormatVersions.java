@@ -5,13 +5,16 @@ public final class FormatVersions {
   /** The formats of release 0.1.0. */
   public static final int VERSION_1 = 1;
 
+  /** The formats of release 0.2.0. */
   public static final int VERSION_2 = 2;
+
+  public static final int VERSION_3 = 3;
 
   /** The oldest version whose data this release reads, and which other sites can still use. */
   public static final int OLDEST_SUPPORTED = VERSION_1;
 
   /** The version that this release writes to disk and uses within a site. */
-  public static final int CURRENT = VERSION_2;
+  public static final int CURRENT = VERSION_3;
 
   private FormatVersions() {}
 

@@ -77,10 +77,10 @@ final class StartupChecksTest {
 
   @Test
   void refusesADataDirectoryOfANewerFormat() throws IOException {
-    Files.writeString(directory.resolve("identity.properties"), "format=3");
+    Files.writeString(directory.resolve("identity.properties"), "format=4");
 
     assertThatThrownBy(() -> DataDirectory.openDirectory(createBuilder().build()))
-        .hasMessageContaining("has format: 3");
+        .hasMessageContaining("has format: 4");
   }
 
   @Test

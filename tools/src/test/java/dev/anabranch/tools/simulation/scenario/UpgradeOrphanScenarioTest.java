@@ -98,7 +98,9 @@ final class UpgradeOrphanScenarioTest {
   private void upgradeSites() {
     scenario.getSites().forEach(SimulatedSite::upgradeFormat);
     west.pollUntil(
-        "format version 2", this::getFormatVersion, version -> version == FormatVersions.VERSION_2);
+        "the current format version",
+        this::getFormatVersion,
+        version -> version == FormatVersions.CURRENT);
     west.awaitActive();
   }
 

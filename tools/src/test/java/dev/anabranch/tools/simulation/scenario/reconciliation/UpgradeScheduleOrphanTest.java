@@ -32,9 +32,9 @@ class UpgradeScheduleOrphanTest extends ScheduleFixture {
       central
           .getClient()
           .pollUntil(
-              "format version 2",
+              "the current format version",
               central.getClient()::describeNamespace,
-              description -> description.getDeploymentFormatVersion() == FormatVersions.VERSION_2);
+              description -> description.getDeploymentFormatVersion() == FormatVersions.CURRENT);
       central.getClient().awaitActive();
     }
 
