@@ -262,6 +262,9 @@ test("an open failover dialog follows another failover, and a stale request is r
 
   await page.getByRole("heading", { name: "Fail over default from east" }).waitFor();
   await page.getByText("east has become active. Choose again.").waitFor();
+  await page.getByText("Choose a target site.").waitFor();
+  assert.equal(await page.getByRole("dialog").getByRole("combobox").first().inputValue(), "");
+  assert.ok(await page.getByRole("button", { name: "Fail over", exact: true }).isDisabled());
   const staleResponse = await callCentral("FailoverNamespace", {
     targetSite: "west",
     force: true,
@@ -270,13 +273,104 @@ test("an open failover dialog follows another failover, and a stale request is r
   assert.match(await staleResponse.text(), /active at site east .* but the request expects/);
 });
 
-test("shows the other sites while one is silent", async () => {
-  await page.getByRole("button", { name: "Close" }).click();
+test("locks the selectors during a failover, and closes the dialog on navigation", async () => {
+  const dialog = page.getByRole("dialog");
+  const heldRoute = new Promise((resolve) => page.route(/FailoverNamespace/, resolve));
+  await dialog.getByRole("combobox").first().selectOption("central");
+  await page.getByRole("button", { name: "Fail over", exact: true }).click();
+
+  const route = await heldRoute;
+  assert.equal(await dialog.locator("select:disabled").count(), 2);
+  await route.fulfill({ status: 503, body: "failover refused" });
+  await dialog.getByText("failover refused").waitFor();
+  assert.equal(await dialog.locator("select:disabled").count(), 0);
+  await page.unrouteAll();
+  await page.goBack();
+  await dialog.waitFor({ state: "detached" });
+});
+
+test("relays to another node of a site whose first node is paused", async () => {
+  signalNodes(/central-1/, "SIGSTOP");
+  const response = await callCentral("ListNamespaces", { namespace: undefined });
+  signalNodes(/central-1/, "SIGCONT");
+
+  assert.ok(response.ok(), await response.text());
+});
+
+test("marks a standby's list and its missing workflow as incomplete without a gap", async () => {
+  const note = "Incomplete: central is not the active site";
+  await page.route(/ListRollbacks/, (route) => route.fulfill({ json: { gaps: [] } }));
+
+  await page.goto(`${CONSOLE_URL}#workflows?site=central`);
+  await page.locator("main").getByText(note).waitFor();
+  await page.goto(`${CONSOLE_URL}#history?site=central&id=absent`);
+  await page.locator("#error", { hasText: note }).waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+  await page.goto(`${CONSOLE_URL}#namespaces?site=east`);
+  await page.getByRole("heading", { name: "Namespaces" }).waitFor();
+});
+
+test("marks the active site as unconfirmed if another site knows a later failover", async () => {
+  const note = page.getByText("Incomplete: east cannot confirm that default is still active");
+  await note.waitFor({ state: "detached" });
+  await page.route(/west\/ListNamespaces/, async (route) => {
+    const json = await (await route.fetch()).json();
+    Object.assign(json.namespaces[0], { activeSite: "west", failoverVersion: "1000002" });
+    await route.fulfill({ json });
+  });
+
+  await note.waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+  await note.waitFor({ state: "detached" });
+});
+
+test("loads a page after its first requests have failed", async () => {
+  await page.route(/api\/deployment/, (route) => route.abort(), { times: 1 });
+  await page.route(/DescribeBranches/, (route) => route.abort(), { times: 1 });
+
+  await page.goto(`${CONSOLE_URL}#history?site=east&id=shipment-4711`);
+
+  await page.locator("#error", { hasText: "does not answer" }).waitFor();
+  await page.getByRole("heading", { name: "shipment-4711" }).waitFor();
+});
+
+test("shows the failure of a further page beside its button", async () => {
+  await page.route(/GetWorkflowExecutionHistory/, (route) =>
+    route.request().postDataJSON().nextPageToken
+      ? route.fulfill({ status: 503, body: "page unavailable" })
+      : route.fulfill({ json: { nextPageToken: "AA==" } }),
+  );
+  await page.goto(`${CONSOLE_URL}#run?site=east&id=two%20%20spaces`);
+
+  await page.getByRole("button", { name: "Load more" }).click();
+
+  await page.locator("main").getByText("page unavailable").waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("keeps the whitespace of an ID and of a payload that is not JSON", async () => {
+  const text = "not JSON,  but: text";
+  const payload = { metadata: { encoding: btoa("json/plain") }, data: btoa(text) };
+
+  const formattedText = await page.evaluate(async (input) => {
+    const format = await import(new URL("format.js", document.querySelector("script").src));
+    return format.formatMessage({ input });
+  }, payload);
+
+  assert.equal(formattedText, `{\n  "input": ${text}\n}`);
+  assert.equal(await page.locator("h1").innerText(), "two  spaces");
+});
+
+test("shows the other sites while one is silent, which it does not call failed", async () => {
   signalNodes(/west/, "SIGSTOP");
   await openPage("Sites");
 
   await page.getByRole("heading", { name: "east active" }).waitFor();
-  await page.locator(".card", { hasText: "west failed" }).getByText("0 of 3 answer").waitFor();
+  await page
+    .locator(".card", { hasText: "west unreachable from here" })
+    .getByText("0 of 3 answer")
+    .waitFor();
+  assert.doesNotMatch(await page.locator("main").innerText(), /west failed|No quorum/);
   signalNodes(/west/, "SIGCONT");
   await page.getByRole("heading", { name: "west standby" }).waitFor();
 });
@@ -286,7 +380,7 @@ test("shows a site without a quorum as failed, and does not offer it as a target
 
   await page
     .locator(".card", { hasText: "west failed" })
-    .getByText("down: west-2, west-3")
+    .getByText("no answer: west-2, west-3")
     .waitFor();
   const failedCard = page.locator(".card", { hasText: "west failed" });
   assert.doesNotMatch(await failedCard.innerText(), /[1-4] of 4 available|Rebuilding/);
@@ -295,7 +389,7 @@ test("shows a site without a quorum as failed, and does not offer it as a target
   await openPage("Namespaces");
   await page.getByRole("button", { name: "Fail over…" }).click();
   await page.getByRole("dialog").getByRole("combobox").first().selectOption("west");
-  await page.locator(".risk.bad", { hasText: "west has failed." }).waitFor();
+  await page.locator(".risk.bad", { hasText: "west: failed." }).waitFor();
   assert.ok(await page.getByRole("button", { name: "Fail over", exact: true }).isDisabled());
   await saveScreenshot("failed-target");
   await page.getByRole("button", { name: "Close" }).click();

@@ -12,7 +12,6 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.cluster.transport.Transport;
-import dev.anabranch.cluster.transport.UndeliveredRequests;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.console.ConsoleCall;
@@ -109,26 +108,31 @@ public final class ConsoleGateway {
   CompletableFuture<BytesValue> callSite(String site, ConsoleCall call) {
     requireSite(site);
     NodeId localNode = topology.getLocalNode();
-    return relayCall(
-        site.equals(localNode.site()) ? List.of(localNode) : topology.getNodes(site), call);
+    CompletableFuture<NodeId> relayNode =
+        site.equals(localNode.site())
+            ? CompletableFuture.completedFuture(localNode)
+            : findAnsweringNode(site);
+    return relayNode.thenCompose(
+        node -> transport.call(node, RELAY, call, getTimeout(call).plus(RELAY_MARGIN)));
   }
 
-  /** Tries each node until one has received the request. */
-  private CompletableFuture<BytesValue> relayCall(List<NodeId> nodes, ConsoleCall call) {
-    return transport
-        .call(nodes.getFirst(), RELAY, call, getTimeout(call).plus(RELAY_MARGIN))
-        .exceptionallyCompose(
-            failure -> {
-              if (!UndeliveredRequests.isUndelivered(ApiException.fromFailure(failure))) {
-                return CompletableFuture.failedFuture(failure);
-              }
-              if (nodes.size() == 1) {
-                throw new ApiException(
-                    Code.UNAVAILABLE,
-                    "no node of site " + nodes.getFirst().site() + " is reachable");
-              }
-              return relayCall(nodes.subList(1, nodes.size()), call);
-            });
+  /** Returns the first node to answer a probe. A paused node would accept a call and hold it. */
+  private CompletableFuture<NodeId> findAnsweringNode(String site) {
+    CompletableFuture<NodeId> firstNode = new CompletableFuture<>();
+    List<CompletableFuture<Boolean>> probes =
+        topology.getNodes(site).stream()
+            .map(
+                node ->
+                    probeNode(node).thenApply(probe -> probe.answers() && firstNode.complete(node)))
+            .toList();
+    Futures.logUnexpectedFailure(
+        Futures.collectAll(probes)
+            .thenRun(
+                () ->
+                    firstNode.completeExceptionally(
+                        new ApiException(
+                            Code.UNAVAILABLE, "no node of site " + site + " is reachable"))));
+    return firstNode;
   }
 
   private CompletableFuture<BytesValue> serveCall(ConsoleCall call) {

@@ -88,6 +88,7 @@ export async function createPager(loadPage, view) {
     hasMore = await loadPage();
   }
   const button = createElement("button", { hidden: !hasMore }, "Load more");
+  const failureNote = createElement("p", { role: "alert", className: "bad", hidden: true });
   button.onclick = async () => {
     button.disabled = true;
     if (view) {
@@ -95,11 +96,15 @@ export async function createPager(loadPage, view) {
     }
     try {
       button.hidden = !(await loadPage());
+      failureNote.hidden = true;
+    } catch (failure) {
+      const { message } = /** @type {Error} */ (failure);
+      Object.assign(failureNote, { hidden: false, textContent: message });
     } finally {
       button.disabled = false;
     }
   };
-  return button;
+  return createElement("div", {}, failureNote, button);
 }
 
 /**

@@ -4,10 +4,11 @@ import { formatCount, formatDuration } from "./format.js";
 import { findNewestRecord, SiteMonitor } from "./site-status.js";
 
 const REFRESH_INTERVAL_MILLIS = 1000;
+const NO_TARGET_TEXT = "Choose a target site.";
 
 /**
  * Asks for a target and a mode. The failover can be confirmed only after its risk is shown, and
- * the request names the failover version for which it was shown.
+ * the request names the failover version for which it was shown. No target is preselected.
  *
  * @param {View} view
  * @param {NamespaceRecord} record
@@ -15,12 +16,12 @@ const REFRESH_INTERVAL_MILLIS = 1000;
  */
 export async function openFailoverDialog(view, record, notice = "") {
   const targets = record.sites.filter((site) => site !== record.activeSite);
-  const request = { namespace: record.name, targetSite: targets[0] ?? "", force: false };
+  const request = { namespace: record.name, targetSite: "", force: false };
   const monitors = record.sites.map((site) => new SiteMonitor(site, record.name));
   /** @type {SiteReport[]} */
   let reports = [];
   let isSubmitting = false;
-  const risk = createElement("p", { className: "risk muted" }, "Asking the sites…");
+  const risk = createElement("p", { className: "risk muted" }, NO_TARGET_TEXT);
   const outcome = createElement("p", { role: "status", className: "warning" }, notice);
   const confirmButton = createElement(
     "button",
@@ -35,10 +36,12 @@ export async function openFailoverDialog(view, record, notice = "") {
     const target = reports.find((report) => report.site === request.targetSite);
     /** @type {[Tone, string]} */
     let assessment = ["muted", "Asking the sites…"];
-    if (target?.unknownReason) {
+    if (request.targetSite === "") {
+      assessment = ["muted", NO_TARGET_TEXT];
+    } else if (target?.unknownReason) {
       assessment = ["muted", target.unknownReason];
     } else if (target?.defect) {
-      assessment = ["bad", `${target.site} has failed. ${target.defect}`];
+      assessment = ["bad", `${target.site}: ${target.defect.label}. ${target.defect.reason}`];
     } else if (activeStatus && target?.status) {
       assessment = describeRisk(record, activeStatus, request);
     }
@@ -46,6 +49,9 @@ export async function openFailoverDialog(view, record, notice = "") {
     Object.assign(risk, { className: `risk ${tone}`, textContent: text });
     confirmButton.disabled =
       isSubmitting || tone === "muted" || (target?.defect !== undefined && !request.force);
+    for (const selector of dialog.querySelectorAll("select")) {
+      selector.disabled = isSubmitting;
+    }
   }
 
   const dialog = createElement(
@@ -55,7 +61,7 @@ export async function openFailoverDialog(view, record, notice = "") {
     createElement(
       "div",
       { className: "toolbar" },
-      createSelector("To", targets, request.targetSite, (targetSite) =>
+      createSelector("To", ["", ...targets], request.targetSite, (targetSite) =>
         updateRequest({ targetSite }),
       ),
       createSelector("Mode", ["graceful", "forced"], "graceful", (mode) =>
@@ -73,7 +79,7 @@ export async function openFailoverDialog(view, record, notice = "") {
   );
   confirmButton.onclick = async () => {
     isSubmitting = true;
-    confirmButton.disabled = true;
+    updateRequest({});
     Object.assign(outcome, { className: "muted", textContent: "Failing over…" });
     const result = await captureFailure(
       callSite(view.deployment.site, "FailoverNamespace", {
@@ -85,7 +91,7 @@ export async function openFailoverDialog(view, record, notice = "") {
     isSubmitting = false;
     if (result instanceof Error) {
       Object.assign(outcome, { className: "bad", textContent: result.message });
-      confirmButton.disabled = false;
+      updateRequest({});
     } else {
       dialog.close();
     }

@@ -56,7 +56,8 @@ export function getWriterSite(deployment, id) {
 }
 
 /**
- * Formats a message as JSON without its empty fields, and with JSON payloads decoded.
+ * Formats a message as JSON without its empty fields, and with JSON payloads decoded. A payload
+ * whose text is not JSON keeps its whitespace.
  *
  * @param {object} message
  */
@@ -67,7 +68,21 @@ export function formatMessage(message) {
     isEmpty(value) ? undefined : decodePayload(value, payloads),
   );
   const marker = new RegExp(`"${PAYLOAD_MARKER}(\\d+)"`, "g");
-  return indentJson((json ?? "").replace(marker, (_, index) => payloads[index] ?? ""));
+  const jsonWithValidPayloads = (json ?? "").replace(marker, (match, index) => {
+    const text = payloads[index] ?? "";
+    return isJson(text) ? text : match;
+  });
+  return indentJson(jsonWithValidPayloads).replace(marker, (_, index) => payloads[index] ?? "");
+}
+
+/** @param {string} text */
+function isJson(text) {
+  try {
+    JSON.parse(text);
+    return true;
+  } catch {
+    return false;
+  }
 }
 
 /**

@@ -5,7 +5,13 @@ import { namespacesPage } from "./namespaces-page.js";
 import { nodesPage } from "./nodes-page.js";
 import { repeatedStepsPage } from "./repeated-steps-page.js";
 import { rollbacksPage } from "./rollbacks-page.js";
-import { leavePage, showDataAge, showFailure, showPage } from "./refresh.js";
+import {
+  leavePage,
+  REFRESH_INTERVAL_MILLIS,
+  showDataAge,
+  showFailure,
+  showPage,
+} from "./refresh.js";
 import { addGapNotes } from "./report-gaps.js";
 import { runPage } from "./run-page.js";
 import { sitesPage } from "./sites-page.js";
@@ -69,8 +75,16 @@ async function showLocation() {
   const navigation = ++navigationCount;
   const { pageName, parameters } = parseLocation();
   leavePage();
+  document.querySelector("dialog")?.close();
   getElement("main").replaceChildren(createElement("p", { className: "muted" }, "Loading…"));
-  const deployment = await fetchDeployment();
+  const deployment = await captureFailure(fetchDeployment());
+  if (deployment instanceof Error) {
+    if (navigation === navigationCount) {
+      showFailure(deployment);
+      setTimeout(() => navigation === navigationCount && showLocation(), REFRESH_INTERVAL_MILLIS);
+    }
+    return;
+  }
   const list = await captureFailure(callSite(deployment.site, "ListNamespaces", {}));
   if (navigation !== navigationCount) {
     return;

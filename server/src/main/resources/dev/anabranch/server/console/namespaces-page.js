@@ -10,21 +10,33 @@ import {
 import { openFailoverDialog } from "./failover-dialog.js";
 import { formatConstant, formatDuration, formatTime } from "./format.js";
 import { createIncompleteNotes } from "./report-gaps.js";
+import { RepeatedCall } from "./site-status.js";
+
+/** @type {WeakMap<View, RepeatedCall<Responses["ListNamespaces"]>[]>} */
+const listCallsByView = new WeakMap();
 
 /** @type {Page} */
 export const namespacesPage = {
   title: "Namespaces",
   refreshes: true,
   async render(view) {
-    const [status, list] = await Promise.all([
+    const [status, list, siteLists] = await Promise.all([
       callSite(view.site, "DescribeNamespace", { namespace: view.namespace }),
       captureFailure(callSite(view.site, "ListNamespaces", {})),
+      readSiteLists(view),
     ]);
     const records = list instanceof Error ? [status.namespace] : list.namespaces;
+    const unconfirmedRecords = records.filter(
+      (record) =>
+        (record.name === view.namespace && isActiveSiteUnconfirmed(status)) ||
+        (!(list instanceof Error) && !isConfirmedBySites(record, siteLists)),
+    );
     const failovers = status.namespace.failovers.toReversed();
     return [
       createElement("h1", {}, "Namespaces"),
-      ...createIncompleteNotes(listIncompleteReasons(view.site, status, list instanceof Error)),
+      ...createIncompleteNotes(
+        listIncompleteReasons(view.site, status, unconfirmedRecords, list instanceof Error),
+      ),
       createTable(
         ["Name", "Active site", "Version", "Sites", "Automatic failover", "Retention", "Action"],
         records.map((record) => listNamespaceCells(view, record)),
@@ -49,18 +61,65 @@ export const namespacesPage = {
 };
 
 /**
+ * Returns the namespace records of each site that answers.
+ *
+ * @param {View} view
+ */
+async function readSiteLists(view) {
+  const { sites } = view.deployment;
+  const calls =
+    listCallsByView.get(view) ??
+    sites.map((site) => new RepeatedCall(() => callSite(site, "ListNamespaces", {})));
+  listCallsByView.set(view, calls);
+  const lists = await Promise.all(calls.map((call) => call.readLatest()));
+  return new Map(
+    sites.map((site, index) => {
+      const list = lists[index];
+      const records = list === undefined || list instanceof Error ? [] : list.namespaces;
+      return [site, new Map(records.map((record) => [record.name, record]))];
+    }),
+  );
+}
+
+/**
+ * Returns whether the active site and a majority of the namespace's sites answer, and none of them
+ * knows a later failover.
+ *
+ * @param {NamespaceRecord} record
+ * @param {Map<string, Map<string, NamespaceRecord>>} siteLists
+ */
+function isConfirmedBySites({ name, sites, activeSite, failoverVersion }, siteLists) {
+  const copies = sites.flatMap((site) => siteLists.get(site)?.get(name) ?? []);
+  return (
+    siteLists.get(activeSite)?.has(name) === true &&
+    2 * copies.length > sites.length &&
+    copies.every((copy) => Number(copy.failoverVersion) <= Number(failoverVersion))
+  );
+}
+
+/** @param {NamespaceStatus} status */
+function isActiveSiteUnconfirmed({ role, lags, namespace }) {
+  return (
+    role === "SITE_ROLE_UNCONFIRMED" ||
+    lags.some((lag) => lag.site === namespace.activeSite && !lag.reachable)
+  );
+}
+
+/**
  * @param {string} site
  * @param {NamespaceStatus} status
+ * @param {NamespaceRecord[]} unconfirmedRecords
  * @param {boolean} hasListFailed
  */
-function listIncompleteReasons(site, status, hasListFailed) {
-  const { activeSite, name } = status.namespace;
+function listIncompleteReasons(site, status, unconfirmedRecords, hasListFailed) {
   const reasons = hasListFailed ? ["the other namespaces cannot be listed"] : [];
-  if (
-    status.role === "SITE_ROLE_UNCONFIRMED" ||
-    status.lags.some((lag) => lag.site === activeSite && !lag.reachable)
-  ) {
-    reasons.push(`${site} cannot confirm that ${name} is still active at ${activeSite}`);
+  for (const [activeSite, records] of Map.groupBy(
+    unconfirmedRecords,
+    (record) => record.activeSite,
+  )) {
+    const names = records.map((record) => record.name).join(", ");
+    const verb = records.length === 1 ? "is" : "are";
+    reasons.push(`${site} cannot confirm that ${names} ${verb} still active at ${activeSite}`);
   }
   if (status.unavailablePartitions.length > 0) {
     const count = `${status.unavailablePartitions.length} of ${status.partitionCount}`;

@@ -3,7 +3,7 @@ import { getElement } from "./dom.js";
 import { formatDuration } from "./format.js";
 
 export const MAX_DATA_AGE_MILLIS = 5000;
-const REFRESH_INTERVAL_MILLIS = 2000;
+export const REFRESH_INTERVAL_MILLIS = 2000;
 const FOCUSABLE = "main :is(a, button, input, select, summary)";
 
 /** @type {{page: Page, view: View, loadTime?: number, markup?: string} | undefined} */
@@ -22,7 +22,7 @@ export function leavePage() {
 }
 
 /**
- * Shows a page and, if it refreshes, keeps it current until it is left.
+ * Shows a page and, if it refreshes, keeps it current until it is left. A failed load is retried.
  *
  * @param {Page} page
  * @param {View} view
@@ -47,9 +47,11 @@ export async function showPage(page, view) {
       }
       Object.assign(state, { markup, loadTime: requestTime });
       showDataAge();
+    } else if (state.markup === undefined) {
+      replaceContent([]);
     }
     await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MILLIS));
-  } while (page.refreshes && current === state);
+  } while ((page.refreshes || state.markup === undefined) && current === state);
 }
 
 /** Shows the age of data that should have been refreshed, or that is not refreshed at all. */

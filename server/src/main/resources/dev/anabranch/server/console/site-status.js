@@ -10,7 +10,7 @@ const MAX_SERVING_NODE_SILENCE_MILLIS = 3000;
  *
  * @template T
  */
-class RepeatedCall {
+export class RepeatedCall {
   /** @type {T | Error} */
   #result = new Error("No answer yet.");
   #resultTime = 0;
@@ -87,18 +87,22 @@ export class SiteMonitor {
       };
     }
     const nodes = probes instanceof Error ? undefined : probes;
-    // The latest status can precede the loss of the quorum.
-    const status = findQuorumError(nodes ?? []) ?? latestStatus;
-    const statusTime = this.#status.getResultTime();
-    return { site: this.site, status, statusTime, nodes, defect: findDefect(status) };
+    const silenceError = findSilentMajority(nodes ?? []);
+    // The latest status can precede the loss of the quorum, so only a defect in it counts.
+    const status = silenceError ?? latestStatus;
+    const defect =
+      latestStatus instanceof Error
+        ? findDefect(status)
+        : (findDefect(latestStatus) ?? findDefect(status));
+    return { site: this.site, status, statusTime: this.#status.getResultTime(), nodes, defect };
   }
 }
 
 /** @param {NodeProbe[]} nodes */
-function findQuorumError(nodes) {
+function findSilentMajority(nodes) {
   const silentCount = nodes.filter((node) => !node.answers).length;
   return silentCount > 0 && 2 * silentCount >= nodes.length
-    ? new Error(`No quorum: ${silentCount} of its ${nodes.length} nodes do not answer.`)
+    ? new Error(`${silentCount} of its ${nodes.length} nodes do not answer this console's node.`)
     : undefined;
 }
 
@@ -117,15 +121,24 @@ export function findNewestRecord(reports) {
 }
 
 /**
- * Returns why a site cannot serve the whole namespace, or undefined if it can or is not known yet.
+ * Returns why a site is not known to serve the whole namespace, or undefined if it does or has not
+ * been asked yet. Only a site's own answer shows a failure: silence can be that of a link.
  *
  * @param {SiteReport["status"]} status
+ * @returns {SiteReport["defect"]}
  */
 function findDefect(status) {
   if (status instanceof Error) {
-    return status.message;
+    return {
+      label: "unreachable from here",
+      reason: `${status.message} It can be running: check it from its own console.`,
+    };
   }
-  return status && status.unavailablePartitions.length > 0
-    ? `${status.unavailablePartitions.length} of its ${status.partitionCount} partitions are unavailable.`
+  const unavailableCount = status?.unavailablePartitions.length;
+  return status && unavailableCount
+    ? {
+        label: unavailableCount === status.partitionCount ? "failed" : "degraded",
+        reason: `${unavailableCount} of its ${status.partitionCount} partitions are unavailable.`,
+      }
     : undefined;
 }

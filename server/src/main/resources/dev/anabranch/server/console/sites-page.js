@@ -105,8 +105,8 @@ function createSiteCard({ site, status, nodes, defect, unknownReason }, lag) {
   /** @type {[string, Content][]} */
   const facts = nodes ? [["Nodes", describeNodes(nodes)]] : [];
   if (defect) {
-    heading.append(createBadge("failed", "bad"));
-    card.append(createElement("p", { className: "bad" }, defect));
+    heading.append(createBadge(defect.label, "bad"));
+    card.append(createElement("p", { className: "bad" }, defect.reason));
   }
   if (status && !(status instanceof Error)) {
     facts.push(...listFacts(status));
@@ -139,7 +139,7 @@ function describeNodes(nodes) {
   const count = `${nodes.length - silentNames.length} of ${nodes.length} answer`;
   return silentNames.length === 0
     ? count
-    : createElement("span", { className: "bad" }, `${count}; down: ${silentNames.join(", ")}`);
+    : createElement("span", { className: "bad" }, `${count}; no answer: ${silentNames.join(", ")}`);
 }
 
 /** @param {NamespaceStatus} status */

@@ -91,8 +91,8 @@ interface SiteReport {
   /** When the status arrived, in epoch milliseconds. */
   statusTime: number;
   nodes: NodeProbe[] | undefined;
-  /** Why the site cannot serve the whole namespace. */
-  defect: string | undefined;
+  /** Why the site is not known to serve the whole namespace. */
+  defect: { label: string; reason: string } | undefined;
   /** Why nothing is known about the site, which may be healthy. */
   unknownReason?: string;
 }
