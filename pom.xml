@@ -4,7 +4,7 @@
 
   <groupId>dev.anabranch</groupId>
   <artifactId>anabranch</artifactId>
-  <version>0.1.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <name>Anabranch</name>
   <description>A multi-site durable workflow engine, compatible with Temporal's API</description>
@@ -219,6 +219,12 @@
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>
