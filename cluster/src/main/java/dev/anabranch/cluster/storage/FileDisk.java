@@ -66,7 +66,7 @@ public final class FileDisk implements Disk {
     Path file = resolvePath(path);
     FileChannel channel =
         DirectChannels.tryOpen(file, option -> FileChannel.open(file, READ, WRITE, option));
-    return channel != null ? new ChannelFile(channel) : openFile(path);
+    return channel != null ? new AlignedFile(new ChannelFile(channel)) : openFile(path);
   }
 
   @Override

@@ -1,4 +1,8 @@
 package dev.anabranch.cluster.storage;
+import java.nio.ByteBuffer;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import com.google.common.base.Splitter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -92,7 +96,27 @@ final class SlotFileTest {
     assertThat(availableBytes).hasValue(LIMIT_BYTES);
   }
 
-  private ByteString createValue(int byteCount) {
+  @Test
+@EnabledOnOs(OS.LINUX)
+void readsAndWritesLeakNoNativeMemory() throws IOException {
+ByteBuffer buffer = ByteBuffer.allocate(1 << 20);
+long initialBytes = readResidentBytes();
+
+try (DiskFile uncachedFile = new FileDisk(path.getParent()).openUncachedFile("slots")) {
+for (int round = 0; round < 300; round++) {
+uncachedFile.write(0, buffer.clear());
+assertThat(uncachedFile.read(0, buffer.clear())).isEqualTo(buffer.capacity());
+}}
+
+assertThat(readResidentBytes() - initialBytes).isLessThan(150L << 20);
+}
+
+private static long readResidentBytes() throws IOException {
+String pageCount = Splitter.on(' ').splitToList(Files.readString(Path.of("/proc/self/statm"))).get(1);
+return Long.parseLong(pageCount) * DirectChannels.BLOCK_BYTES;
+}
+
+private ByteString createValue(int byteCount) {
     byte[] bytes = new byte[byteCount];
     random.nextBytes(bytes);
     return ByteString.copyFrom(bytes);
