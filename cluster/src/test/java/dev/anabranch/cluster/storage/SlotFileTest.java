@@ -1,15 +1,13 @@
 package dev.anabranch.cluster.storage;
-import java.nio.ByteBuffer;
-import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import com.google.common.base.Splitter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.storage.SlotFile.Slot;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -17,6 +15,8 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 final class SlotFileTest {
@@ -97,26 +97,28 @@ final class SlotFileTest {
   }
 
   @Test
-@EnabledOnOs(OS.LINUX)
-void readsAndWritesLeakNoNativeMemory() throws IOException {
-ByteBuffer buffer = ByteBuffer.allocate(1 << 20);
-long initialBytes = readResidentBytes();
+  @EnabledOnOs(OS.LINUX)
+  void readsAndWritesLeakNoNativeMemory() throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(1 << 20);
+    long initialBytes = readResidentBytes();
 
-try (DiskFile uncachedFile = new FileDisk(path.getParent()).openUncachedFile("slots")) {
-for (int round = 0; round < 300; round++) {
-uncachedFile.write(0, buffer.clear());
-assertThat(uncachedFile.read(0, buffer.clear())).isEqualTo(buffer.capacity());
-}}
+    try (DiskFile uncachedFile = new FileDisk(path.getParent()).openUncachedFile("slots")) {
+      for (int round = 0; round < 300; round++) {
+        uncachedFile.write(0, buffer.clear());
+        assertThat(uncachedFile.read(0, buffer.clear())).isEqualTo(buffer.capacity());
+      }
+    }
 
-assertThat(readResidentBytes() - initialBytes).isLessThan(150L << 20);
-}
+    assertThat(readResidentBytes() - initialBytes).isLessThan(150L << 20);
+  }
 
-private static long readResidentBytes() throws IOException {
-String pageCount = Splitter.on(' ').splitToList(Files.readString(Path.of("/proc/self/statm"))).get(1);
-return Long.parseLong(pageCount) * DirectChannels.BLOCK_BYTES;
-}
+  private static long readResidentBytes() throws IOException {
+    String pageCount =
+        Splitter.on(' ').splitToList(Files.readString(Path.of("/proc/self/statm"))).get(1);
+    return Long.parseLong(pageCount) * DirectChannels.BLOCK_BYTES;
+  }
 
-private ByteString createValue(int byteCount) {
+  private ByteString createValue(int byteCount) {
     byte[] bytes = new byte[byteCount];
     random.nextBytes(bytes);
     return ByteString.copyFrom(bytes);

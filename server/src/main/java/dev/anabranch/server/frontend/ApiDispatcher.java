@@ -93,6 +93,16 @@ public final class ApiDispatcher {
     return context.runWithWireRequest(request, requestBytes, () -> serveCall(method, call));
   }
 
+  /** Throws the refusal of a call that its headers alone decide. */
+  public void checkHeaders(MethodDescriptor<?, ?> method, CallContext context) {
+    try {
+      filters.forEach(filter -> filter.checkHeaders(method, context));
+    } catch (ApiException refusal) {
+      countCall(method, refusal.getCode());
+      throw refusal;
+    }
+  }
+
   /** Like {@link #call}, without the filters. For calls that the server makes on its own behalf. */
   public <Q extends Message, R extends Message> CompletableFuture<R> callAsServer(
       MethodDescriptor<Q, R> method, Q request, CallContext context) {

@@ -8,4 +8,7 @@ import io.grpc.MethodDescriptor;
 public interface CallFilter {
   /** Throws an {@link dev.anabranch.protocol.ApiException} to refuse the call. */
   void checkCall(MethodDescriptor<?, ?> method, Message request, CallContext context);
+
+  /** Like {@link #checkCall}, before a request is inflated or waits for memory. */
+  default void checkHeaders(MethodDescriptor<?, ?> method, CallContext context) {}
 }

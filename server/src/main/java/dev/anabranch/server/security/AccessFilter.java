@@ -38,4 +38,14 @@ final class AccessFilter implements CallFilter {
       throw refusal;
     }
   }
+
+  @Override
+  public void checkHeaders(MethodDescriptor<?, ?> method, CallContext context) {
+    try {
+      authenticator.authenticateCaller(context.getHeaders().authorization());
+    } catch (ApiException refusal) {
+      auditLog.recordRefusal(method.getFullMethodName(), refusal);
+      throw refusal;
+    }
+  }
 }

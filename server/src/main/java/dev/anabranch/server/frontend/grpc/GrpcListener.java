@@ -56,6 +56,7 @@ public final class GrpcListener implements ClientListener, AutoCloseable {
   private final Map<SocketAddress, ConnectionProbe> probesByClient = new ConcurrentHashMap<>();
   private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private final OpenCalls openCalls = new OpenCalls();
+  private final EventLoopGroup eventLoops;
   private final Server server;
   private final Set<String> activeServiceNames = new HashSet<>();
   private ServingStatus nodeStatus = ServingStatus.NOT_SERVING;
@@ -67,6 +68,7 @@ public final class GrpcListener implements ClientListener, AutoCloseable {
       ApiDispatcher dispatcher,
       NodeClock clock,
       List<ServiceDescriptor> extraServices) {
+    this.eventLoops = eventLoops;
     services.add(WorkflowServiceGrpc.getServiceDescriptor());
     services.add(OperatorServiceGrpc.getServiceDescriptor());
     services.addAll(extraServices);
@@ -209,7 +211,8 @@ public final class GrpcListener implements ClientListener, AutoCloseable {
       definitions.add(
           ServerMethodDefinition.create(
               frameMethod,
-              new UnaryCallHandler<>(method, dispatcher, clock, openCalls, probesByClient)));
+              new UnaryCallHandler<>(
+                  method, dispatcher, clock, eventLoops, openCalls, probesByClient)));
     }
     ServerServiceDefinition.Builder definition =
         ServerServiceDefinition.builder(descriptor.build());

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * than inflating a small request, so the usual form, one small member without optional fields, uses
  * the thread's own inflater. Every other input, an invalid one included, goes to the JDK's stream.
  *
- * <p>A request that declares a large size stays compressed, and {@link RequestFrame} inflates it
- * once memory is reserved. No protobuf message starts with the magic number of gzip.
+ * <p>Such an input stays compressed unless it exceeds the request limit. {@link RequestFrame}
+ * inflates it once the caller is authenticated and memory is reserved. No protobuf message starts
+ * with the magic number of gzip.
  */
 final class GzipDecompressor implements Decompressor {
   /** The magic number, the method "deflate", and no flags. */
@@ -55,8 +56,7 @@ final class GzipDecompressor implements Decompressor {
       return new ByteArrayInputStream(request);
     }
     ByteString message = UnsafeByteOperations.unsafeWrap(compressed);
-    return getDeclaredSize(message) > MAX_SMALL_REQUEST_BYTES
-            && message.size() <= RequestFrame.MAX_REQUEST_BYTES
+    return isCompressed(message) && message.size() <= RequestFrame.MAX_REQUEST_BYTES
         ? message.newInput()
         : openStream(message);
   }
@@ -65,10 +65,14 @@ final class GzipDecompressor implements Decompressor {
     return new GZIPInputStream(compressed.newInput(), STREAM_BUFFER_BYTES);
   }
 
+  static boolean isCompressed(ByteString message) {
+    return message.size() >= HEADER_BYTES + TRAILER_BYTES
+        && message.byteAt(0) == PLAIN_HEADER_PREFIX[0];
+  }
+
   /** Returns the size in the gzip trailer of {@code message}, or 0 if it is not compressed. */
   static long getDeclaredSize(ByteString message) {
-    if (message.size() < HEADER_BYTES + TRAILER_BYTES
-        || message.byteAt(0) != PLAIN_HEADER_PREFIX[0]) {
+    if (!isCompressed(message)) {
       return 0;
     }
     ByteBuffer size = message.substring(message.size() - Integer.BYTES).asReadOnlyByteBuffer();

@@ -11,7 +11,6 @@ import dev.anabranch.protocol.ClientMessages;
 import io.grpc.MethodDescriptor;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.Arrays;
 
 /**
@@ -61,14 +60,17 @@ sealed interface RequestFrame {
     return Math.clamp(GzipDecompressor.getDeclaredSize(bytes), bytes.size(), MAX_REQUEST_BYTES);
   }
 
+  default boolean isCompressed() {
+    return GzipDecompressor.isCompressed(getBytes());
+  }
+
   /** Decompresses a request that {@link GzipDecompressor} has left compressed. */
   default RequestFrame inflateFrame() {
-    long declaredSize = GzipDecompressor.getDeclaredSize(getBytes());
-    if (declaredSize == 0) {
+    if (!isCompressed()) {
       return this;
     }
     try (InputStream stream = GzipDecompressor.openStream(getBytes())) {
-      return readFrame(stream, declaredSize);
+      return readFrame(stream, GzipDecompressor.getDeclaredSize(getBytes()));
     } catch (IOException failure) {
       return new Refused(createMalformedError(failure));
     }
@@ -85,10 +87,12 @@ sealed interface RequestFrame {
     if (byteCount <= MAX_REQUEST_BYTES) {
       return new Accepted(UnsafeByteOperations.unsafeWrap(bytes, 0, byteCount));
     }
-    long size = byteCount + stream.transferTo(OutputStream.nullOutputStream());
+    // The rest is not read, because it can inflate to a thousand times its size.
+    String size =
+        expectedBytes > MAX_REQUEST_BYTES ? Long.toString(expectedBytes) : "at least " + byteCount;
     // SDKs match the prefix of this message, which is that of grpc-go, and then do not retry.
     String message =
-        "grpc: received message larger than max (%d vs. %d)".formatted(size, MAX_REQUEST_BYTES);
+        "grpc: received message larger than max (%s vs. %d)".formatted(size, MAX_REQUEST_BYTES);
     return new Refused(new ApiException(Code.RESOURCE_EXHAUSTED, message));
   }
 

@@ -26,8 +26,10 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the calls of one unary gRPC method to the {@link ApiDispatcher}. */
@@ -60,6 +62,7 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
   private final Parser<Q> requestParser;
   private final ApiDispatcher dispatcher;
   private final NodeClock clock;
+  private final Executor socketLoops;
   private final OpenCalls openCalls;
   private final Map<SocketAddress, ConnectionProbe> probesByClient;
 
@@ -67,9 +70,11 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
       MethodDescriptor<Q, R> method,
       ApiDispatcher dispatcher,
       NodeClock clock,
+      Executor socketLoops,
       OpenCalls openCalls,
       Map<SocketAddress, ConnectionProbe> probesByClient) {
     this.probesByClient = probesByClient;
+    this.socketLoops = socketLoops;
     this.openCalls = openCalls;
     this.method = method;
     this.dispatcher = dispatcher;
@@ -148,10 +153,12 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
       hasRequest = true;
       try {
         memory.responseBuffers().requireCapacity(0);
+        boolean isLarge = frame.getInflatedSize() > UNRESERVED_MESSAGE_BYTES;
+        if (isLarge || frame.isCompressed()) {
+          dispatcher.checkHeaders(method, context);
+        }
         CompletableFuture<ByteString> response =
-            frame.getInflatedSize() <= UNRESERVED_MESSAGE_BYTES
-                ? dispatchRequest(frame)
-                : dispatchLargeRequest(frame);
+            isLarge ? dispatchLargeRequest(frame) : dispatchRequest(frame);
         if (response.isCompletedExceptionally()) {
           // A dependent stage would record a stack trace for each refusal.
           sendError(ApiException.fromFailure(response.exceptionNow()));
@@ -180,8 +187,7 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
       MemoryBudget.Reservation processing =
           memory.nodeProcessing().reserveBytes(frame.getInflatedSize());
       Futures.runOnSuccess(processing.getGrant(), received::releaseBytes);
-      return context.runWithReservation(
-          processing,
+      Supplier<CompletableFuture<ByteString>> dispatch =
           () -> {
             CompletableFuture<ByteString> response = dispatchRequest(frame);
             if (context.isLongPoll()) {
@@ -189,7 +195,13 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
               processing.releaseBytes();
             }
             return response;
-          });
+          };
+      // A later grant runs on the thread that releases memory, which can be a partition's loop.
+      return context.runWithReservation(
+          processing,
+          processing.getGrant().isDone()
+              ? dispatch
+              : () -> Futures.callOnLoop(socketLoops, dispatch));
     }
 
     @Override

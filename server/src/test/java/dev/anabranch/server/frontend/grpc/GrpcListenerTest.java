@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import com.google.protobuf.Message;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.ThreadedRuntime;
@@ -13,12 +14,14 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.ClientMessages;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.frontend.CallContext;
+import dev.anabranch.server.frontend.CallFilter;
 import dev.anabranch.server.frontend.ManualClock;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.health.v1.HealthCheckRequest;
@@ -45,7 +48,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -183,6 +189,54 @@ class GrpcListenerTest {
     assertThat(status.getCode()).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
     assertThat(status.getDescription())
         .isEqualTo("grpc: received message larger than max (5000005 vs. 4194304)");
+  }
+
+  @Test
+  void checksTheHeadersBeforeItInflatesARequest() {
+    dispatcher.addFilter(
+        new CallFilter() {
+          @Override
+          public void checkCall(
+              MethodDescriptor<?, ?> method, Message request, CallContext context) {}
+
+          @Override
+          public void checkHeaders(MethodDescriptor<?, ?> method, CallContext context) {
+            throw new ApiException(Code.UNAUTHENTICATED, "no credential");
+          }
+        });
+    DescribeNamespaceRequest request = createRequest("x".repeat(5_000_000));
+
+    Status status = getFailure(() -> stub.withCompression("gzip").describeNamespace(request));
+
+    assertThat(status.getCode()).isEqualTo(Status.Code.UNAUTHENTICATED);
+  }
+
+  @Test
+  void requestThatWaitedForMemoryIsNotInflatedByTheThreadThatReleasesIt() throws Exception {
+    int admittedCount = 3;
+    var response = new CompletableFuture<DescribeNamespaceResponse>();
+    BlockingQueue<Thread> handlerThreads = new LinkedBlockingQueue<>();
+    dispatcher.register(
+        WorkflowServiceGrpc.getDescribeNamespaceMethod(),
+        (_, _) -> {
+          handlerThreads.add(Thread.currentThread());
+          return response;
+        });
+    var futureStub = WorkflowServiceGrpc.newFutureStub(channel).withCompression("gzip");
+    var calls =
+        Stream.generate(() -> futureStub.describeNamespace(createRequest("x".repeat(4_000_000))))
+            .limit(admittedCount + 1)
+            .toList();
+    for (int index = 0; index < admittedCount; index++) {
+      handlerThreads.take();
+    }
+    // The node receives this call after the one that waits.
+    getFailure(() -> stub.listWorkers(ListWorkersRequest.getDefaultInstance()));
+
+    response.complete(DescribeNamespaceResponse.getDefaultInstance());
+
+    assertThat(handlerThreads.take()).isNotSameAs(Thread.currentThread());
+    assertThat(calls.getLast().get()).isEqualTo(response.get());
   }
 
   @Test

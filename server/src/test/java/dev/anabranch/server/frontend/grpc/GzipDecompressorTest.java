@@ -1,6 +1,7 @@
 package dev.anabranch.server.frontend.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
@@ -51,6 +52,26 @@ final class GzipDecompressorTest {
     }
   }
 
+  @Test
+  void leavesARequestThatUnderstatesItsSizeCompressed() throws IOException {
+    byte[] compressed = Bytes.concat(compress(new byte[1_000_000]), compress(new byte[0]));
+
+    assertThat(decompressor.decompress(new BufferedMessage(compressed)).readAllBytes())
+        .isEqualTo(compressed);
+  }
+
+  @Test
+  void stopsInflatingAtTheRequestLimit() throws IOException {
+    byte[] member = compress(new byte[2 * RequestFrame.MAX_REQUEST_BYTES]);
+    // Only a reader that reaches the end of the member finds its checksum wrong.
+    member[member.length - 2 * Integer.BYTES] ^= 1;
+
+    RequestFrame frame = new RequestFrame.Accepted(ByteString.copyFrom(member)).inflateFrame();
+
+    assertThatThrownBy(frame::getBytes)
+        .hasMessageContaining("larger than max (8388608 vs. 4194304)");
+  }
+
   private void assertSameOutcome(byte[] compressed) throws Exception {
     assertThat(describeOutcome(() -> decompress(compressed)))
         .isEqualTo(describeOutcome(() -> new GZIPInputStream(new BufferedMessage(compressed))));
@@ -67,7 +88,7 @@ final class GzipDecompressorTest {
   private InputStream decompress(byte[] compressed) throws IOException {
     ByteString output =
         ByteString.readFrom(decompressor.decompress(new BufferedMessage(compressed)));
-    return GzipDecompressor.getDeclaredSize(output) > 0
+    return GzipDecompressor.isCompressed(output)
         ? GzipDecompressor.openStream(output)
         : output.newInput();
   }
