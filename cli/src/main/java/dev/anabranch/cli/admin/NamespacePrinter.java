@@ -167,6 +167,11 @@ final class NamespacePrinter {
       summary +=
           "; %d catching up from other sites".formatted(response.getRecoveringPartitionCount());
     }
+    if (response.getAwaitedSitesCount() > 0) {
+      summary +=
+          "; waiting for %s, which can hold the only copy of confirmed history"
+              .formatted(String.join(" or ", response.getAwaitedSitesList()));
+    }
     if (response.getConfirmationStalledPartitionCount() > 0) {
       summary +=
           "; %d waiting for a second site to confirm"

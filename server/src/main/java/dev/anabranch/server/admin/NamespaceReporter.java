@@ -152,6 +152,11 @@ final class NamespaceReporter {
             (int) partitions.stream().filter(PartitionStatus::getConfirmationStalled).count())
         .setRecoveringPartitionCount(
             (int) partitions.stream().filter(PartitionStatus::getRecovering).count())
+        .addAllAwaitedSites(
+            partitions.stream()
+                .flatMap(partition -> partition.getAwaitedSitesList().stream())
+                .distinct()
+                .toList())
         .addAllLags(summary.listLags())
         .addAllWindows(summary.listWindows());
   }

@@ -50,7 +50,7 @@ final class GlobalMetadataLeader implements GroupLeader {
     loop.execute(new FormatUpgrader(context, loop, writer)::pollNodes);
     if (context.isMultiSite()) {
       SiteChangeCoordinator siteChanges = new SiteChangeCoordinator(context, loop, writer);
-      SiteDetacher detacher = new SiteDetacher(sites, writer, monitor, siteChanges);
+      SiteDetacher detacher = new SiteDetacher(sites, probe, writer, monitor, siteChanges);
       loop.execute(
           new FailoverCoordinator(
                   loop, writer, monitor, failoverEditor, probe, siteChanges, detacher)

@@ -74,7 +74,8 @@ final class ReplicationProbe {
 
   /**
    * Returns those of {@code sites} at which no partition reports that it awaits a snapshot. Sites
-   * with more answering partitions come first, and then those with more log entries.
+   * with more partitions that answer and have caught up come first, and then those with more log
+   * entries.
    */
   CompletableFuture<List<String>> rankEligibleSites(String namespaceId, List<String> sites) {
     Comparator<SiteProgress> order =
@@ -99,6 +100,23 @@ final class ReplicationProbe {
         .thenApply(SiteProgress::pendingSnapshotCount);
   }
 
+  /** Completes when no partition of the detached {@code site} has yet to record its detachment. */
+  CompletableFuture<?> awaitDetachmentRecorded(String namespaceId, String site, Duration timeout) {
+    return retryOnAllPartitions(
+        timeout,
+        (partitionIndex, remainingTime) ->
+            control
+                .getStatus(site, partitionIndex, namespaceId, remainingTime)
+                .thenApply(
+                    status -> {
+                      if (status.getNeedsDetachment()) {
+                        throw new ApiException(
+                            Code.UNAVAILABLE, "site " + site + " has not recorded its detachment");
+                      }
+                      return status;
+                    }));
+  }
+
   private CompletableFuture<SiteProgress> measureProgress(
       String namespaceId, String site, Duration timeout) {
     return callAllPartitions(
@@ -112,7 +130,7 @@ final class ReplicationProbe {
             statuses ->
                 new SiteProgress(
                     site,
-                    statuses.size(),
+                    (int) statuses.stream().filter(status -> !status.getRecovering()).count(),
                     statuses.stream().mapToLong(ReplicationProbe::countEntries).sum(),
                     statuses.stream().filter(PartitionStatus::getAwaitsSnapshot).count()));
   }

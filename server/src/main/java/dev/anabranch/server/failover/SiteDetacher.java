@@ -4,15 +4,29 @@ import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SiteDetachment;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Detaches a standby site whose lease has lapsed from its namespaces, and attaches it when it has
  * one again. Runs on the global leader; see {@link SiteDetachment}.
+ *
+ * <p>A complete detachment lasts until the site's partitions have recorded it. Those that are
+ * recovering can then be the second site of a failover, although they have not caught up.
  */
 final class SiteDetacher {
   /** Each detachment calls every partition of the remaining sites, which can be failing over. */
   private static final int MAX_INCOMPLETE_COUNT = 8;
+
+  /** A partition without a leader must not keep the other partitions of its site detached. */
+  private static final Duration RECORDING_TIMEOUT = Duration.ofSeconds(10);
+
+  private final ReplicationProbe probe;
+
+  /** By site, since it last got a lease: completes when it can be attached. */
+  private final Map<String, CompletableFuture<?>> recordingsBySite = new HashMap<>();
 
   private final List<String> deploymentSites;
   private final DirectoryWriter writer;
@@ -20,14 +34,17 @@ final class SiteDetacher {
   private final SiteChangeCoordinator siteChanges;
   private Inputs lastInputs = new Inputs(0, List.of(), List.of());
   private long incompleteCount;
+  private boolean isAwaitingRecording;
 
   SiteDetacher(
       List<String> deploymentSites,
+      ReplicationProbe probe,
       DirectoryWriter writer,
       VoterMonitor monitor,
       SiteChangeCoordinator siteChanges) {
     this.deploymentSites = deploymentSites;
     this.writer = writer;
+    this.probe = probe;
     this.monitor = monitor;
     this.siteChanges = siteChanges;
   }
@@ -41,11 +58,13 @@ final class SiteDetacher {
                 .filter(site -> monitor.hasLapsed(site, Duration.ZERO))
                 .toList(),
             deploymentSites.stream().filter(monitor::hasLease).toList());
-    if ((inputs.equals(lastInputs) && incompleteCount == 0)
+    if ((inputs.equals(lastInputs) && incompleteCount == 0 && !isAwaitingRecording)
         || writer.getStaged().getFormatVersion() < FormatVersions.VERSION_2) {
       return;
     }
     lastInputs = inputs;
+    isAwaitingRecording = false;
+    recordingsBySite.keySet().retainAll(inputs.leasedSites());
     List<NamespaceRecord> namespaces = writer.getStaged().listLiveNamespaces();
     incompleteCount = namespaces.stream().filter(SiteDetacher::isDetachmentIncomplete).count();
     for (NamespaceRecord namespace : namespaces) {
@@ -79,13 +98,27 @@ final class SiteDetacher {
 
   private void advanceDetachment(NamespaceRecord namespace, List<String> leasedSites) {
     String site = namespace.getDetachment().getSite();
-    if (leasedSites.contains(site)
+    if ((leasedSites.contains(site) && isReadyToAttach(namespace))
         || !namespace.getSitesList().contains(site)
         || namespace.hasSiteChange()) {
       writer.stageChange(change -> change.putNamespace(namespace.toBuilder().clearDetachment()));
     } else if (isDetachmentIncomplete(namespace)) {
       siteChanges.advanceDetachment(namespace);
     }
+  }
+
+  /** A partition records the detachments of all namespaces together, so one is polled per site. */
+  private boolean isReadyToAttach(NamespaceRecord namespace) {
+    boolean isReady =
+        isDetachmentIncomplete(namespace)
+            || recordingsBySite
+                .computeIfAbsent(
+                    namespace.getDetachment().getSite(),
+                    site ->
+                        probe.awaitDetachmentRecorded(namespace.getId(), site, RECORDING_TIMEOUT))
+                .isDone();
+    isAwaitingRecording |= !isReady;
+    return isReady;
   }
 
   private record Inputs(long revision, List<String> lapsedSites, List<String> leasedSites) {}

@@ -5,6 +5,7 @@ import com.google.rpc.Code;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SiteDetachment;
+import dev.anabranch.protocol.replication.AcceptanceBound;
 import dev.anabranch.protocol.replication.LogStatus;
 import dev.anabranch.protocol.replication.VersionFenceResponse;
 import dev.anabranch.protocol.replication.Watermark;
@@ -81,7 +82,49 @@ final class ActivationQuorum {
     return current != null
         && (!needsStrandedTails() || caughtUpSites.containsAll(responsesBySite.keySet()))
         && SiteQuorums.isActivationQuorum(
-            current, caughtUpSites, this::isIntact, isDetachedSiteCovered(current));
+            current,
+            caughtUpSites,
+            site -> isIntact(site) || isWithinBound(site, current, caughtUpSites),
+            isDetachedSiteCovered(current));
+  }
+
+  /** Returns the sites that have not answered, if the quorum needs one of them. */
+  List<String> listAwaitedSites() {
+    boolean isCatchingUp =
+        responsesBySite.values().stream().anyMatch(response -> countMissingEntries(response) > 0);
+    return isReached() || isCatchingUp
+        ? List.of()
+        : namespace.getSitesList().stream()
+            .filter(
+                site -> !site.equals(session.getLocalSite()) && !responsesBySite.containsKey(site))
+            .toList();
+  }
+
+  /**
+   * Returns whether this site has every confirmed entry that the recovering {@code site} accepted.
+   */
+  private boolean isWithinBound(String site, NamespaceRecord current, Set<String> caughtUpSites) {
+    if (site.equals(session.getLocalSite()) && !fences.isDiskStateKnown(namespace.getId())) {
+      return false;
+    }
+    AcceptanceBound bound =
+        site.equals(session.getLocalSite())
+            ? fences.getAcceptanceBound(current)
+            : responsesBySite
+                .getOrDefault(site, VersionFenceResponse.getDefaultInstance())
+                .getAcceptanceBound();
+    boolean hasPositions =
+        bound.getWatermarksCount() > 0
+            && bound.getWatermarksList().stream()
+                .allMatch(
+                    position -> getCommittedSequence(position) >= getConfirmableSequence(position));
+    return hasPositions
+        || (bound.getBarrierRevision() > 0
+            && caughtUpSites.stream()
+                .filter(other -> !other.equals(site))
+                .anyMatch(
+                    other ->
+                        isIntact(other) || hasCompletedBarrier(other, bound.getBarrierRevision())));
   }
 
   /** Starts to pull from the fenced site that brings the quorum closest with the fewest entries. */
@@ -139,18 +182,20 @@ final class ActivationQuorum {
     return detachment.getComplete()
         && !isRecordStale
         && NamespaceSites.listAttachedSites(current).stream()
-            .anyMatch(site -> isIntact(site) || hasCompletedBarrier(site, detachment));
+            .anyMatch(
+                site ->
+                    isIntact(site) || hasCompletedBarrier(site, detachment.getBarrierRevision()));
   }
 
-  /** Returns false if the disks of {@code site} are copies from before {@code detachment}. */
-  private boolean hasCompletedBarrier(String site, SiteDetachment detachment) {
+  /** Returns false if the disks of {@code site} are copies from before that barrier. */
+  private boolean hasCompletedBarrier(String site, long barrierRevision) {
     long completedRevision =
         site.equals(session.getLocalSite())
             ? fences.getCompletedBarrierRevision(namespace.getId())
             : responsesBySite
                 .getOrDefault(site, VersionFenceResponse.getDefaultInstance())
                 .getCompletedBarrierRevision();
-    return completedRevision >= detachment.getBarrierRevision();
+    return completedRevision >= barrierRevision;
   }
 
   /** A recovering partition can have shown a stranded tail that only other sites still store. */

@@ -39,6 +39,9 @@ final class Activator {
   private final SegmentFetcher fetcher;
   private final ConditionWaiters waiters;
 
+  /** By namespace ID: the catch-ups that have outlasted a round. */
+  private final Map<String, ActivationQuorum> delayedQuorums = new HashMap<>();
+
   Activator(
       ReplicationSession session,
       OriginLogs logs,
@@ -64,6 +67,12 @@ final class Activator {
     } else {
       session.leader().getLoop().execute(onFinished);
     }
+  }
+
+  /** See {@link ActivationQuorum#listAwaitedSites}. */
+  List<String> listAwaitedSites(String namespaceId) {
+    ActivationQuorum quorum = delayedQuorums.get(namespaceId);
+    return quorum == null ? List.of() : quorum.listAwaitedSites();
   }
 
   /** Stages this site's own fence and the first entry of the version of {@code namespace}. */
@@ -107,7 +116,11 @@ final class Activator {
     CatchUp(NamespaceRecord namespace, Runnable onFinished) {
       this.namespace = namespace;
       this.namespaceId = namespace.getId();
-      this.onFinished = onFinished;
+      this.onFinished =
+          () -> {
+            delayedQuorums.remove(namespace.getId());
+            onFinished.run();
+          };
       this.quorum = new ActivationQuorum(session, logs, fences, fetcher, namespace);
     }
 
@@ -138,6 +151,7 @@ final class Activator {
           && reports.stream().noneMatch(NamespaceWatermarks::getCallerNeedsSnapshot)) {
         onFinished.run();
       } else {
+        delayedQuorums.put(namespaceId, quorum);
         quorum.fetchMissingEntries();
         startRound();
       }

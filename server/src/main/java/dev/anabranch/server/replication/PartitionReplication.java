@@ -66,7 +66,8 @@ public final class PartitionReplication implements PeerBranches {
     this.gate =
         new PartitionWriteGate(
             session, logs, peers, fences, versionFences, confirmations, activator);
-    this.reporter = new StatusReporter(session, logs, peers, versionFences, confirmations, gate);
+    this.reporter =
+        new StatusReporter(session, logs, peers, versionFences, confirmations, activator, gate);
   }
 
   /** Loads the partition's watermarks and fences. Nothing is written before {@link #start}. */

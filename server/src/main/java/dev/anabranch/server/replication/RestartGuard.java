@@ -49,6 +49,10 @@ final class RestartGuard {
     return restartId == 0 || record.hasRenewedRevision();
   }
 
+  long getRestartId() {
+    return restartId;
+  }
+
   boolean isDeclaredSinceRestart(NamespaceRecord namespace) {
     return record.hasDeclaredVersion()
         && record.getDeclaredVersion() == namespace.getDeclaredVersion();

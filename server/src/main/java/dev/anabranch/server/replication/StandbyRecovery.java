@@ -19,6 +19,9 @@ import java.util.TreeSet;
  * still become so. The partition has therefore recovered once it stores what that site had at some
  * time after the loss. At the active site, {@link Activator} ends the recovery.
  *
+ * <p>Before it has any of those entries, the partition stores an {@link AcceptanceBound}. With
+ * that, it is the second site of an activation if the active site fails meanwhile.
+ *
  * <p>The partition can also have shown a stranded tail that the active site lacks. It fetches those
  * of every other site that responds.
  */
@@ -41,10 +44,13 @@ final class StandbyRecovery {
   }
 
   void handleNamespaceChange(String namespaceId) {
+    fences.recordDetachment(namespaceId);
+    // The record is read second, so that it is from after a restart.
+    boolean isBlocked = session.restartGuard().isBlocked(namespaceId);
     NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
     if (namespace == null
         || namespace.getActiveSite().equals(session.getLocalSite())
-        || session.restartGuard().isBlocked(namespaceId)
+        || isBlocked
         || !fences.isRecovering(namespaceId)
         || !recoveringNamespaceIds.add(namespaceId)) {
       return;
@@ -59,6 +65,7 @@ final class StandbyRecovery {
     List<Watermark> positions = Lists.transform(response.getLogsList(), LogStatus::getWatermark);
     if (!response.getRecovering()
         && Watermarks.hasActivation(positions, namespace.getFailoverVersion())) {
+      fences.recordActivePositions(namespace, positions);
       new CatchUp(namespace, positions).start();
     } else {
       scheduleRestart(namespace.getId());

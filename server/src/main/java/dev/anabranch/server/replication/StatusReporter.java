@@ -12,6 +12,7 @@ record StatusReporter(
     PeerSites peers,
     VersionFences fences,
     ConfirmationTracker confirmations,
+    Activator activator,
     PartitionWriteGate gate) {
   PartitionStatus describeStatus(String namespaceId) {
     PartitionStatus.Builder status =
@@ -22,6 +23,8 @@ record StatusReporter(
                 gate.isWritable(namespaceId) && !gate.canConfirmWrites(namespaceId))
             .setAwaitsSnapshot(awaitsSnapshot(namespaceId))
             .setRecovering(fences.isRecovering(namespaceId))
+            .setNeedsDetachment(fences.needsDetachment(namespaceId))
+            .addAllAwaitedSites(activator.listAwaitedSites(namespaceId))
             .addAllAwaitedVersions(gate.listAwaitedVersions(namespaceId));
     for (LogStatus log : logs.describeLogs(namespaceId)) {
       long version = log.getWatermark().getFailoverVersion();

@@ -4,6 +4,7 @@ import com.google.rpc.Code;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.replication.AcceptanceBound;
 import dev.anabranch.protocol.replication.NamespaceWatermarks;
 import dev.anabranch.protocol.replication.SiteChangeBarrier;
 import dev.anabranch.protocol.replication.VersionFence;
@@ -167,6 +168,7 @@ final class VersionFences {
         VersionFenceResponse.newBuilder()
             .setRecovering(isRecovering(namespaceId))
             .setNamespaceRevision(namespace.getRevision())
+            .setAcceptanceBound(getAcceptanceBound(namespace))
             .setCompletedBarrierRevision(getCompletedBarrierRevision(namespaceId));
     response.addAllLogs(logs.describeLogs(namespaceId));
     return session.leader().confirmLeadership().thenApply(_ -> response.build());
@@ -183,7 +185,62 @@ final class VersionFences {
         getFence(namespace.getId()).toBuilder()
             .setRecoveredIncarnation(getReplacementIncarnation(namespace))
             .clearRestarted()
+            .clearAcceptanceBound()
             .build());
+  }
+
+  /** Returns the bound of the current recovery, which is empty if it has none yet. */
+  AcceptanceBound getAcceptanceBound(NamespaceRecord namespace) {
+    AcceptanceBound stored = getFence(namespace.getId()).getAcceptanceBound();
+    long restartId = session.restartGuard().getRestartId();
+    long incarnation = getReplacementIncarnation(namespace);
+    return stored.getRestartId() == restartId && stored.getReplacementIncarnation() == incarnation
+        ? stored
+        : AcceptanceBound.newBuilder()
+            .setRestartId(restartId)
+            .setReplacementIncarnation(incarnation)
+            .build();
+  }
+
+  /** Stages the barrier of this site's detachment, if that is complete during a recovery. */
+  void recordDetachment(String namespaceId) {
+    // The record is read second, so that it is from after a restart.
+    boolean isBlocked = session.restartGuard().isBlocked(namespaceId);
+    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
+    if (isBlocked
+        || namespace == null
+        || !isRecovering(namespaceId)
+        || !NamespaceSites.isDetached(namespace, session.getLocalSite())) {
+      return;
+    }
+    AcceptanceBound bound = getAcceptanceBound(namespace);
+    if (namespace.getDetachment().getComplete() && bound.getBarrierRevision() == 0) {
+      storeBound(
+          namespaceId,
+          bound.toBuilder().setBarrierRevision(namespace.getDetachment().getBarrierRevision()));
+    }
+  }
+
+  /** Stages the first {@code positions} that the active site has reported during a recovery. */
+  void recordActivePositions(NamespaceRecord namespace, List<Watermark> positions) {
+    AcceptanceBound bound = getAcceptanceBound(namespace);
+    if (isRecovering(namespace.getId()) && bound.getWatermarksCount() == 0) {
+      storeBound(namespace.getId(), bound.toBuilder().addAllWatermarks(positions));
+    }
+  }
+
+  /** Returns whether {@link #recordDetachment} can still have something to record. */
+  boolean needsDetachment(String namespaceId) {
+    boolean isDiskStateKnown = isDiskStateKnown(namespaceId);
+    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
+    return !isDiskStateKnown
+        || (namespace != null
+            && isRecovering(namespaceId)
+            && getAcceptanceBound(namespace).getBarrierRevision() == 0);
+  }
+
+  private void storeBound(String namespaceId, AcceptanceBound.Builder bound) {
+    storeFence(namespaceId, getFence(namespaceId).toBuilder().setAcceptanceBound(bound).build());
   }
 
   /** Stages the start of a recovery. */
@@ -214,7 +271,7 @@ final class VersionFences {
     storeFence(namespaceId, raised.build());
   }
 
-  private boolean isDiskStateKnown(String namespaceId) {
+  boolean isDiskStateKnown(String namespaceId) {
     return session.context().authority().isSiteRegistered()
         && !session.restartGuard().isBlocked(namespaceId);
   }

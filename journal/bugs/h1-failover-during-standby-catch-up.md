@@ -1,0 +1,17 @@
+# H1, H2: no failover while a restarted standby catches up
+
+- **Found by:** `check --scenario failover` (8 of 20 seeds) and the simulator; see `../restarts.md`, "Unsolved".
+- **Showed as:** the active site died while a standby was recovering. No site became active until the dead one returned.
+- **Cause:** a recovering partition can have lost entries that it had confirmed, so it counted for no activation. Its recovery
+  needs an activated version, so nothing could end the wait.
+- **Fix:** a recovering partition accepts nothing, so what it can have lost is fixed at its restart. It now stores a bound on that
+  (`AcceptanceBound`), before it has fetched anything: the barrier of its site's complete detachment, or the watermarks of the
+  active site. An activating site that has everything within the bound counts the partition. A complete detachment now lasts until
+  the site's partitions have stored it. The bound names the restart ID and the incarnation, so one on an old disk is void.
+  Automatic failover prefers a site that has caught up. `namespace describe` names the site that an activation waits for.
+- **Rejected:** keeping the site detached for its whole catch-up. A detached site is sent nothing, and a site that is sent entries
+  must know that it may not confirm them. It would also not cover a standby that restarts too quickly to be detached.
+- **Tests:** `RecoveringStandbyTest`. Two of its cases check that the activation still waits where it must.
+- **Remaining waits:** the third site lags behind the bound of a standby that was never detached; the active site dies before the
+  standby has reached it; or it dies within 5 s of a start with empty disks, when the global group has no majority that remembers its log.
+- **Cost:** a returning site is attached one round trip later, or 10 s later if one of its partitions has no leader.
