@@ -6,6 +6,7 @@ public final class ReservedIds {
   public static final String PREFIX = "temporal-sys-";
 
   public static final String SCHEDULE_PREFIX = PREFIX + "scheduler";
+  public static final String BATCH_PREFIX = PREFIX + "batch";
 
   private ReservedIds() {}
 

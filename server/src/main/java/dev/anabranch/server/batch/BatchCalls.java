@@ -81,7 +81,8 @@ public final class BatchCalls {
   private CompletableFuture<StartBatchOperationResponse> startBatch(
       StartBatchOperationRequest request, CallContext context) {
     BatchTargets targets = new BatchTargets(calls, request);
-    if (request.getVisibilityQuery().isEmpty() == targets.listExplicitRuns().isEmpty()) {
+    if (request.getVisibilityQuery().isEmpty()
+        == BatchTargets.listExplicitRuns(request).isEmpty()) {
       throw Errors.createInvalidArgument("Set exactly one of VisibilityQuery and Executions.");
     }
     if (request.getReason().isEmpty()) {

@@ -1,13 +1,18 @@
 package dev.anabranch.server.batch;
 
+import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_COMPLETED;
 import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_FAILED;
 import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_RUNNING;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
 import com.google.rpc.Code;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
+import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.job.BatchProgress;
 import dev.anabranch.protocol.job.JobDefinition;
 import dev.anabranch.protocol.job.JobProgress;
@@ -21,9 +26,13 @@ import io.temporal.api.workflowservice.v1.DescribeBatchOperationResponse;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.StartBatchOperationResponse;
 import io.temporal.api.workflowservice.v1.StopBatchOperationResponse;
+import java.time.Duration;
 
 /** Stores batch operations as jobs, and describes them. */
 final class BatchJobs {
+  /** How long after its end a batch operation refuses a repeat that crosses a failover. */
+  private static final Duration REPEAT_PERIOD = Duration.ofMinutes(15);
+
   private BatchJobs() {}
 
   /** The request has no ID, so a retry is recognized by being equal to the stored request. */
@@ -37,11 +46,20 @@ final class BatchJobs {
       throw new ApiException(
           Code.ALREADY_EXISTS, "Batch operation " + request.getJobId() + " is already running.");
     }
+    if (existing != null && isRepeatAfterFailover(decision, existing, request)) {
+      throw new ApiException(
+          Code.ALREADY_EXISTS,
+          "Batch operation %s has already run with this request before a failover. Use another job ID to run it again."
+              .formatted(request.getJobId()));
+    }
+    boolean derivesIds = decision.getContext().formatVersion() >= FormatVersions.VERSION_3;
     saveBatch(
         decision,
         JobDefinition.newBuilder()
             .setBatch(request)
-            .setCreationRequestId(decision.generateUuid())
+            .setCreationRequestId(
+                derivesIds ? deriveCreationId(decision, request) : decision.generateUuid())
+            .setDerivesIdsFromWorkflow(derivesIds)
             .build(),
         BatchProgress.newBuilder()
             .setState(BATCH_OPERATION_STATE_RUNNING)
@@ -49,6 +67,46 @@ final class BatchJobs {
             .build(),
         0);
     return StartBatchOperationResponse.getDefaultInstance();
+  }
+
+  /**
+   * Returns an ID that is equal at two sites that each accept {@code request} as the next use of
+   * its job ID. It differs from that of every earlier use, because it includes the previous run,
+   * whose tombstone is never reclaimed.
+   */
+  private static String deriveCreationId(Decision decision, StartBatchOperationRequest request) {
+    Hasher hasher = Fingerprints.createHasher();
+    Fingerprints.putString(hasher, request.getJobId());
+    Fingerprints.putString(
+        hasher,
+        decision.hasRun() ? decision.getRun().getRunId() : decision.getState().getDeletedRunId());
+    hasher.putBytes(hashOperation(request).asBytes());
+    return hasher.hash().toString();
+  }
+
+  /** Returns a hash of the operation, without the fields that differ between attempts. */
+  @SuppressWarnings("deprecation") // Old CLIs send reset_type instead of the options.
+  private static HashCode hashOperation(StartBatchOperationRequest request) {
+    Hasher hasher = Fingerprints.createHasher().putInt(request.getOperationCase().getNumber());
+    Fingerprints.putString(hasher, request.getSignalOperation().getSignal());
+    return Fingerprints.putPayloads(hasher, request.getSignalOperation().getInput())
+        .putInt(request.getResetOperation().getResetTypeValue())
+        .putBytes(request.getResetOperation().getOptions().toByteArray())
+        .hash();
+  }
+
+  /** The client of such a request may not know that the job's first attempt has arrived. */
+  private static boolean isRepeatAfterFailover(
+      Decision decision, Job existing, StartBatchOperationRequest request) {
+    StartBatchOperationRequest earlier = existing.definition().getBatch();
+    BatchProgress progress = existing.progress().getBatch();
+    return decision.getRun().getFirstTransitionId().getFailoverVersion()
+            < decision.getFailoverVersion()
+        && progress.getState() == BATCH_OPERATION_STATE_COMPLETED
+        && decision.getTimeMillis() < progress.getCloseTimeMillis() + REPEAT_PERIOD.toMillis()
+        && hashOperation(earlier).equals(hashOperation(request))
+        && earlier.getVisibilityQuery().equals(request.getVisibilityQuery())
+        && BatchTargets.listExplicitRuns(earlier).equals(BatchTargets.listExplicitRuns(request));
   }
 
   /** Stops the batch operation after its current page. Throws {@code NOT_FOUND} if it has ended. */

@@ -1,8 +1,10 @@
 package dev.anabranch.server.batch;
 
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.job.BatchTarget;
 import dev.anabranch.server.job.ServerCalls;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.BatchOperationType;
@@ -18,6 +20,7 @@ import io.temporal.api.workflowservice.v1.UpdateActivityOptionsRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionOptionsRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Translates a batch operation into the call for one run. */
 @SuppressWarnings("deprecation") // Current CLIs know only the older types and reset fields.
@@ -59,17 +62,21 @@ record BatchOperations(ServerCalls calls, StartBatchOperationRequest batch) {
   }
 
   /** A repeated call with the same {@code requestId} signals, cancels or resets only once. */
-  CompletableFuture<?> applyToRun(WorkflowExecution run, String requestId) {
+  CompletableFuture<?> applyToTarget(BatchTarget target, String requestId) {
+    WorkflowExecution run = target.getExecution();
+    String firstRunId = target.getIsOpen() ? target.getFirstRunId() : "";
     return switch (batch.getOperationCase()) {
-      case TERMINATION_OPERATION -> terminateRun(run);
-      case CANCELLATION_OPERATION -> cancelRun(run, requestId);
-      case SIGNAL_OPERATION -> signalRun(run, requestId);
+      case TERMINATION_OPERATION -> terminateRun(run, firstRunId);
+      case CANCELLATION_OPERATION -> cancelRun(run, firstRunId, requestId);
+      case SIGNAL_OPERATION ->
+          applyToChain(run, firstRunId, current -> signalRun(current, requestId));
       case DELETION_OPERATION -> deleteRun(run);
       case RESET_OPERATION -> resetRun(run, requestId);
       case UNPAUSE_ACTIVITIES_OPERATION -> unpauseActivities(run);
       case RESET_ACTIVITIES_OPERATION -> resetActivities(run);
       case UPDATE_ACTIVITY_OPTIONS_OPERATION -> updateActivityOptions(run);
-      case UPDATE_WORKFLOW_OPTIONS_OPERATION -> updateWorkflowOptions(run);
+      case UPDATE_WORKFLOW_OPTIONS_OPERATION ->
+          applyToChain(run, firstRunId, this::updateWorkflowOptions);
       default -> CompletableFuture.failedFuture(createUnsupportedError(batch));
     };
   }
@@ -79,24 +86,54 @@ record BatchOperations(ServerCalls calls, StartBatchOperationRequest batch) {
         Code.UNIMPLEMENTED, "Anabranch does not support the batch " + batch.getOperationCase());
   }
 
-  private CompletableFuture<?> terminateRun(WorkflowExecution run) {
+  /**
+   * Applies {@code call} to {@code run}, or to its successor if the chain {@code firstRunId} is
+   * open. It is for the requests that cannot name a chain.
+   */
+  private CompletableFuture<Boolean> applyToChain(
+      WorkflowExecution run,
+      String firstRunId,
+      Function<WorkflowExecution, CompletableFuture<?>> call) {
+    WorkflowExecution currentRun = run.toBuilder().clearRunId().build();
+    return call.apply(run)
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            failure -> {
+              ApiException error = Futures.requireApiException(failure);
+              if (error.getCode() != Code.NOT_FOUND || firstRunId.isEmpty()) {
+                throw error;
+              }
+              return calls
+                  .describeRun(batch.getNamespace(), currentRun)
+                  .thenCompose(
+                      current ->
+                          current.getFirstRunId().equals(firstRunId)
+                              ? call.apply(currentRun).thenApply(_ -> true)
+                              : CompletableFuture.failedFuture(error));
+            });
+  }
+
+  private CompletableFuture<?> terminateRun(WorkflowExecution run, String firstRunId) {
     return calls.callMethod(
         WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(),
         TerminateWorkflowExecutionRequest.newBuilder()
             .setNamespace(batch.getNamespace())
             .setWorkflowExecution(run)
             .setReason(batch.getReason())
+            .setFirstExecutionRunId(firstRunId)
             .setDetails(batch.getTerminationOperation().getDetails())
             .setIdentity(getIdentity(batch))
             .build());
   }
 
-  private CompletableFuture<?> cancelRun(WorkflowExecution run, String requestId) {
+  private CompletableFuture<?> cancelRun(
+      WorkflowExecution run, String firstRunId, String requestId) {
     return calls.callMethod(
         WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
         RequestCancelWorkflowExecutionRequest.newBuilder()
             .setNamespace(batch.getNamespace())
             .setWorkflowExecution(run)
+            .setFirstExecutionRunId(firstRunId)
             .setReason(batch.getReason())
             .setRequestId(requestId)
             .setIdentity(getIdentity(batch))

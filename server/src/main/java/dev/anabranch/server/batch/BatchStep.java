@@ -7,7 +7,10 @@ import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.job.BatchProgress;
+import dev.anabranch.protocol.job.BatchProgressOrBuilder;
+import dev.anabranch.protocol.job.BatchTarget;
 import dev.anabranch.server.job.Job;
 import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.ServerCalls;
@@ -15,7 +18,6 @@ import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -23,13 +25,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One step of a batch operation: apply it to the next page of runs, and commit the position. The
- * request ID for a run depends only on the job and the run, so a repeated page has no second
- * effect.
+ * request ID for a run depends only on the job and the workflow, so a repeated page has no second
+ * effect. A call that is refused for now stays pending, and the next step repeats only that call.
  */
 public final class BatchStep implements JobStep {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchStep.class);
   private static final double DEFAULT_OPERATIONS_PER_SECOND = 200;
   private static final int MAX_PAGE_SIZE = 100;
+  private static final long RETRY_DELAY_MILLIS = 1_000;
 
   private final ServerCalls calls;
 
@@ -73,13 +76,20 @@ public final class BatchStep implements JobStep {
         progress.getTotalCount() == 0
             ? targets.countRuns()
             : CompletableFuture.completedFuture(progress.getTotalCount());
+    CompletableFuture<Long> maxStartTimeMillis =
+        progress.getMaxStartTimeMillis() == 0
+            ? targets.readMaxStartTimeMillis(progress.getStartTimeMillis())
+            : CompletableFuture.completedFuture(progress.getMaxStartTimeMillis());
     return totalCount
-        .thenCompose(_ -> targets.readPage(progress, getPageSize(batch)))
+        .thenCombine(
+            maxStartTimeMillis,
+            (count, millis) ->
+                progress.toBuilder().setTotalCount(count).setMaxStartTimeMillis(millis).build())
         .thenCompose(
-            page ->
-                Futures.collectAll(page.runs().stream().map(run -> applyToRun(job, run)).toList())
-                    .thenCombine(
-                        totalCount, (results, total) -> addPage(progress, page, results, total)))
+            initialized ->
+                targets
+                    .readPage(initialized, getPageSize(batch))
+                    .thenCompose(page -> applyToPage(job, initialized, page)))
         .exceptionally(
             failure -> {
               String cause = ServerCalls.requirePermanentFailure(failure).getMessage();
@@ -88,41 +98,79 @@ public final class BatchStep implements JobStep {
             });
   }
 
-  /** Returns whether the operation succeeded. As in Temporal, a run that is gone counts as done. */
-  private CompletableFuture<Boolean> applyToRun(Job job, WorkflowExecution run) {
-    String requestId = job.deriveRequestId(run.getWorkflowId() + "/" + run.getRunId());
-    return new BatchOperations(calls, job.definition().getBatch())
-        .applyToRun(run, requestId)
-        .handle((_, failure) -> failure == null || isNotFound(failure));
+  private CompletableFuture<BatchProgress> applyToPage(
+      Job job, BatchProgress progress, BatchTargets.Page page) {
+    return Futures.collectAll(
+            page.targets().stream().map(target -> applyToTarget(job, target)).toList())
+        .thenApply(outcomes -> addPage(progress, page, outcomes));
   }
 
-  private static boolean isNotFound(Throwable failure) {
-    ApiException error = ServerCalls.requirePermanentFailure(failure);
-    return error.getCode() == Code.NOT_FOUND;
+  /** As in Temporal, a run that is gone counts as completed. */
+  private CompletableFuture<Outcome> applyToTarget(Job job, BatchTarget target) {
+    return new BatchOperations(calls, job.definition().getBatch())
+        .applyToTarget(target, deriveRequestId(job, target))
+        .thenApply(_ -> Outcome.COMPLETED)
+        .exceptionally(
+            failure -> {
+              ApiException error = Futures.requireApiException(failure);
+              if (!ServerCalls.isPermanentFailure(error)) {
+                return Outcome.PENDING;
+              }
+              return error.getCode() == Code.NOT_FOUND ? Outcome.COMPLETED : Outcome.FAILED;
+            });
+  }
+
+  /** A reset can also address a closed chain of the workflow ID, so each chain has its own ID. */
+  private static String deriveRequestId(Job job, BatchTarget target) {
+    WorkflowExecution run = target.getExecution();
+    String suffix = "";
+    if (!job.definition().getDerivesIdsFromWorkflow()) {
+      suffix = run.getRunId();
+    } else if (job.definition().getBatch().hasResetOperation()) {
+      suffix = target.getFirstRunId().isEmpty() ? run.getRunId() : target.getFirstRunId();
+    }
+    return job.deriveRequestId(run.getWorkflowId() + "/" + suffix);
   }
 
   private static BatchProgress addPage(
-      BatchProgress progress, BatchTargets.Page page, List<Boolean> results, long totalCount) {
-    long completedCount = progress.getCompletedCount() + Collections.frequency(results, true);
-    long failedCount = progress.getFailedCount() + Collections.frequency(results, false);
-    return progress.toBuilder()
-        .setState(page.isLast() ? BATCH_OPERATION_STATE_COMPLETED : progress.getState())
-        .setTotalCount(Math.max(totalCount, completedCount + failedCount))
-        .setCompletedCount(completedCount)
-        .setFailedCount(failedCount)
+      BatchProgress progress, BatchTargets.Page page, List<Outcome> outcomes) {
+    BatchProgress.Builder next = progress.toBuilder().clearPendingTargets();
+    for (int index = 0; index < outcomes.size(); index++) {
+      switch (outcomes.get(index)) {
+        case COMPLETED -> next.setCompletedCount(next.getCompletedCount() + 1);
+        case FAILED -> next.setFailedCount(next.getFailedCount() + 1);
+        case PENDING -> next.addPendingTargets(page.targets().get(index));
+      }
+    }
+    if (page.isLast() && next.getPendingTargetsCount() == 0) {
+      next.setState(BATCH_OPERATION_STATE_COMPLETED);
+    }
+    return next.setTotalCount(Math.max(next.getTotalCount(), getProcessedCount(next)))
         .setPageToken(page.nextPageToken())
+        .setHasReadLastPage(page.isLast())
         .build();
   }
 
   private static boolean saveProgress(Decision decision, Job stepJob, BatchProgress progress) {
     Job job = BatchJobs.loadOpenJob(decision.getRun());
-    if (!job.equals(stepJob)) {
+    boolean hasPendingTargets = progress.getPendingTargetsCount() > 0;
+    // A site of an older format would skip the pending targets, so the whole page is repeated.
+    boolean isUnreadable =
+        hasPendingTargets && decision.getContext().formatVersion() < FormatVersions.VERSION_3;
+    if (!job.equals(stepJob) || isUnreadable || progress.equals(job.progress().getBatch())) {
       return false;
     }
-    StartBatchOperationRequest batch = job.definition().getBatch();
-    long pageMillis = (long) Math.ceil(1_000 * getPageSize(batch) / getRate(batch));
-    BatchJobs.saveBatch(decision, job.definition(), progress, pageMillis);
+    long processedCount =
+        getProcessedCount(progress) - getProcessedCount(job.progress().getBatch());
+    long pageMillis =
+        (long) Math.ceil(1_000 * processedCount / getRate(job.definition().getBatch()));
+    long delayMillis = Math.max(pageMillis, hasPendingTargets ? RETRY_DELAY_MILLIS : 1);
+    BatchJobs.saveBatch(decision, job.definition(), progress, delayMillis);
     return true;
+  }
+
+  private static long getProcessedCount(BatchProgressOrBuilder progress) {
+    return progress.getCompletedCount() + progress.getFailedCount();
   }
 
   private static int getPageSize(StartBatchOperationRequest batch) {
@@ -132,5 +180,11 @@ public final class BatchStep implements JobStep {
   private static double getRate(StartBatchOperationRequest batch) {
     float rate = batch.getMaxOperationsPerSecond();
     return rate > 0 ? Math.clamp(rate, 0.001, 10_000) : DEFAULT_OPERATIONS_PER_SECOND;
+  }
+
+  private enum Outcome {
+    COMPLETED,
+    FAILED,
+    PENDING
   }
 }

@@ -6,12 +6,14 @@ import com.google.protobuf.ByteString;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.job.BatchProgress;
+import dev.anabranch.protocol.job.BatchTarget;
 import dev.anabranch.server.job.ServerCalls;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsResponse;
 import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
+import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsResponse;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.util.List;
@@ -21,7 +23,7 @@ import java.util.stream.Stream;
 /** The runs that a batch operation applies to: those of its query, or those that it lists. */
 record BatchTargets(ServerCalls calls, StartBatchOperationRequest batch) {
   @SuppressWarnings("deprecation") // Current CLIs still send the field executions.
-  List<WorkflowExecution> listExplicitRuns() {
+  static List<WorkflowExecution> listExplicitRuns(StartBatchOperationRequest batch) {
     return Stream.concat(
             batch.getExecutionsList().stream(),
             batch.getTargetExecutionsList().stream()
@@ -32,7 +34,7 @@ record BatchTargets(ServerCalls calls, StartBatchOperationRequest batch) {
   /** Counts the runs, and fails with {@code INVALID_ARGUMENT} for a malformed query. */
   CompletableFuture<Long> countRuns() {
     if (batch.getVisibilityQuery().isEmpty()) {
-      return completedFuture((long) listExplicitRuns().size());
+      return completedFuture((long) listExplicitRuns(batch).size());
     }
     return calls
         .callMethod(
@@ -44,44 +46,86 @@ record BatchTargets(ServerCalls calls, StartBatchOperationRequest batch) {
         .thenApply(CountWorkflowExecutionsResponse::getCount);
   }
 
-  /** Returns the runs after {@code progress}. A query's page token is valid at every site. */
-  CompletableFuture<Page> readPage(BatchProgress progress, int pageSize) {
+  /**
+   * Returns a start time that no existing run exceeds. It comes from the newest run, because the
+   * wall clock of that run's node can be ahead of {@code batchStartTimeMillis}.
+   */
+  CompletableFuture<Long> readMaxStartTimeMillis(long batchStartTimeMillis) {
     if (batch.getVisibilityQuery().isEmpty()) {
-      List<WorkflowExecution> remaining =
-          listExplicitRuns().stream()
-              .skip(progress.getCompletedCount() + progress.getFailedCount())
-              .toList();
-      return completedFuture(
-          new Page(
-              remaining.stream().limit(pageSize).toList(),
-              ByteString.EMPTY,
-              remaining.size() <= pageSize));
+      return completedFuture(batchStartTimeMillis);
     }
-    return calls
-        .callMethod(
-            WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
-            ListWorkflowExecutionsRequest.newBuilder()
-                .setNamespace(batch.getNamespace())
-                .setQuery(batch.getVisibilityQuery())
-                .setPageSize(pageSize)
-                .setNextPageToken(progress.getPageToken())
-                .build())
+    return listRuns("", 1, ByteString.EMPTY)
         .thenApply(
             list ->
-                new Page(
-                    list.getExecutionsList().stream()
-                        .filter(run -> isOlderThanBatch(run, progress))
-                        .map(WorkflowExecutionInfo::getExecution)
-                        .toList(),
-                    list.getNextPageToken(),
-                    list.getNextPageToken().isEmpty()));
+                list.getExecutionsList().stream()
+                    .map(run -> Times.toMillis(run.getStartTime()))
+                    .reduce(batchStartTimeMillis, Math::max));
   }
 
-  /** Excludes the runs that the batch's own resets have created, when a page is repeated. */
-  private boolean isOlderThanBatch(WorkflowExecutionInfo run, BatchProgress progress) {
-    return !batch.hasResetOperation()
-        || Times.toMillis(run.getStartTime()) <= progress.getStartTimeMillis();
+  /**
+   * Returns the pending targets of {@code progress}, and the next ones up to {@code pageSize}. A
+   * query's page token is valid at every site.
+   */
+  CompletableFuture<Page> readPage(BatchProgress progress, int pageSize) {
+    List<BatchTarget> pending = progress.getPendingTargetsList();
+    int freeCount = pageSize - pending.size();
+    if (freeCount <= 0 || progress.getHasReadLastPage()) {
+      return completedFuture(
+          new Page(pending, progress.getPageToken(), progress.getHasReadLastPage()));
+    }
+    if (batch.getVisibilityQuery().isEmpty()) {
+      List<WorkflowExecution> remaining =
+          listExplicitRuns(batch).stream()
+              .skip(progress.getCompletedCount() + progress.getFailedCount() + pending.size())
+              .toList();
+      Stream<BatchTarget> next =
+          remaining.stream()
+              .limit(freeCount)
+              .map(run -> BatchTarget.newBuilder().setExecution(run).build());
+      return completedFuture(
+          new Page(
+              Stream.concat(pending.stream(), next).toList(),
+              ByteString.EMPTY,
+              remaining.size() <= freeCount));
+    }
+    return listRuns(batch.getVisibilityQuery(), freeCount, progress.getPageToken())
+        .thenApply(
+            list -> {
+              Stream<BatchTarget> next =
+                  list.getExecutionsList().stream()
+                      .filter(run -> isOlderThanBatch(run, progress))
+                      .map(BatchTargets::createTarget);
+              return new Page(
+                  Stream.concat(pending.stream(), next).toList(),
+                  list.getNextPageToken(),
+                  list.getNextPageToken().isEmpty());
+            });
   }
 
-  record Page(List<WorkflowExecution> runs, ByteString nextPageToken, boolean isLast) {}
+  private CompletableFuture<ListWorkflowExecutionsResponse> listRuns(
+      String query, int pageSize, ByteString pageToken) {
+    return calls.callMethod(
+        WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
+        ListWorkflowExecutionsRequest.newBuilder()
+            .setNamespace(batch.getNamespace())
+            .setQuery(query)
+            .setPageSize(pageSize)
+            .setNextPageToken(pageToken)
+            .build());
+  }
+
+  /** Excludes the runs that the batch itself causes, by a reset or through continue-as-new. */
+  private static boolean isOlderThanBatch(WorkflowExecutionInfo run, BatchProgress progress) {
+    return Times.toMillis(run.getStartTime()) <= progress.getMaxStartTimeMillis();
+  }
+
+  private static BatchTarget createTarget(WorkflowExecutionInfo run) {
+    return BatchTarget.newBuilder()
+        .setExecution(run.getExecution())
+        .setFirstRunId(run.getFirstRunId())
+        .setIsOpen(!run.hasCloseTime())
+        .build();
+  }
+
+  record Page(List<BatchTarget> targets, ByteString nextPageToken, boolean isLast) {}
 }

@@ -61,6 +61,8 @@ final class AdmissionController {
   /**
    * Returns the task to run when the call ends.
    *
+   * @param isServerCall whether a job makes the call. Its reads have no rate limit, because they
+   *     would use the tokens of the writes that follow them.
    * @throws ApiException {@code RESOURCE_EXHAUSTED}, which names the limit
    */
   Runnable admitCall(
@@ -68,7 +70,8 @@ final class AdmissionController {
       WorkflowKey key,
       WorkflowMethod<?, ?> method,
       int requestSize,
-      List<QueueKey> expectedQueues) {
+      List<QueueKey> expectedQueues,
+      boolean isServerCall) {
     CallPriority priority = CallPriority.forMethod(method);
     NamespaceLimits limits =
         limitsByNamespace.computeIfAbsent(namespace.getId(), id -> new NamespaceLimits());
@@ -89,7 +92,9 @@ final class AdmissionController {
     } else {
       checkCapacity(priority, limits, workflowIndex);
     }
-    limits.checkRate(namespace, priority, clock.getMonotonicNanos());
+    if (!isServerCall || !method.kind().isRead()) {
+      limits.checkRate(namespace, priority, clock.getMonotonicNanos());
+    }
     IntConsumer addCalls =
         count -> {
           totalBytes.addAndGet((long) count * requestSize);

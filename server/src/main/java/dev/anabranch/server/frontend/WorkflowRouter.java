@@ -170,7 +170,8 @@ public final class WorkflowRouter {
     NamespaceRecord namespace = siteSelector.getNamespace(key.namespaceId());
     ByteString requestBytes = context.serializeRequest(request);
     Runnable endCall =
-        admission.admitCall(namespace, key, method, requestBytes.size(), expectedQueues);
+        admission.admitCall(
+            namespace, key, method, requestBytes.size(), expectedQueues, context.isServerCall());
     if (method.isLongPoll()) {
       context.markLongPoll();
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The kinds of job, with the names that Temporal's tools know them by. */
 public enum JobType {
   SCHEDULE(ReservedIds.SCHEDULE_PREFIX, "TemporalScheduler"),
-  BATCH("temporal-sys-batch", "TemporalBatcher");
+  BATCH(ReservedIds.BATCH_PREFIX, "TemporalBatcher");
 
   /** The run of a job has the longest possible start delay. */
   private static final Instant MIN_EXECUTION_TIME = Instant.ofEpochMilli(Times.MAX_DURATION_MILLIS);

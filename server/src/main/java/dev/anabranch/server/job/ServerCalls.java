@@ -10,7 +10,12 @@ import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import io.grpc.MethodDescriptor;
+import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -35,15 +40,18 @@ public final class ServerCalls {
   /** Returns the failure of a call if a retry would fail in the same way, and throws it if not. */
   public static ApiException requirePermanentFailure(Throwable failure) {
     ApiException error = Futures.requireApiException(failure);
+    if (!isPermanentFailure(error)) {
+      throw error;
+    }
+    return error;
+  }
+
+  /** Returns whether a retry of the call would fail with {@code error} again. */
+  public static boolean isPermanentFailure(ApiException error) {
     return switch (error.getCode()) {
-      case NOT_FOUND, ALREADY_EXISTS, INVALID_ARGUMENT, UNIMPLEMENTED -> error;
-      case FAILED_PRECONDITION -> {
-        if (error.hasDetail(NamespaceNotActiveFailure.class)) {
-          throw error;
-        }
-        yield error;
-      }
-      default -> throw error;
+      case NOT_FOUND, ALREADY_EXISTS, INVALID_ARGUMENT, UNIMPLEMENTED -> true;
+      case FAILED_PRECONDITION -> !error.hasDetail(NamespaceNotActiveFailure.class);
+      default -> false;
     };
   }
 
@@ -54,6 +62,18 @@ public final class ServerCalls {
       throw NamespaceDirectory.createNotFoundError(namespaceId);
     }
     return namespace.getName();
+  }
+
+  /** An {@code execution} without a run ID names the current run. */
+  public CompletableFuture<WorkflowExecutionInfo> describeRun(
+      String namespace, WorkflowExecution execution) {
+    return callMethod(
+            WorkflowServiceGrpc.getDescribeWorkflowExecutionMethod(),
+            DescribeWorkflowExecutionRequest.newBuilder()
+                .setNamespace(namespace)
+                .setExecution(execution)
+                .build())
+        .thenApply(DescribeWorkflowExecutionResponse::getWorkflowExecutionInfo);
   }
 
   /** The future completes on any thread. */

@@ -183,7 +183,8 @@ class AdmissionControllerTest {
             key,
             method,
             100,
-            List.of(QueueKey.forWorkflowTasks(namespace.getId(), "queue"))));
+            List.of(QueueKey.forWorkflowTasks(namespace.getId(), "queue")),
+            /* isServerCall= */ false));
   }
 
   private static NamespaceRecord.Builder createNamespace(String name) {

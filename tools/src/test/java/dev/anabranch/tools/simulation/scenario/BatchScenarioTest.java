@@ -8,10 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Empty;
+import com.google.protobuf.util.Durations;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.DescribeBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.DescribeBatchOperationResponse;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
@@ -51,6 +54,133 @@ final class BatchScenarioTest {
           .extracting(HistoryEvent::getEventType)
           .containsOnlyOnce(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED);
     }
+  }
+
+  @Test
+  void orderedBatchSignalsEachWorkflowOnceAlthoughItContinuesAsNew() {
+    Scenario scenario = Scenario.start(SMALL.withSites(List.of("east")));
+    ScenarioClient client = scenario.getSite("east").getClient();
+    scenario.getSite("east").startWorker();
+    WORKFLOW_IDS.forEach(workflowId -> startContinuingWorkflow(client, workflowId));
+
+    startBatch(
+        client,
+        createSignalRequest()
+            .setVisibilityQuery("ExecutionStatus = 'Running' ORDER BY StartTime ASC")
+            .setMaxOperationsPerSecond(3));
+
+    assertThat(awaitEnd(client).getCompleteOperationCount()).isEqualTo(WORKFLOW_IDS.size());
+    assertThat(countSignals(client)).containsOnly(1L);
+  }
+
+  @Test
+  void rateLimitedBatchSignalsEachWorkflowOnceAlthoughItContinuesAsNew() {
+    Scenario scenario = Scenario.start(SMALL.withSites(List.of("east")));
+    ScenarioClient client = scenario.getSite("east").getClient();
+    scenario.getSite("east").startWorker();
+    WORKFLOW_IDS.forEach(workflowId -> startContinuingWorkflow(client, workflowId));
+    limitCallRate(scenario, "4");
+
+    startBatch(client, createSignalRequest());
+    scenario.runFor(Duration.ofSeconds(20));
+
+    assertThat(describeBatch(client).getCompleteOperationCount()).isEqualTo(WORKFLOW_IDS.size());
+    limitCallRate(scenario, "");
+    assertThat(countSignals(client)).containsOnly(1L);
+  }
+
+  @Test
+  void refusedSignalFollowsItsWorkflowToTheNextRun() {
+    Scenario scenario = Scenario.start(SMALL.withSites(List.of("east")));
+    ScenarioClient client = scenario.getSite("east").getClient();
+    scenario.getSite("east").startWorker();
+    for (String workflowId : WORKFLOW_IDS) {
+      client.startWorkflow(
+          workflowId,
+          new Step.Sleep(Duration.ofSeconds(4)),
+          new Step.ContinueAsNew(),
+          new Step.AwaitSignal("arrived"));
+    }
+    limitCallRate(scenario, "2");
+
+    startBatch(client, createSignalRequest());
+    scenario.runFor(Duration.ofSeconds(30));
+
+    limitCallRate(scenario, "");
+    assertThat(awaitEnd(client).getCompleteOperationCount()).isEqualTo(WORKFLOW_IDS.size());
+    assertThat(countSignals(client)).containsOnly(1L);
+  }
+
+  @Test
+  void rateLimitedBatchResetsEachWorkflow() {
+    Scenario scenario = startWorkflows(SMALL.withSites(List.of("east")));
+    ScenarioClient client = scenario.getSite("east").getClient();
+    scenario.getSite("east").startWorker();
+    limitCallRate(scenario, "4");
+    StartBatchOperationRequest.Builder request = createRequest();
+    request
+        .getResetOperationBuilder()
+        .getOptionsBuilder()
+        .setLastWorkflowTask(Empty.getDefaultInstance());
+
+    startBatch(client, request);
+    scenario.runFor(Duration.ofSeconds(20));
+
+    assertThat(describeBatch(client).getState()).isEqualTo(BATCH_OPERATION_STATE_COMPLETED);
+    assertThat(client.listRuns()).hasSize(2 * WORKFLOW_IDS.size());
+  }
+
+  @Test
+  void strandedBatchThatIsRepeatedAtTheNewSiteSignalsOnce() {
+    Scenario scenario = startWorkflows(SMALL);
+    SimulatedSite east = scenario.getSite("east");
+    ScenarioClient west = scenario.getSite("west").getClient();
+    scenario.awaitReplication();
+    east.holdReplication();
+    startBatch(east.getClient(), createSignalRequest());
+    awaitEnd(east.getClient());
+
+    west.failOverByForce();
+    startBatch(west, createSignalRequest());
+    awaitEnd(west);
+    scenario.finish();
+
+    assertThat(countSignals(west)).containsOnly(1L);
+  }
+
+  @Test
+  void repeatAfterAFailoverIsRefusedOnceTheStrandedBatchHasArrived() {
+    Scenario scenario = startWorkflows(SMALL);
+    SimulatedSite east = scenario.getSite("east");
+    ScenarioClient west = scenario.getSite("west").getClient();
+    scenario.awaitReplication();
+    east.holdReplication();
+    startBatch(east.getClient(), createSignalRequest());
+    awaitEnd(east.getClient());
+    west.failOverByForce();
+    scenario.finish();
+
+    assertThatThrownBy(() -> startBatch(west, createSignalRequest()))
+        .hasMessageContaining("has already run");
+  }
+
+  @Test
+  void reusedJobIdSignalsAgainAlsoAfterTheTombstoneRetention() {
+    Scenario scenario =
+        startWorkflows(
+            SMALL
+                .withSites(List.of("east"))
+                .withSettings(SettingsUpdate.newBuilder().setRetention(Durations.fromSeconds(20)))
+                .withConfigValue("reconciliation.tombstone-retention", "60s"));
+    ScenarioClient client = scenario.getSite("east").getClient();
+
+    for (int delayMinutes : List.of(5, 0, 5, 0)) {
+      startBatch(client, createSignalRequest());
+      awaitEnd(client);
+      scenario.runFor(Duration.ofMinutes(delayMinutes));
+    }
+
+    assertThat(countSignals(client)).containsOnly(4L);
   }
 
   @Test
@@ -159,15 +289,57 @@ final class BatchScenarioTest {
         .setVisibilityQuery("ExecutionStatus = 'Running'");
   }
 
-  private static DescribeBatchOperationResponse awaitEnd(ScenarioClient client) {
-    DescribeBatchOperationRequest request =
+  private static StartBatchOperationRequest.Builder createSignalRequest() {
+    StartBatchOperationRequest.Builder request = createRequest();
+    request.getSignalOperationBuilder().setSignal("recalled");
+    return request;
+  }
+
+  private static void startBatch(
+      ScenarioClient client, StartBatchOperationRequest.Builder request) {
+    client.call(WorkflowServiceGrpc.getStartBatchOperationMethod(), request.build());
+  }
+
+  private static void startContinuingWorkflow(ScenarioClient client, String workflowId) {
+    client.startWorkflow(
+        workflowId,
+        new Step.AwaitSignal("recalled"),
+        new Step.ContinueAsNew(),
+        new Step.AwaitSignal("arrived"));
+  }
+
+  private static void limitCallRate(Scenario scenario, String callsPerSecond) {
+    RateLimits.setLimit(scenario, "anabranch.max-calls-per-second-per-node", callsPerSecond);
+  }
+
+  /** Returns, for each workflow ID, the number of signals in all of its runs. */
+  private static List<Long> countSignals(ScenarioClient client) {
+    List<WorkflowExecutionInfo> runs = client.listRuns();
+    return WORKFLOW_IDS.stream()
+        .map(
+            workflowId ->
+                runs.stream()
+                    .map(WorkflowExecutionInfo::getExecution)
+                    .filter(run -> run.getWorkflowId().equals(workflowId))
+                    .flatMap(run -> client.getHistory(workflowId, run.getRunId()).stream())
+                    .filter(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
+                    .count())
+        .toList();
+  }
+
+  private static DescribeBatchOperationResponse describeBatch(ScenarioClient client) {
+    return client.call(
+        WorkflowServiceGrpc.getDescribeBatchOperationMethod(),
         DescribeBatchOperationRequest.newBuilder()
             .setNamespace(Scenario.NAMESPACE)
             .setJobId(JOB_ID)
-            .build();
+            .build());
+  }
+
+  private static DescribeBatchOperationResponse awaitEnd(ScenarioClient client) {
     return client.pollUntil(
         "the end of the batch",
-        () -> client.call(WorkflowServiceGrpc.getDescribeBatchOperationMethod(), request),
+        () -> describeBatch(client),
         batch -> batch.getState() != BATCH_OPERATION_STATE_RUNNING);
   }
 }
