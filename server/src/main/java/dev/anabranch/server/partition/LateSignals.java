@@ -1,5 +1,9 @@
 package dev.anabranch.server.partition;
 
+import java.util.function.BiPredicate;
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.engine.history.TransitionIds;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.storage.KeyValueReader;
@@ -27,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LateSignals {
   private static final int PAGE_SIZE = 256;
+  private static final int MAX_PURGED_BYTES = 4 << 20;
 
   private LateSignals() {}
 
@@ -123,5 +128,30 @@ public final class LateSignals {
   private static boolean isLate(@Nullable InputOccurrence occurrence) {
     return occurrence != null
         && occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE;
+  }
+
+  /**
+   * Returns whether the row of {@code inputId} must outlive the transitions before {@code
+   * boundaryId}: its signal is late, or its last record is not before the boundary and can lose.
+   */
+  public static boolean outlivesPurge(WorkflowRows rows, String inputId, Branch winner, TransitionId boundaryId) {
+    InputOccurrence last = InputLookup.selectOccurrence(rows.readInputOccurrences(inputId), winner);
+    return last != null && (isLate(last) || !TransitionIds.isAfter(boundaryId, last.getTransitionId()));
+  }
+
+  /** Visits the signals that are late as of the tip of {@code branch}, until {@code visitor} returns false. */
+  public static void scanSignals(WorkflowRows rows, Branch branch, BiPredicate<WorkflowInput, InputOccurrence> visitor) {
+    rows.scanLateSignalRows(
+        input -> {
+          InputOccurrence last = InputLookup.selectOccurrence(rows.readInputOccurrences(input.getReceipt().getInputId()), branch);
+          return last == null || !isLate(last) || visitor.test(input, last);
+        });
+  }
+
+  /** Returns whether a snapshot's purge boundary can carry the late signals of {@code branch}. */
+  public static boolean fitsInPurgeBoundary(WorkflowRows rows, Branch branch) {
+    long[] byteCount = {0};
+    scanSignals(rows, branch, (input, _) -> (byteCount[0] += input.getSerializedSize()) <= MAX_PURGED_BYTES);
+    return byteCount[0] <= MAX_PURGED_BYTES;
   }
 }

@@ -1,5 +1,6 @@
 package dev.anabranch.server.partition;
 
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.engine.child.TrimmedChildren;
 import dev.anabranch.engine.history.TransitionIds;
@@ -201,7 +202,8 @@ public final class WorkflowWriter {
       writeInput(entry, transition, input);
     }
     writeDetachedChildren(entry, transition);
-    transitionListener.accept(entry.getKey(), transition);
+ writeCallResults(entry, transition);
+ transitionListener.accept(entry.getKey(), transition);
   }
 
   private void writeDetachedChildren(WorkflowEntry entry, Transition transition) {
@@ -215,14 +217,27 @@ public final class WorkflowWriter {
     }
   }
 
+  private void writeCallResults(WorkflowEntry entry, Transition transition) {
+    for (TransitionRecord record : transition.getRecordsList()) {
+      if (record.hasCall()) {
+        InputOccurrence occurrence = InputOccurrence.newBuilder().setTransitionId(transition.getId()).setUniqueInVersion(true).setCallResult(record.getCall().getResult()).build();
+        writeInputOccurrence(entry, InputIds.forCall(record.getCall().getCallId()), occurrence);
+      }
+    }
+  }
+
   private void writeInput(WorkflowEntry entry, Transition transition, WorkflowInput input) {
     InputReceipt receipt = input.getReceipt();
     writeInputOccurrence(
         entry, receipt.getInputId(), InputLookup.createOccurrence(transition, input));
     if (receipt.getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE) {
-      session.put(
-          WorkflowRows.getLateSignalKey(entry.getKey(), receipt.getInputId()), input.toByteArray());
+      writeLateSignal(entry, input);
     }
+  }
+
+  /** The row counts only together with an occurrence of the signal. */
+  public void writeLateSignal(WorkflowEntry entry, WorkflowInput signal) {
+    session.put(WorkflowRows.getLateSignalKey(entry.getKey(), signal.getReceipt().getInputId()), signal.toByteArray());
   }
 
   /** The caller must store the transition of {@code occurrence} or change the head. */

@@ -168,7 +168,8 @@ final class BranchConflictHandler implements ConflictHandler {
     writer.writeTransitionRows(
         entry,
         SerializedTransition.serializeMessage(transition.toBuilder().clearPurgedHistory().build()));
-    writer.requestPurge(entry.getKey(), id);
+    purged.getLateSignalsList().forEach(signal -> writer.writeLateSignal(entry, signal));
+writer.requestPurge(entry.getKey(), id);
     recordSwitch(entry, oldTipId, read.resultNow().rolledBack());
     reconciler.requireRebuild(entry);
     return STORED;

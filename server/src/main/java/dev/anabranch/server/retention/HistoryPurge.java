@@ -1,5 +1,6 @@
 package dev.anabranch.server.retention;
 
+import dev.anabranch.server.partition.LateSignals;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.VerifyException;
@@ -93,11 +94,17 @@ final class HistoryPurge {
                 store.readRows(
                     key,
                     rows -> PurgePlan.createPlan(snapshot, rows.readAllRunRecords(), settledId)))
+        .thenCompose(plan -> purgeToBoundary(plan, snapshot.getBranch().truncateAfter(plan.boundaryId())));
+  }
+
+  /** A snapshot carries the late signals of purged history, so too many of them retain it. */
+  private CompletableFuture<Outcome> purgeToBoundary(PurgePlan plan, Branch purgedBranch) {
+    return store
+        .readRows(key, rows -> LateSignals.fitsInPurgeBoundary(rows, purgedBranch))
         .thenCompose(
-            plan ->
-                foldBranch(snapshot.getBranch().truncateAfter(plan.boundaryId()), null)
-                    .thenCompose(
-                        fold -> store.getCache().useEntry(key, e -> applyPlan(e, plan, fold))));
+            fits -> fits
+                ? foldBranch(purgedBranch, null).thenCompose(fold -> store.getCache().useEntry(key, entry -> applyPlan(entry, plan, fold)))
+                : completedFuture(Outcome.SKIPPED));
   }
 
   /** A {@link TreeTruncation} has removed rows that this purge may have read. */

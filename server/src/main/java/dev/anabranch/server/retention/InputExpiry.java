@@ -1,5 +1,8 @@
 package dev.anabranch.server.retention;
 
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.server.partition.LateSignals;
+import dev.anabranch.server.store.WorkflowRows;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.storage.KeyBuilder;
@@ -15,7 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Deletes the IDs of one workflow's inputs before {@code boundaryId}, in paced slices. */
+/** Deletes the IDs of one workflow's inputs before {@code boundaryId}, in paced slices. That of an undelivered late signal stays. */
 record InputExpiry(WorkflowStore store, WorkflowKey key, TransitionId boundaryId) {
   private static final int SLICE_SIZE = 256;
 
@@ -51,13 +54,24 @@ record InputExpiry(WorkflowStore store, WorkflowKey key, TransitionId boundaryId
         startKey,
         PartitionTable.INPUT.startKey(key).buildPrefixEnd(),
         (rowKey, value) -> {
-          TransitionId id = StoredRows.parseRow(InputOccurrence.parser(), value).getTransitionId();
-          if (TransitionIds.isAfter(boundaryId, id)) {
-            slice.expiredKeys.add(rowKey);
+          InputOccurrence occurrence = StoredRows.parseRow(InputOccurrence.parser(), value);
+          if (TransitionIds.isAfter(boundaryId, occurrence.getTransitionId())) {
+            addExpiredKeys(new WorkflowRows(reader, key), rowKey, occurrence, slice);
           }
           slice.lastKey = rowKey;
           return ++slice.rowCount < SLICE_SIZE;
         });
     return slice;
+  }
+
+  private void addExpiredKeys(WorkflowRows rows, byte[] rowKey, InputOccurrence occurrence, Slice slice) {
+    if (occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE) {
+      String inputId = rows.parseInputId(rowKey);
+      if (LateSignals.outlivesPurge(rows, inputId, rows.readTree().getWinningBranch(), boundaryId)) {
+        return;
+      }
+      slice.expiredKeys.add(WorkflowRows.getLateSignalKey(key, inputId));
+    }
+    slice.expiredKeys.add(rowKey);
   }
 }

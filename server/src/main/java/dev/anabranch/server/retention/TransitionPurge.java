@@ -1,5 +1,6 @@
 package dev.anabranch.server.retention;
 
+import dev.anabranch.server.partition.LateSignals;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
@@ -87,14 +88,14 @@ record TransitionPurge(
               || Transitions.getInputIds(transition).isEmpty()) {
             page.rowKeys.add(rowKey);
           }
-          addInputKeys(transition, page.rowKeys);
+          addInputKeys(new WorkflowRows(reader, key), transition, page.rowKeys);
           page.nextKey = KeyBuilder.getSuccessor(rowKey);
           return ++page.rowCount < SLICE_SIZE;
         });
     return page;
   }
 
-  private void addInputKeys(Transition transition, List<byte[]> rowKeys) {
+  private void addInputKeys(WorkflowRows rows, Transition transition, List<byte[]> rowKeys) {
     boolean isWinning = winner.contains(transition.getId());
     for (WorkflowInput input : Transitions.getInputs(transition)) {
       String inputId = input.getReceipt().getInputId();
@@ -103,8 +104,11 @@ record TransitionPurge(
             WorkflowRows.getInputKey(
                 key, inputId, InputLookup.createOccurrence(transition, input)));
       }
-      if (isWinning
-          && input.getReceipt().getDisposition() != InputDisposition.INPUT_DISPOSITION_DELIVERED) {
+      // The delivery of a late signal is a copy, and leaves the signal's row.
+      boolean mayHaveRow =
+          input.getReceipt().getDisposition() != InputDisposition.INPUT_DISPOSITION_DELIVERED
+              || !input.getReceipt().getOriginId().equals(transition.getId());
+      if (isWinning && mayHaveRow && !LateSignals.outlivesPurge(rows, inputId, winner, boundaryId)) {
         rowKeys.add(WorkflowRows.getLateSignalKey(key, inputId));
       }
     }

@@ -252,10 +252,10 @@ public final class WorkflowRows {
         (rowKey, value) -> {
           InputOccurrence occurrence = StoredRows.parseRow(InputOccurrence.parser(), value);
           if (TransitionIds.isAfter(id, occurrence.getTransitionId())) {
-            byte[] suffix = Arrays.copyOfRange(rowKey, startKey.length, rowKey.length);
+            
             PurgedInput input =
                 PurgedInput.newBuilder()
-                    .setInputId(new KeyParser(suffix).readString())
+                    .setInputId(parseInputId(rowKey))
                     .setOccurrence(occurrence)
                     .build();
             oldestFirst.add(input);
@@ -269,9 +269,21 @@ public final class WorkflowRows {
     return List.copyOf(oldestFirst);
   }
 
+  /** Returns the input ID in {@code rowKey}, the key of one of this workflow's input occurrences. */
+  public String parseInputId(byte[] rowKey) {
+    int prefixLength = PartitionTable.INPUT.startKey(key).build().length;
+    return new KeyParser(Arrays.copyOfRange(rowKey, prefixLength, rowKey.length)).readString();
+  }
+
   public @Nullable WorkflowInput findLateSignal(String inputId) {
     byte[] value = reader.get(getLateSignalKey(key, inputId));
     return value == null ? null : StoredRows.parseRow(WorkflowInput.parser(), value);
+  }
+
+  /** Visits the rows of late signals and dropped inputs, until {@code visitor} returns false. */
+  public void scanLateSignalRows(Predicate<WorkflowInput> visitor) {
+    KeyBuilder prefix = PartitionTable.LATE_SIGNAL.startKey(key);
+    reader.scan(prefix.build(), prefix.buildPrefixEnd(), (_, value) -> visitor.test(StoredRows.parseRow(WorkflowInput.parser(), value)));
   }
 
   public List<RunRecord> readRunRecords(String runId) {

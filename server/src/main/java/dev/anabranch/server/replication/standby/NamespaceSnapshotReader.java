@@ -1,5 +1,6 @@
 package dev.anabranch.server.replication.standby;
 
+import dev.anabranch.server.partition.LateSignals;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
@@ -202,12 +203,19 @@ final class NamespaceSnapshotReader {
   private PurgedHistory readPurgedHistory(
       WorkflowKey key, WorkflowRows rows, TransitionId boundaryId) {
     HistoryTree tree = new HistoryTree(head.getSegmentsList()).truncateAfter(boundaryId);
-    return PurgedHistory.newBuilder()
+    PurgedHistory.Builder purged = PurgedHistory.newBuilder()
         .addAllSegments(tree.getSegments())
         .setState(rows.readLatestCheckpoint(tree.getWinningBranch()))
         .addAllInputs(rows.readInputsBefore(boundaryId, MAX_INPUT_BYTES))
-        .addAllPendingInputs(readPendingInputsBefore(key, boundaryId))
-        .build();
+        .addAllPendingInputs(readPendingInputsBefore(key, boundaryId));
+    LateSignals.scanSignals(
+        rows,
+        tree.getWinningBranch(),
+        (signal, occurrence) -> {
+          purged.addLateSignals(signal).addInputsBuilder().setInputId(signal.getReceipt().getInputId()).setOccurrence(occurrence);
+          return true;
+        });
+    return purged.build();
   }
 
   private List<WorkflowInput> readPendingInputsBefore(WorkflowKey key, TransitionId boundaryId) {

@@ -1,0 +1,71 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import java.time.Duration;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.anabranch.server.store.PartitionTable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+/** No purge, expiry or snapshot removes a late signal before its delivery. */
+class LateSignalRetentionTest extends RetentionFixture {
+  LateSignalRetentionTest() {
+    super(OPTIONS.withConfigValue("reconciliation.tombstone-retention", "30s"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateSignalOutlivesItsRunUntilItIsDelivered(boolean hasNextRun) {
+    String signal = createLateSignal();
+    if (hasNextRun) {
+      central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    }
+
+    scenario.runFor(Duration.ofMinutes(4));
+
+    assertThat(central.getCounterTotal("anabranch.retention.purges")).isPositive();
+    scenario.getSites().forEach(site -> assertThat(listLateSignalIds(site)).containsExactly(InputIds.forSignal(signal)));
+    if (!hasNextRun) {
+      central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    }
+    deliverSignal(central, signal);
+    assertThat(getSignals(central)).containsExactly(signal);
+
+    deleteRun(central, "");
+    scenario.waitUntil("the removal of the row", () -> countRows(west, PartitionTable.LATE_SIGNAL) == 0);
+  }
+
+  @Test
+  void snapshotCarriesALateSignalOfAPurgedRun() {
+    startReplicated(AWAIT_RELEASE);
+    NetworkFault hold = east.holdReplication();
+    String signal = sendSignal(east, "stranded");
+    central.getClient().failOverByForce();
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    holdReplication(central, west);
+    holdReplication(east, west);
+    hold.heal();
+    central.getClient().pollUntil("the late signal", () -> listLateSignalIds(central), ids -> !ids.isEmpty());
+    central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    fallBehindTheLog();
+    scenario.waitUntil("the purge", () -> central.getCounterTotal("anabranch.retention.purges") > 0);
+
+    scenario.healFaults();
+
+    west.getClient().pollUntil("the late signal", () -> listLateSignalIds(west), ids -> !ids.isEmpty());
+    west.getClient().failOverGracefully();
+    deliverSignal(west, signal);
+    assertThat(getSignals(west)).containsExactly(signal);
+  }
+
+  private String createLateSignal() {
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    String signal = sendSignal(east, "stranded");
+    central.getClient().failOverByForce();
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    finishScenario();
+    return signal;
+  }
+}
