@@ -67,6 +67,11 @@ public final class InputIds {
     return "detached/" + startId;
   }
 
+  /** The ID under which the input index has the result of the routed call {@code callId}. */
+  public static String forCall(String callId) {
+    return "call/" + callId;
+  }
+
   /** Returns the receipt of an input that only the chain of {@code run} may receive. */
   public static InputReceipt createChainReceipt(String inputId, RunState run) {
     return InputReceipt.newBuilder()

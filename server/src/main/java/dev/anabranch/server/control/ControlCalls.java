@@ -71,7 +71,10 @@ public final class ControlCalls {
     registerCall(
         grpcMethod,
         keyResolver,
-        (call, request) -> call.makeDecision(decision -> handler.apply(decision, request)));
+        (call, request) ->
+            call.updateWorkflowOnce(
+                WorkflowMethod.getParser(grpcMethod.getResponseMarshaller()),
+                update -> handler.apply(update.getDecision(), request)));
   }
 
   private <Q extends Message, R extends Message> void registerCall(

@@ -41,12 +41,19 @@ final class WorkflowReset {
 
   CompletableFuture<ResetWorkflowExecutionResponse> resetWorkflow() {
     String runId = request.getWorkflowExecution().getRunId();
-    return call.getPartition()
-        .getHistoryReader()
-        .runReset(call.getKey(), runId, () -> resetRun(runId));
+    return call.findEarlierStart(request.getRequestId())
+        .thenCompose(
+            earlier ->
+                earlier.isPresent()
+                    ? call.makeDecision(_ -> earlier.get().runId())
+                    : call.getPartition()
+                        .getHistoryReader()
+                        .runReset(call.getKey(), runId, () -> resetRun(runId)))
+        .thenApply(
+            newRunId -> ResetWorkflowExecutionResponse.newBuilder().setRunId(newRunId).build());
   }
 
-  private CompletableFuture<ResetWorkflowExecutionResponse> resetRun(String baseRunId) {
+  private CompletableFuture<String> resetRun(String baseRunId) {
     return readRun(baseRunId)
         .thenCompose(
             base ->
@@ -54,8 +61,7 @@ final class WorkflowReset {
                     .thenCompose(
                         last ->
                             call.updateWorkflow(
-                                List.of(), update -> decideReset(update, base, last))))
-        .thenApply(runId -> ResetWorkflowExecutionResponse.newBuilder().setRunId(runId).build());
+                                List.of(), update -> decideReset(update, base, last))));
   }
 
   /**

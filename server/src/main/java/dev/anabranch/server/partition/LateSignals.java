@@ -1,16 +1,15 @@
 package dev.anabranch.server.partition;
 
-import java.util.function.BiPredicate;
-import dev.anabranch.engine.history.Branch;
-import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.engine.history.TransitionIds;
 import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.history.Branch;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalRequest;
 import dev.anabranch.protocol.reconciliation.DeliverLateSignalResponse;
@@ -23,6 +22,7 @@ import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,16 +134,24 @@ public final class LateSignals {
    * Returns whether the row of {@code inputId} must outlive the transitions before {@code
    * boundaryId}: its signal is late, or its last record is not before the boundary and can lose.
    */
-  public static boolean outlivesPurge(WorkflowRows rows, String inputId, Branch winner, TransitionId boundaryId) {
+  public static boolean outlivesPurge(
+      WorkflowRows rows, String inputId, Branch winner, TransitionId boundaryId) {
     InputOccurrence last = InputLookup.selectOccurrence(rows.readInputOccurrences(inputId), winner);
-    return last != null && (isLate(last) || !TransitionIds.isAfter(boundaryId, last.getTransitionId()));
+    return last != null
+        && (isLate(last) || !TransitionIds.isAfter(boundaryId, last.getTransitionId()));
   }
 
-  /** Visits the signals that are late as of the tip of {@code branch}, until {@code visitor} returns false. */
-  public static void scanSignals(WorkflowRows rows, Branch branch, BiPredicate<WorkflowInput, InputOccurrence> visitor) {
+  /**
+   * Visits the signals that are late as of the tip of {@code branch}, until {@code visitor} returns
+   * false.
+   */
+  public static void scanSignals(
+      WorkflowRows rows, Branch branch, BiPredicate<WorkflowInput, InputOccurrence> visitor) {
     rows.scanLateSignalRows(
         input -> {
-          InputOccurrence last = InputLookup.selectOccurrence(rows.readInputOccurrences(input.getReceipt().getInputId()), branch);
+          InputOccurrence last =
+              InputLookup.selectOccurrence(
+                  rows.readInputOccurrences(input.getReceipt().getInputId()), branch);
           return last == null || !isLate(last) || visitor.test(input, last);
         });
   }
@@ -151,7 +159,10 @@ public final class LateSignals {
   /** Returns whether a snapshot's purge boundary can carry the late signals of {@code branch}. */
   public static boolean fitsInPurgeBoundary(WorkflowRows rows, Branch branch) {
     long[] byteCount = {0};
-    scanSignals(rows, branch, (input, _) -> (byteCount[0] += input.getSerializedSize()) <= MAX_PURGED_BYTES);
+    scanSignals(
+        rows,
+        branch,
+        (input, _) -> (byteCount[0] += input.getSerializedSize()) <= MAX_PURGED_BYTES);
     return byteCount[0] <= MAX_PURGED_BYTES;
   }
 }

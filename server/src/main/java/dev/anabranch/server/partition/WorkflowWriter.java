@@ -1,6 +1,5 @@
 package dev.anabranch.server.partition;
 
-import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.engine.child.TrimmedChildren;
 import dev.anabranch.engine.history.TransitionIds;
@@ -17,6 +16,7 @@ import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.StateChange.Cause;
 import dev.anabranch.server.partition.StateChange.RunChange;
@@ -202,8 +202,8 @@ public final class WorkflowWriter {
       writeInput(entry, transition, input);
     }
     writeDetachedChildren(entry, transition);
- writeCallResults(entry, transition);
- transitionListener.accept(entry.getKey(), transition);
+    writeCallResults(entry, transition);
+    transitionListener.accept(entry.getKey(), transition);
   }
 
   private void writeDetachedChildren(WorkflowEntry entry, Transition transition) {
@@ -220,7 +220,12 @@ public final class WorkflowWriter {
   private void writeCallResults(WorkflowEntry entry, Transition transition) {
     for (TransitionRecord record : transition.getRecordsList()) {
       if (record.hasCall()) {
-        InputOccurrence occurrence = InputOccurrence.newBuilder().setTransitionId(transition.getId()).setUniqueInVersion(true).setCallResult(record.getCall().getResult()).build();
+        InputOccurrence occurrence =
+            InputOccurrence.newBuilder()
+                .setTransitionId(transition.getId())
+                .setUniqueInVersion(true)
+                .setCallResult(record.getCall().getResult())
+                .build();
         writeInputOccurrence(entry, InputIds.forCall(record.getCall().getCallId()), occurrence);
       }
     }
@@ -237,7 +242,9 @@ public final class WorkflowWriter {
 
   /** The row counts only together with an occurrence of the signal. */
   public void writeLateSignal(WorkflowEntry entry, WorkflowInput signal) {
-    session.put(WorkflowRows.getLateSignalKey(entry.getKey(), signal.getReceipt().getInputId()), signal.toByteArray());
+    session.put(
+        WorkflowRows.getLateSignalKey(entry.getKey(), signal.getReceipt().getInputId()),
+        signal.toByteArray());
   }
 
   /** The caller must store the transition of {@code occurrence} or change the head. */

@@ -169,7 +169,7 @@ final class BranchConflictHandler implements ConflictHandler {
         entry,
         SerializedTransition.serializeMessage(transition.toBuilder().clearPurgedHistory().build()));
     purged.getLateSignalsList().forEach(signal -> writer.writeLateSignal(entry, signal));
-writer.requestPurge(entry.getKey(), id);
+    writer.requestPurge(entry.getKey(), id);
     recordSwitch(entry, oldTipId, read.resultNow().rolledBack());
     reconciler.requireRebuild(entry);
     return STORED;

@@ -1,6 +1,5 @@
 package dev.anabranch.server.retention;
 
-import dev.anabranch.server.partition.LateSignals;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.VerifyException;
@@ -11,6 +10,7 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.partition.BranchFold;
+import dev.anabranch.server.partition.LateSignals;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowStore;
@@ -94,7 +94,8 @@ final class HistoryPurge {
                 store.readRows(
                     key,
                     rows -> PurgePlan.createPlan(snapshot, rows.readAllRunRecords(), settledId)))
-        .thenCompose(plan -> purgeToBoundary(plan, snapshot.getBranch().truncateAfter(plan.boundaryId())));
+        .thenCompose(
+            plan -> purgeToBoundary(plan, snapshot.getBranch().truncateAfter(plan.boundaryId())));
   }
 
   /** A snapshot carries the late signals of purged history, so too many of them retain it. */
@@ -102,9 +103,15 @@ final class HistoryPurge {
     return store
         .readRows(key, rows -> LateSignals.fitsInPurgeBoundary(rows, purgedBranch))
         .thenCompose(
-            fits -> fits
-                ? foldBranch(purgedBranch, null).thenCompose(fold -> store.getCache().useEntry(key, entry -> applyPlan(entry, plan, fold)))
-                : completedFuture(Outcome.SKIPPED));
+            fits ->
+                fits
+                    ? foldBranch(purgedBranch, null)
+                        .thenCompose(
+                            fold ->
+                                store
+                                    .getCache()
+                                    .useEntry(key, entry -> applyPlan(entry, plan, fold)))
+                    : completedFuture(Outcome.SKIPPED));
   }
 
   /** A {@link TreeTruncation} has removed rows that this purge may have read. */

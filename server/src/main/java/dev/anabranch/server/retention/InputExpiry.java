@@ -1,8 +1,5 @@
 package dev.anabranch.server.retention;
 
-import dev.anabranch.protocol.transition.InputDisposition;
-import dev.anabranch.server.partition.LateSignals;
-import dev.anabranch.server.store.WorkflowRows;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.storage.KeyBuilder;
@@ -11,14 +8,20 @@ import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.server.partition.LateSignals;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Deletes the IDs of one workflow's inputs before {@code boundaryId}, in paced slices. That of an undelivered late signal stays. */
+/**
+ * Deletes the IDs of one workflow's inputs before {@code boundaryId}, in paced slices. That of an
+ * undelivered late signal stays.
+ */
 record InputExpiry(WorkflowStore store, WorkflowKey key, TransitionId boundaryId) {
   private static final int SLICE_SIZE = 256;
 
@@ -64,10 +67,12 @@ record InputExpiry(WorkflowStore store, WorkflowKey key, TransitionId boundaryId
     return slice;
   }
 
-  private void addExpiredKeys(WorkflowRows rows, byte[] rowKey, InputOccurrence occurrence, Slice slice) {
+  private void addExpiredKeys(
+      WorkflowRows rows, byte[] rowKey, InputOccurrence occurrence, Slice slice) {
     if (occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE) {
       String inputId = rows.parseInputId(rowKey);
-      if (LateSignals.outlivesPurge(rows, inputId, rows.readTree().getWinningBranch(), boundaryId)) {
+      if (LateSignals.outlivesPurge(
+          rows, inputId, rows.readTree().getWinningBranch(), boundaryId)) {
         return;
       }
       slice.expiredKeys.add(WorkflowRows.getLateSignalKey(key, inputId));

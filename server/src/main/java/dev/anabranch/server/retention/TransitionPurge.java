@@ -1,6 +1,5 @@
 package dev.anabranch.server.retention;
 
-import dev.anabranch.server.partition.LateSignals;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
@@ -14,6 +13,7 @@ import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.InputLookup;
+import dev.anabranch.server.partition.LateSignals;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.store.PartitionTable;
@@ -108,7 +108,9 @@ record TransitionPurge(
       boolean mayHaveRow =
           input.getReceipt().getDisposition() != InputDisposition.INPUT_DISPOSITION_DELIVERED
               || !input.getReceipt().getOriginId().equals(transition.getId());
-      if (isWinning && mayHaveRow && !LateSignals.outlivesPurge(rows, inputId, winner, boundaryId)) {
+      if (isWinning
+          && mayHaveRow
+          && !LateSignals.outlivesPurge(rows, inputId, winner, boundaryId)) {
         rowKeys.add(WorkflowRows.getLateSignalKey(key, inputId));
       }
     }

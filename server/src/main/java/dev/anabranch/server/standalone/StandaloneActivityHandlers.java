@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import dev.anabranch.engine.activity.StandaloneActivityDescriptions;
 import dev.anabranch.engine.activity.StandaloneActivityHandler;
 import dev.anabranch.engine.activity.StandaloneActivityStarter;
-import dev.anabranch.engine.run.StartResult;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Fields;
 import dev.anabranch.engine.state.Runs;
@@ -29,16 +28,21 @@ final class StandaloneActivityHandlers {
 
   static CompletableFuture<StartActivityExecutionResponse> startActivity(
       LeaderCall call, StartActivityExecutionRequest request) {
-    return call.makeDecision(
-        decision -> {
-          StartResult result =
-              StandaloneActivityStarter.startActivity(
-                  decision, request, ActivityIndex.createIndexFields(request));
-          return StartActivityExecutionResponse.newBuilder()
-              .setRunId(result.runId())
-              .setStarted(result.started())
-              .build();
-        });
+    return call.findStartOfEarlierAttempt(request.getRequestId())
+        .thenCompose(
+            earlier ->
+                call.makeDecision(
+                    decision ->
+                        earlier.orElseGet(
+                            () ->
+                                StandaloneActivityStarter.startActivity(
+                                    decision, request, ActivityIndex.createIndexFields(request)))))
+        .thenApply(
+            result ->
+                StartActivityExecutionResponse.newBuilder()
+                    .setRunId(result.runId())
+                    .setStarted(result.started())
+                    .build());
   }
 
   static CompletableFuture<PollActivityExecutionResponse> pollOutcome(

@@ -252,7 +252,7 @@ public final class WorkflowRows {
         (rowKey, value) -> {
           InputOccurrence occurrence = StoredRows.parseRow(InputOccurrence.parser(), value);
           if (TransitionIds.isAfter(id, occurrence.getTransitionId())) {
-            
+
             PurgedInput input =
                 PurgedInput.newBuilder()
                     .setInputId(parseInputId(rowKey))
@@ -269,7 +269,9 @@ public final class WorkflowRows {
     return List.copyOf(oldestFirst);
   }
 
-  /** Returns the input ID in {@code rowKey}, the key of one of this workflow's input occurrences. */
+  /**
+   * Returns the input ID in {@code rowKey}, the key of one of this workflow's input occurrences.
+   */
   public String parseInputId(byte[] rowKey) {
     int prefixLength = PartitionTable.INPUT.startKey(key).build().length;
     return new KeyParser(Arrays.copyOfRange(rowKey, prefixLength, rowKey.length)).readString();
@@ -283,7 +285,10 @@ public final class WorkflowRows {
   /** Visits the rows of late signals and dropped inputs, until {@code visitor} returns false. */
   public void scanLateSignalRows(Predicate<WorkflowInput> visitor) {
     KeyBuilder prefix = PartitionTable.LATE_SIGNAL.startKey(key);
-    reader.scan(prefix.build(), prefix.buildPrefixEnd(), (_, value) -> visitor.test(StoredRows.parseRow(WorkflowInput.parser(), value)));
+    reader.scan(
+        prefix.build(),
+        prefix.buildPrefixEnd(),
+        (_, value) -> visitor.test(StoredRows.parseRow(WorkflowInput.parser(), value)));
   }
 
   public List<RunRecord> readRunRecords(String runId) {

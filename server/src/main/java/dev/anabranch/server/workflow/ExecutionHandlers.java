@@ -19,6 +19,7 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.HistoryPage;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
+import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.HistoryEventFilterType;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
@@ -40,6 +41,7 @@ import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionResponse;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves the client calls that start, change and read one workflow. */
@@ -60,14 +62,21 @@ final class ExecutionHandlers {
 
   private static CompletableFuture<StartWorkflowExecutionResponse> startWorkflow(
       LeaderCall call, StartWorkflowExecutionRequest request) {
-    return call.updateWorkflowAndAwait(update -> decideStart(call, update, request));
+    return call.findStartOfEarlierAttempt(request.getRequestId())
+        .thenCompose(
+            earlier ->
+                call.updateWorkflowAndAwait(update -> decideStart(call, update, request, earlier)));
   }
 
   private static CompletableFuture<StartWorkflowExecutionResponse> decideStart(
-      LeaderCall call, WorkflowTransaction update, StartWorkflowExecutionRequest request) {
+      LeaderCall call,
+      WorkflowTransaction update,
+      StartWorkflowExecutionRequest request,
+      Optional<StartResult> earlierResult) {
     Decision decision = update.getDecision();
     String eagerVersionId = VersionIds.fromOptions(request.getEagerWorkerDeploymentOptions());
-    StartResult result = StartHandler.startWorkflow(decision, request);
+    StartResult result =
+        earlierResult.orElseGet(() -> StartHandler.startWorkflow(decision, request));
     var response =
         StartWorkflowExecutionResponse.newBuilder()
             .setRunId(result.runId())
@@ -114,7 +123,11 @@ final class ExecutionHandlers {
   }
 
   private static CompletableFuture<RequestCancelWorkflowExecutionResponse> requestCancel(
-      LeaderCall call, RequestCancelWorkflowExecutionRequest request) {
+      LeaderCall call, RequestCancelWorkflowExecutionRequest clientRequest) {
+    RequestCancelWorkflowExecutionRequest request =
+        clientRequest.getRequestId().isEmpty()
+            ? clientRequest.toBuilder().setRequestId(call.getCallId()).build()
+            : clientRequest;
     String inputId = InputIds.forCancel(request.getRequestId());
     return call.updateWorkflow(
             List.of(inputId),
@@ -145,8 +158,10 @@ final class ExecutionHandlers {
 
   private static CompletableFuture<TerminateWorkflowExecutionResponse> terminateWorkflow(
       LeaderCall call, TerminateWorkflowExecutionRequest request) {
-    return call.makeDecision(
-        decision -> {
+    return call.updateWorkflowOnce(
+        TerminateWorkflowExecutionResponse.parser(),
+        update -> {
+          Decision decision = update.getDecision();
           if (!call.isRetry() || !isTerminationBy(decision.getRun().getCloseEvent(), request)) {
             TerminateHandler.terminateWorkflow(decision, request);
           }
@@ -154,7 +169,7 @@ final class ExecutionHandlers {
         });
   }
 
-  /** The request has no ID, so a repeated attempt recognizes its own effect by content. */
+  /** Recognizes a termination by content, because its re-injected copy has no call ID. */
   static boolean isTerminationBy(HistoryEvent event, TerminateWorkflowExecutionRequest request) {
     var termination = event.getWorkflowExecutionTerminatedEventAttributes();
     return event.hasWorkflowExecutionTerminatedEventAttributes()
@@ -164,6 +179,9 @@ final class ExecutionHandlers {
 
   private static CompletableFuture<DeleteWorkflowExecutionResponse> deleteWorkflow(
       LeaderCall call, DeleteWorkflowExecutionRequest request) {
+    if (request.getWorkflowExecution().getRunId().isEmpty()) {
+      return deleteCurrentRun(call);
+    }
     Partition partition = call.getPartition();
     // A site that is not active can lack the run, or have a deletion that has lost.
     return partition
@@ -174,6 +192,30 @@ final class ExecutionHandlers {
         .thenCompose(run -> call.makeDecision(decision -> closeRun(decision, run.getRunId())))
         .thenCompose(runId -> partition.deleteRun(call.getKey(), runId))
         .thenApply(deleted -> DeleteWorkflowExecutionResponse.getDefaultInstance());
+  }
+
+  /** The first transition selects the run, for every attempt of the call. */
+  private static CompletableFuture<DeleteWorkflowExecutionResponse> deleteCurrentRun(
+      LeaderCall call) {
+    return call.updateWorkflowOnce(
+            WorkflowExecution.parser(),
+            update -> {
+              Decision decision = update.getDecision();
+              closeRun(decision, decision.requireRun("").getRunId());
+              return decision.getExecution();
+            })
+        .thenCompose(execution -> deleteIfPresent(call, execution.getRunId()))
+        .thenApply(_ -> DeleteWorkflowExecutionResponse.getDefaultInstance());
+  }
+
+  private static CompletableFuture<Void> deleteIfPresent(LeaderCall call, String runId) {
+    return call.getPartition()
+        .deleteRun(call.getKey(), runId)
+        .exceptionallyCompose(
+            failure ->
+                ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
+                    ? completedFuture(null)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private static String closeRun(Decision decision, String runId) {

@@ -3,13 +3,22 @@ package dev.anabranch.server.workflow;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.activity.MultiSiteSteps;
+import dev.anabranch.engine.run.StartResult;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.protocol.frontend.WorkflowCall;
 import dev.anabranch.protocol.frontend.WorkflowReply;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.matching.StartedTask;
+import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.CallReceipt;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.protocol.transition.VersionClaimed;
 import dev.anabranch.server.matching.OverdueQueues;
 import dev.anabranch.server.partition.ConfirmationWait;
 import dev.anabranch.server.partition.Partition;
@@ -18,6 +27,7 @@ import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -100,6 +110,62 @@ public final class LeaderCall {
   /** Like {@link #updateWorkflow}, for a handler that needs only the decision. */
   public <R> CompletableFuture<R> makeDecision(Function<Decision, R> handler) {
     return updateWorkflow(List.of(), update -> handler.apply(update.getDecision()));
+  }
+
+  /**
+   * Like {@link #updateWorkflow}, for a request without an ID. The result is stored with the
+   * decision, and a repetition of this call gets it without running {@code handler}. It would
+   * otherwise act on whichever run, activity or attempt is current by then.
+   */
+  public <R extends Message> CompletableFuture<R> updateWorkflowOnce(
+      Parser<R> resultParser, Function<WorkflowTransaction, R> handler) {
+    String inputId = InputIds.forCall(call.getCallId());
+    return updateWorkflow(
+        List.of(inputId),
+        update -> {
+          InputOccurrence earlier = update.findInput(inputId);
+          if (earlier != null) {
+            if (MultiSiteSteps.isEnabled(update.getDecision().getContext().settings())) {
+              // The earlier attempt can have failed while it waited for its confirmation.
+              update.getDecision().claimVersion();
+              update.getConfirmationWait().requireConfirmation();
+            }
+            return StoredRows.parseRow(resultParser, earlier.getCallResult().toByteArray());
+          }
+          R result = handler.apply(update);
+          update
+              .getDecision()
+              .appendRecord(
+                  TransitionRecord.newBuilder()
+                      .setVersionClaimed(VersionClaimed.getDefaultInstance())
+                      .setCall(
+                          CallReceipt.newBuilder()
+                              .setCallId(call.getCallId())
+                              .setResult(result.toByteString())));
+          return result;
+        });
+  }
+
+  /**
+   * Completes with the result of the start or reset {@code requestId}, if any run of the winning
+   * branch has it. The engine knows only the current run.
+   */
+  public CompletableFuture<Optional<StartResult>> findEarlierStart(String requestId) {
+    return getPartition()
+        .getWriteGate()
+        .awaitWritable(key.namespaceId())
+        .thenCompose(_ -> getPartition().readWorkflow(key))
+        .thenCompose(
+            snapshot ->
+                snapshot.tree().isEmpty()
+                    ? completedFuture(Optional.empty())
+                    : getPartition()
+                        .readRows(key, rows -> RequestSearch.findStart(rows, snapshot, requestId)));
+  }
+
+  /** Like {@link #findEarlierStart}, but reads nothing for the first attempt of a call. */
+  public CompletableFuture<Optional<StartResult>> findStartOfEarlierAttempt(String requestId) {
+    return isRetry() ? findEarlierStart(requestId) : completedFuture(Optional.empty());
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.anabranch.server.replication.standby;
 
-import dev.anabranch.server.partition.LateSignals;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
@@ -11,6 +10,7 @@ import dev.anabranch.protocol.partition.PurgedHistory;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.partition.LateSignals;
 import dev.anabranch.server.partition.PendingInputs;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.replication.SnapshotCursor;
@@ -203,16 +203,21 @@ final class NamespaceSnapshotReader {
   private PurgedHistory readPurgedHistory(
       WorkflowKey key, WorkflowRows rows, TransitionId boundaryId) {
     HistoryTree tree = new HistoryTree(head.getSegmentsList()).truncateAfter(boundaryId);
-    PurgedHistory.Builder purged = PurgedHistory.newBuilder()
-        .addAllSegments(tree.getSegments())
-        .setState(rows.readLatestCheckpoint(tree.getWinningBranch()))
-        .addAllInputs(rows.readInputsBefore(boundaryId, MAX_INPUT_BYTES))
-        .addAllPendingInputs(readPendingInputsBefore(key, boundaryId));
+    PurgedHistory.Builder purged =
+        PurgedHistory.newBuilder()
+            .addAllSegments(tree.getSegments())
+            .setState(rows.readLatestCheckpoint(tree.getWinningBranch()))
+            .addAllInputs(rows.readInputsBefore(boundaryId, MAX_INPUT_BYTES))
+            .addAllPendingInputs(readPendingInputsBefore(key, boundaryId));
     LateSignals.scanSignals(
         rows,
         tree.getWinningBranch(),
         (signal, occurrence) -> {
-          purged.addLateSignals(signal).addInputsBuilder().setInputId(signal.getReceipt().getInputId()).setOccurrence(occurrence);
+          purged
+              .addLateSignals(signal)
+              .addInputsBuilder()
+              .setInputId(signal.getReceipt().getInputId())
+              .setOccurrence(occurrence);
           return true;
         });
     return purged.build();

@@ -1,13 +1,15 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import java.time.Duration;
-import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.tools.simulation.environment.NetworkFault;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.anabranch.server.store.PartitionTable;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** No purge, expiry or snapshot removes a late signal before its delivery. */
 class LateSignalRetentionTest extends RetentionFixture {
   LateSignalRetentionTest() {
@@ -25,7 +27,11 @@ class LateSignalRetentionTest extends RetentionFixture {
     scenario.runFor(Duration.ofMinutes(4));
 
     assertThat(central.getCounterTotal("anabranch.retention.purges")).isPositive();
-    scenario.getSites().forEach(site -> assertThat(listLateSignalIds(site)).containsExactly(InputIds.forSignal(signal)));
+    scenario
+        .getSites()
+        .forEach(
+            site ->
+                assertThat(listLateSignalIds(site)).containsExactly(InputIds.forSignal(signal)));
     if (!hasNextRun) {
       central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     }
@@ -33,7 +39,8 @@ class LateSignalRetentionTest extends RetentionFixture {
     assertThat(getSignals(central)).containsExactly(signal);
 
     deleteRun(central, "");
-    scenario.waitUntil("the removal of the row", () -> countRows(west, PartitionTable.LATE_SIGNAL) == 0);
+    scenario.waitUntil(
+        "the removal of the row", () -> countRows(west, PartitionTable.LATE_SIGNAL) == 0);
   }
 
   @Test
@@ -46,14 +53,18 @@ class LateSignalRetentionTest extends RetentionFixture {
     holdReplication(central, west);
     holdReplication(east, west);
     hold.heal();
-    central.getClient().pollUntil("the late signal", () -> listLateSignalIds(central), ids -> !ids.isEmpty());
+    central
+        .getClient()
+        .pollUntil("the late signal", () -> listLateSignalIds(central), ids -> !ids.isEmpty());
     central.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     fallBehindTheLog();
-    scenario.waitUntil("the purge", () -> central.getCounterTotal("anabranch.retention.purges") > 0);
+    scenario.waitUntil(
+        "the purge", () -> central.getCounterTotal("anabranch.retention.purges") > 0);
 
     scenario.healFaults();
 
-    west.getClient().pollUntil("the late signal", () -> listLateSignalIds(west), ids -> !ids.isEmpty());
+    west.getClient()
+        .pollUntil("the late signal", () -> listLateSignalIds(west), ids -> !ids.isEmpty());
     west.getClient().failOverGracefully();
     deliverSignal(west, signal);
     assertThat(getSignals(west)).containsExactly(signal);

@@ -1,17 +1,17 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import dev.anabranch.protocol.admin.DeliverLateSignalRequest;
-import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.protocol.admin.ListLateSignalsRequest;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.DeliverLateSignalRequest;
+import dev.anabranch.protocol.admin.ListLateSignalsRequest;
 import dev.anabranch.protocol.admin.ListRollbacksRequest;
 import dev.anabranch.protocol.admin.ListRollbacksResponse;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
@@ -156,13 +156,24 @@ abstract class ThreeSiteFixture {
 
   static List<String> listLateSignalIds(SimulatedSite site) {
     var request = ListLateSignalsRequest.newBuilder().setNamespace(Scenario.NAMESPACE).build();
-    return site.getClient().call(AdminServiceGrpc.getListLateSignalsMethod(), request).getSignalsList().stream()
-        .map(signal -> signal.getInput().getReceipt().getInputId()).toList();
+    return site
+        .getClient()
+        .call(AdminServiceGrpc.getListLateSignalsMethod(), request)
+        .getSignalsList()
+        .stream()
+        .map(signal -> signal.getInput().getReceipt().getInputId())
+        .toList();
   }
 
   static void deliverSignal(SimulatedSite site, String requestId) {
-    site.getClient().call(AdminServiceGrpc.getDeliverLateSignalMethod(),
-        DeliverLateSignalRequest.newBuilder().setNamespace(Scenario.NAMESPACE).setWorkflowId(WORKFLOW_ID).setInputId(InputIds.forSignal(requestId)).build());
+    site.getClient()
+        .call(
+            AdminServiceGrpc.getDeliverLateSignalMethod(),
+            DeliverLateSignalRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setWorkflowId(WORKFLOW_ID)
+                .setInputId(InputIds.forSignal(requestId))
+                .build());
   }
 
   static ReconciliationStatus getStatus(SimulatedSite site) {
