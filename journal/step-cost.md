@@ -100,7 +100,7 @@ index, with cold caches. The first plan was to let a leader defer its entries as
 would have separated "committed" from "applied" throughout Raft. A buffer in front of the store needs no
 change there, because every read already passes through the store. It gains nothing when entries are
 large anyway: in a replay with 14 transitions per entry it cost about 1 µs more per step and replica.
-The simulator runs without it, because its checkers observe each put.
+The simulator first ran without it, because its checkers observe each put. `VirtualDisk.openStore` now puts it below the observer in every seed.
 
 Its first version let `close` throw when the target refused the last write. `anabranch check` found that
 this aborted the restart that repairs a corrupt store.

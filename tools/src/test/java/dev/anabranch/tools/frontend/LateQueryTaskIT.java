@@ -2,6 +2,7 @@ package dev.anabranch.tools.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.tools.cluster.ClusterOptions;
 import dev.anabranch.tools.cluster.LocalCluster;
 import dev.anabranch.tools.cluster.Polling;
@@ -13,6 +14,7 @@ import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
@@ -32,12 +34,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A worker of the Java SDK runs a query task after a later workflow task of the same run. The SDK
@@ -56,7 +61,7 @@ class LateQueryTaskIT {
   private WorkerFactory workers;
 
   @BeforeEach
-  void startWorker() throws IOException {
+  void startCluster() throws IOException {
     ClusterOptions options = ClusterOptions.newBuilder().setSize(1, 1).setPartitionCount(1).build();
     cluster = LocalCluster.create(directory, options, LocalCluster.Lifetime.THIS_PROCESS);
     service =
@@ -67,10 +72,13 @@ class LateQueryTaskIT {
                 .build());
     client = WorkflowClient.newInstance(service);
     workers = WorkerFactory.newInstance(client);
-    // QueryTaskDelay blocks a poll's thread, and only fixed pollers have a thread each.
-    var workerOptions = WorkerOptions.newBuilder().setMaxConcurrentWorkflowTaskPollers(5).build();
+  }
+
+  /** A {@code pollerCount} of 0 selects the default, which is autoscaling. */
+  private void startWorker(int pollerCount) {
+    var options = WorkerOptions.newBuilder().setMaxConcurrentWorkflowTaskPollers(pollerCount);
     workers
-        .newWorker(TASK_QUEUE, workerOptions)
+        .newWorker(TASK_QUEUE, options.build())
         .registerWorkflowImplementationTypes(SignalCounter.class);
     workers.start();
   }
@@ -83,8 +91,10 @@ class LateQueryTaskIT {
     cluster.close();
   }
 
-  @Test
-  void queryAfterALateQueryTaskSeesTheAcknowledgedSignal() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void queryAfterALateQueryTaskSeesTheAcknowledgedSignal(int pollerCount) throws IOException {
+    startWorker(pollerCount);
     var options = WorkflowOptions.newBuilder().setWorkflowId(WORKFLOW_ID).setTaskQueue(TASK_QUEUE);
     Counter counter = client.newWorkflowStub(Counter.class, options.build());
     WorkflowExecution execution = WorkflowClient.start(counter::run);
@@ -154,7 +164,7 @@ class LateQueryTaskIT {
     }
   }
 
-  /** Blocks each poller that receives a query task until {@code release} completes. */
+  /** Holds the response of each poll that receives a query task until {@code release} completes. */
   private static final class QueryTaskDelay implements ClientInterceptor {
     private final CompletableFuture<Boolean> arrival = new CompletableFuture<>();
     private final CompletableFuture<Boolean> release = new CompletableFuture<>();
@@ -165,20 +175,41 @@ class LateQueryTaskIT {
       return new SimpleForwardingClientCall<>(channel.newCall(method, options)) {
         @Override
         public void start(Listener<R> listener, Metadata headers) {
-          super.start(wrapListener(listener), headers);
+          super.start(wrapListener(listener, options), headers);
         }
       };
     }
 
-    private <R> ClientCall.Listener<R> wrapListener(ClientCall.Listener<R> listener) {
+    /** It blocks no thread, because autoscaling pollers share theirs. */
+    private <R> ClientCall.Listener<R> wrapListener(
+        ClientCall.Listener<R> listener, CallOptions options) {
+      Executor executor = Objects.requireNonNullElse(options.getExecutor(), Runnable::run);
       return new SimpleForwardingClientCallListener<>(listener) {
+        private R heldResponse;
+
         @Override
         public void onMessage(R response) {
           if (response instanceof PollWorkflowTaskQueueResponse task && task.hasQuery()) {
+            heldResponse = response;
             arrival.complete(true);
-            release.join();
+          } else {
+            super.onMessage(response);
           }
-          super.onMessage(response);
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+          if (heldResponse == null) {
+            super.onClose(status, trailers);
+            return;
+          }
+          Futures.logUnexpectedFailure(
+              release.thenRunAsync(
+                  () -> {
+                    super.onMessage(heldResponse);
+                    super.onClose(status, trailers);
+                  },
+                  executor));
         }
       };
     }

@@ -18,6 +18,12 @@ public record FinalRun(String workflowId, String runId, List<HistoryEvent> event
     return workflowId.contains(SCHEDULED_ID_MARKER);
   }
 
+  /** Returns the ID of the schedule that started this scheduled workflow. */
+  public String getScheduleId() {
+    return workflowId.substring(
+        0, workflowId.lastIndexOf(SCHEDULED_ID_MARKER) + SCHEDULED_ID_MARKER.length());
+  }
+
   /** Returns the nominal time, in which the ID of a scheduled workflow ends. */
   public Instant getScheduledTime() {
     int index = workflowId.indexOf(SCHEDULED_ID_MARKER) + SCHEDULED_ID_MARKER.length() + 1;

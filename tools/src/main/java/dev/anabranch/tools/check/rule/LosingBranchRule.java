@@ -15,7 +15,8 @@ import java.util.stream.Stream;
 /**
  * Each dispatched step is scheduled in the final history, or else its branch was still winning at
  * the time: the dispatching site reports a later branch switch that loses transitions of the
- * failover version under which it dispatched.
+ * failover version under which it dispatched. The history of an orphan counts only if the rollback
+ * that orphaned it is reported.
  */
 final class LosingBranchRule implements Rule {
   private record ScheduledStep(String runId, String input, long scheduledMillis) {}
@@ -23,7 +24,11 @@ final class LosingBranchRule implements Rule {
   @Override
   public List<String> findViolations(CheckRecord record) {
     List<ActivePeriod> periods = ActivePeriods.listActivePeriods(record);
-    return findLostDispatches(record, record.getFinalRuns())
+    List<FinalRun> runs =
+        record.getFinalRuns().stream()
+            .filter(run -> !run.isOrphan() || Rollbacks.isReportedOrphan(record, run))
+            .toList();
+    return findLostDispatches(record, runs)
         .filter(step -> periods.stream().noneMatch(period -> hasLostLater(record, step, period)))
         .map(step -> "dispatched from a branch that had already lost: " + step)
         .toList();

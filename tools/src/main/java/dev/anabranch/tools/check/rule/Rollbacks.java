@@ -5,8 +5,10 @@ import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.reconciliation.RollbackKind;
 import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.tools.check.record.CheckRecord;
+import dev.anabranch.tools.check.record.FinalRun;
 import dev.anabranch.tools.check.record.Observation.StepDispatch;
 import dev.anabranch.tools.check.record.PublishedReports.SiteRollback;
+import io.temporal.api.common.v1.WorkflowExecution;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -53,6 +55,30 @@ final class Rollbacks {
             lost ->
                 lost.getRunId().equals(step.runId())
                     && lost.getActivityId().equals(step.activityId()));
+  }
+
+  /**
+   * Returns whether {@code run} ended as an orphan, and a site reports a rollback of its schedule
+   * or of one of its ancestors.
+   */
+  static boolean isReportedOrphan(CheckRecord record, FinalRun run) {
+    return run.isOrphan() && hasInitiatorRolledBack(record, run);
+  }
+
+  private static boolean hasInitiatorRolledBack(CheckRecord record, FinalRun run) {
+    if (run.isScheduled()) {
+      return record.reports().rollbacksByWorkflowId().keySet().stream()
+          .anyMatch(workflowId -> workflowId.endsWith(run.getScheduleId()));
+    }
+    WorkflowExecution parent =
+        run.events()
+            .getFirst()
+            .getWorkflowExecutionStartedEventAttributes()
+            .getParentWorkflowExecution();
+    return !record.getRollbacks(parent.getWorkflowId()).isEmpty()
+        || record.getFinalRuns().stream()
+            .filter(parentRun -> parentRun.runId().equals(parent.getRunId()))
+            .anyMatch(parentRun -> hasInitiatorRolledBack(record, parentRun));
   }
 
   /** Returns whether any site reports that the start of the run rolled back. */

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 
 /**
  * From its first run to its last, the schedule starts each second exactly once, and not before that
- * time.
+ * time. A run whose start a reported rollback has undone does not count.
  */
 final class ScheduleRule implements Rule {
   @Override
@@ -21,7 +21,7 @@ final class ScheduleRule implements Rule {
     NavigableMap<Instant, FinalRun> runsByTime = new TreeMap<>();
     for (FinalRun run : Iterables.filter(record.getFinalRuns(), FinalRun::isScheduled)) {
       Instant time = run.getScheduledTime();
-      if (!run.isOrphan() && runsByTime.put(time, run) != null) {
+      if (!Rollbacks.isReportedOrphan(record, run) && runsByTime.put(time, run) != null) {
         violations.add("the schedule started " + run.workflowId() + " twice");
       }
       if (Timestamps.toMillis(run.events().getFirst().getEventTime())

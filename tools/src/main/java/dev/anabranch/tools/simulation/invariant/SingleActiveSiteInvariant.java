@@ -15,6 +15,7 @@ import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +28,11 @@ import java.util.TreeMap;
  * acknowledges it only after becoming active again, from the winning branch.
  *
  * <p>A site that renews its own version keeps its lease, and its partitions activate the new
- * version independently. Such a version begins separately in each partition.
+ * version independently. Such a version begins separately in each partition, within one lease duration.
  */
 final class SingleActiveSiteInvariant implements Invariant {
+  private static final Duration MAX_RENEWAL_OVERLAP = Duration.ofSeconds(5);
+
   private final TransitionLedger ledger;
   private final RelayLog relays;
   private final ActivationLog activations;
@@ -160,6 +163,7 @@ final class SingleActiveSiteInvariant implements Invariant {
       StoredTransition transition, StoredTransition successor, long timeNanos) {
     String site = transition.getOriginSite();
     return successor.getOriginSite().equals(site)
+        && timeNanos - successor.getCommitNanos() <= MAX_RENEWAL_OVERLAP.toNanos()
         && successor.getTree().getPartitionIndex() != transition.getTree().getPartitionIndex()
         && activations.getVersionsBetween(transition, successor).stream()
             .allMatch(version -> sites.get(FailoverVersions.getSiteIndex(version)).equals(site))

@@ -11,6 +11,8 @@ import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.reconciliation.RunEventRange;
 import dev.anabranch.tools.check.record.CheckRecord;
 import dev.anabranch.tools.check.record.FinalRun;
+import dev.anabranch.tools.check.record.Observation;
+import dev.anabranch.tools.check.record.Observation.StepDispatch;
 import dev.anabranch.tools.check.record.PublishedReports;
 import dev.anabranch.tools.check.record.PublishedReports.SiteRollback;
 import dev.anabranch.tools.check.record.RetentionRecord;
@@ -36,6 +38,7 @@ class FeatureRulesTest {
       WorkflowExecution.newBuilder().setWorkflowId("child").setRunId("child").build();
 
   private final List<FinalRun> runs = new ArrayList<>();
+  private final List<Observation> observations = new ArrayList<>();
   private final List<RunView> views = new ArrayList<>();
   private final ImmutableListMultimap.Builder<String, SiteRollback> rollbacks =
       ImmutableListMultimap.builder();
@@ -99,6 +102,34 @@ class FeatureRulesTest {
             violation -> assertThat(violation).endsWith("twice"),
             violation -> assertThat(violation).endsWith("early"),
             violation -> assertThat(violation).contains("nothing between"));
+  }
+
+  @Test
+  void detectsRepeatedScheduledTimeWhoseOrphanHasNoRollback() {
+    addScheduledRun(1, 1);
+    addRun(
+        runs.getFirst().workflowId(),
+        runs.getFirst().events().getFirst().toBuilder(),
+        createOrphanTermination());
+    assertThat(findViolations(Promise.SCHEDULE)).hasSize(1);
+
+    addRollback("temporal-sys-scheduler:check" + FinalRun.SCHEDULED_ID_MARKER, 0);
+    assertThat(findViolations(Promise.SCHEDULE)).isEmpty();
+  }
+
+  @Test
+  void detectsStepOfOrphanWhoseParentHasNoRollback() {
+    HistoryEvent.Builder scheduled = HistoryEvent.newBuilder();
+    scheduled
+        .getActivityTaskScheduledEventAttributesBuilder()
+        .setInput(SdkPayloads.encodeValue("input"));
+    addRun("child", createStart("parent"), scheduled, createOrphanTermination());
+    observations.add(
+        new StepDispatch(createCall("east", 0), "child", "child", "step", "input", 1, 0, 0));
+    assertThat(new LosingBranchRule().findViolations(createRecord())).hasSize(1);
+
+    addRollback("parent", 0);
+    assertThat(new LosingBranchRule().findViolations(createRecord())).isEmpty();
   }
 
   @Test
@@ -173,6 +204,12 @@ class FeatureRulesTest {
     return event;
   }
 
+  private static HistoryEvent.Builder createOrphanTermination() {
+    HistoryEvent.Builder event = HistoryEvent.newBuilder();
+    event.getWorkflowExecutionTerminatedEventAttributesBuilder().setIdentity("anabranch-orphan");
+    return event;
+  }
+
   private static HistoryEvent.Builder createChildStarted() {
     HistoryEvent.Builder event = HistoryEvent.newBuilder();
     event.getChildWorkflowExecutionStartedEventAttributesBuilder().setWorkflowExecution(CHILD);
@@ -188,15 +225,18 @@ class FeatureRulesTest {
   }
 
   private List<String> findViolations(Promise promise) {
-    return promise.findViolations(
-        new CheckRecord(
-            List.of(),
+    return promise.findViolations(createRecord());
+  }
+
+  private CheckRecord createRecord() {
+    return new CheckRecord(
+            observations,
             List.of(),
             ImmutableListMultimap.<String, FinalRun>builder().putAll("east", runs).build(),
             new PublishedReports(
                 DescribeNamespaceResponse.getDefaultInstance(), rollbacks.build(), Set.of()),
             new RetentionRecord(
                 RETENTION, views, Map.of("expiring", CLOSE_MILLIS), rollbacks.build()),
-            Duration.ZERO));
+            Duration.ZERO);
   }
 }

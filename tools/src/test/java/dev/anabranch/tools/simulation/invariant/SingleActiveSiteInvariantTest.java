@@ -86,6 +86,23 @@ final class SingleActiveSiteInvariantTest {
   }
 
   @Test
+  void rejectsOldVersionOneLeaseDurationAfterRenewal() {
+    renewSecondPartition();
+    scheduler.runFor(Duration.ofSeconds(5));
+    storeStart("east", "shipment", 10);
+    assertViolation();
+  }
+
+  @Test
+  void acceptsAcknowledgementOfWriteThatTheWinnerHasFromAnotherSite() {
+    storeStart("central", FIRST_PARTITION_PREFIX, "shipment", 11, "request-10");
+    storeStart("east", "shipment", 10);
+    storeStart("east", FIRST_PARTITION_PREFIX, "shipment", 11, "request-10");
+    storeActivation("east", FIRST_PARTITION_PREFIX, 20);
+    assertThatCode(this::acknowledgeStart).doesNotThrowAnyException();
+  }
+
+  @Test
   void rejectsOldVersionAfterPartitionActivatesRenewal() {
     renewSecondPartition();
     storeActivation("east", FIRST_PARTITION_PREFIX, 20);
@@ -131,9 +148,14 @@ final class SingleActiveSiteInvariantTest {
   }
 
   private void storeStart(String site, byte[] partitionPrefix, String workflowId, long version) {
+    storeStart(site, partitionPrefix, workflowId, version, "request-" + version);
+  }
+
+  private void storeStart(
+      String site, byte[] partitionPrefix, String workflowId, long version, String requestId) {
     Transition.Builder start =
         Transition.newBuilder().setWorkflowId(workflowId).setId(TransitionIds.createId(version, 2));
-    start.addRecordsBuilder().getRunStartedBuilder().setRequestId("request-" + version);
+    start.addRecordsBuilder().getRunStartedBuilder().setRequestId(requestId);
     byte[] key =
         WorkflowRows.getTransitionKey(new WorkflowKey(NAMESPACE_ID, workflowId), start.getId());
     var row = Map.entry(Bytes.concat(partitionPrefix, key), start.build().toByteArray());
