@@ -57,3 +57,8 @@ Version 1 has no record of a schedule's start, but the memo with its progress li
 schedule in the same way, and `ScheduledRunCheck` compares the memos of the branches (`UpgradeScheduleOrphanTest`). Writing the version 2 receipt
 instead would not cover the starts of 0.1.0. If the evidence is purged, the workflow runs. So does that of a trigger or a backfill:
 only version 2 buffers a lost trigger again, so a termination would lose an acknowledged request. It can then overlap another.
+
+## Format version 3
+
+Release 0.2.0 wrote format version 2 and printed 0.1.0 as its version. `PreviousReleaseIT` has a fixture of each earlier release. Both
+were written again by that release's servers, with a late signal and an open child added.

@@ -10,6 +10,7 @@ import io.temporal.api.command.v1.Command;
 import io.temporal.api.command.v1.CompleteWorkflowExecutionCommandAttributes;
 import io.temporal.api.command.v1.ContinueAsNewWorkflowExecutionCommandAttributes;
 import io.temporal.api.command.v1.ScheduleActivityTaskCommandAttributes;
+import io.temporal.api.command.v1.StartChildWorkflowExecutionCommandAttributes;
 import io.temporal.api.command.v1.StartTimerCommandAttributes;
 import io.temporal.api.common.v1.ActivityType;
 import io.temporal.api.common.v1.WorkflowExecution;
@@ -25,6 +26,7 @@ import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import java.util.List;
 
 /** A workflow on its own task queue, whose tasks the caller handles one call at a time. */
@@ -104,6 +106,27 @@ record FixtureWorkflow(SiteClient client, String workflowId) {
             .setTaskToken(taskToken)
             .setResult(SdkPayloads.encodeValue("step result"));
     client.getWorkflowService().respondActivityTaskCompleted(request.build());
+  }
+
+  /** The child's task queue is its workflow ID. */
+  void startChild(String childId) {
+    var attributes =
+        StartChildWorkflowExecutionCommandAttributes.newBuilder()
+            .setWorkflowId(childId)
+            .setWorkflowType(WorkflowType.newBuilder().setName("Fixture"))
+            .setTaskQueue(TaskQueue.newBuilder().setName(childId));
+    runWorkflowTask(
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_START_CHILD_WORKFLOW_EXECUTION)
+            .setStartChildWorkflowExecutionCommandAttributes(attributes));
+  }
+
+  void terminateWorkflow() {
+    var request =
+        TerminateWorkflowExecutionRequest.newBuilder()
+            .setNamespace(client.getNamespace())
+            .setWorkflowExecution(WorkflowExecution.newBuilder().setWorkflowId(workflowId));
+    client.getWorkflowService().terminateWorkflowExecution(request.build());
   }
 
   void continueAsNew() {

@@ -124,11 +124,14 @@ final class FixtureWriter {
   private void writeFork() throws IOException {
     FixtureWorkflow losing = new FixtureWorkflow(getClient("west"), "forked");
     losing.startWorkflow();
+    FixtureWorkflow late = new FixtureWorkflow(getClient("west"), "late");
+    late.startWorkflow();
     reports.waitUntilReplicated();
     cluster.holdReplication("west");
     losing.scheduleActivity();
     losing.completeActivity(losing.startActivity().getTaskToken());
     losing.sendSignal("losing");
+    late.sendSignal("late");
     var request =
         FailoverNamespaceRequest.newBuilder()
             .setNamespace(NAMESPACE)
@@ -137,6 +140,7 @@ final class FixtureWriter {
     getClient("east").getAdminService().failoverNamespace(request.build());
     reports.waitForActiveSite(List.of("east"));
     new FixtureWorkflow(getClient("east"), "forked").sendSignal("winning");
+    new FixtureWorkflow(getClient("east"), "late").terminateWorkflow();
     cluster.heal();
     reports.waitUntilReconciled();
   }
@@ -146,6 +150,7 @@ final class FixtureWriter {
     completed.scheduleActivity();
     completed.completeActivity(completed.startActivity().getTaskToken());
     completed.completeWorkflow();
+    startWorkflow("parent").startChild("child");
     startWorkflow("continued").continueAsNew();
     startWorkflow("pending-timer").startTimer(FixtureWorkflow.LONG_DURATION);
     startWorkflow("scheduled-activity").scheduleActivity();

@@ -40,13 +40,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Opens the data directories and the backups that {@link FixtureWriter} wrote with release 0.1.0.
+ * Opens the data directories and the backups that {@link FixtureWriter} wrote with each release.
  */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@ParameterizedClass
+@ValueSource(strings = {"0.1.0", "0.2.0"})
 class PreviousReleaseIT {
-  private static final Path FIXTURE = Path.of("src/test/fixtures/release-0.1.0.zip");
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final ImmutableList<String> OPEN_WORKFLOW_IDS =
       ImmutableList.of(
@@ -65,11 +69,13 @@ class PreviousReleaseIT {
   private final DeploymentReports reports =
       new DeploymentReports(ClusterOptions.SITE_NAMES, this::getClient, TIMEOUT);
 
+  @Parameter private String release;
   @TempDir private Path directory;
 
   @BeforeEach
   void unpackFixture() throws IOException {
-    try (var archive = FileSystems.newFileSystem(FIXTURE)) {
+    Path fixture = Path.of("src/test/fixtures/release-" + release + ".zip");
+    try (var archive = FileSystems.newFileSystem(fixture)) {
       FixtureWriter.copyDirectory(archive.getPath("/"), directory);
     }
     int firstPort = Ports.findFreeRange(reports.sites().size());
@@ -194,6 +200,13 @@ class PreviousReleaseIT {
     waitForEvent(new FixtureWorkflow(client, "due-timer"), EventType.EVENT_TYPE_TIMER_FIRED);
     completeActivities(client);
     triggerSchedule(client);
+    new FixtureWorkflow(client, "child").completeWorkflow();
+    waitForEvent(
+        new FixtureWorkflow(client, "parent"),
+        EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED);
+    assertThat(reports.listLateSignals(reports.waitForActiveSite(reports.sites())))
+        .extracting(signal -> signal.getWorkflowId())
+        .containsExactly("late");
 
     for (String workflowId : OPEN_WORKFLOW_IDS) {
       List<HistoryEvent> earlierEvents = client.readHistory(workflowId, "");

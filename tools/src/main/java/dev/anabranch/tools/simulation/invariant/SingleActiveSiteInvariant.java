@@ -28,7 +28,8 @@ import java.util.TreeMap;
  * acknowledges it only after becoming active again, from the winning branch.
  *
  * <p>A site that renews its own version keeps its lease, and its partitions activate the new
- * version independently. Such a version begins separately in each partition, within one lease duration.
+ * version independently. Such a version begins separately in each partition, within one lease
+ * duration.
  */
 final class SingleActiveSiteInvariant implements Invariant {
   private static final Duration MAX_RENEWAL_OVERLAP = Duration.ofSeconds(5);

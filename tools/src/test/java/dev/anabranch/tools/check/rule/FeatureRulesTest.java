@@ -230,13 +230,12 @@ class FeatureRulesTest {
 
   private CheckRecord createRecord() {
     return new CheckRecord(
-            observations,
-            List.of(),
-            ImmutableListMultimap.<String, FinalRun>builder().putAll("east", runs).build(),
-            new PublishedReports(
-                DescribeNamespaceResponse.getDefaultInstance(), rollbacks.build(), Set.of()),
-            new RetentionRecord(
-                RETENTION, views, Map.of("expiring", CLOSE_MILLIS), rollbacks.build()),
-            Duration.ZERO);
+        observations,
+        List.of(),
+        ImmutableListMultimap.<String, FinalRun>builder().putAll("east", runs).build(),
+        new PublishedReports(
+            DescribeNamespaceResponse.getDefaultInstance(), rollbacks.build(), Set.of()),
+        new RetentionRecord(RETENTION, views, Map.of("expiring", CLOSE_MILLIS), rollbacks.build()),
+        Duration.ZERO);
   }
 }
