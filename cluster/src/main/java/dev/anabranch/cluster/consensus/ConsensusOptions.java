@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param transferBytesPerSecond the rate limit of state transfers to this node
  * @param restored whether the operator has declared that the disk is an old copy
  * @param initialState the rows with which this node founds groups, or null for none
+ * @param unreplicated whether the site is configured with one replica of each partition
  */
 public record ConsensusOptions(
     int segmentBytes,
     long retainedLogBytes,
     long transferBytesPerSecond,
     boolean restored,
-    @Nullable InitialState initialState) {
+    @Nullable InitialState initialState,
+    boolean unreplicated) {
   public static final ConsensusOptions DEFAULT =
       new ConsensusOptions(64 << 20, 4L << 30, 64L << 20, false);
 
@@ -25,7 +27,7 @@ public record ConsensusOptions(
 
   public ConsensusOptions(
       int segmentBytes, long retainedLogBytes, long transferBytesPerSecond, boolean restored) {
-    this(segmentBytes, retainedLogBytes, transferBytesPerSecond, restored, null);
+    this(segmentBytes, retainedLogBytes, transferBytesPerSecond, restored, null, false);
   }
 
   /** Returns the most bytes of writes in one log entry, which bounds the delay of a heartbeat. */
@@ -35,11 +37,26 @@ public record ConsensusOptions(
 
   public ConsensusOptions withRestored(boolean isRestored) {
     return new ConsensusOptions(
-        segmentBytes, retainedLogBytes, transferBytesPerSecond, isRestored, initialState);
+        segmentBytes,
+        retainedLogBytes,
+        transferBytesPerSecond,
+        isRestored,
+        initialState,
+        unreplicated);
   }
 
   public ConsensusOptions withInitialState(InitialState state) {
     return new ConsensusOptions(
-        segmentBytes, retainedLogBytes, transferBytesPerSecond, restored, state);
+        segmentBytes, retainedLogBytes, transferBytesPerSecond, restored, state, unreplicated);
+  }
+
+  public ConsensusOptions withUnreplicated(boolean isUnreplicated) {
+    return new ConsensusOptions(
+        segmentBytes,
+        retainedLogBytes,
+        transferBytesPerSecond,
+        restored,
+        initialState,
+        isUnreplicated);
   }
 }

@@ -21,11 +21,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What a node finds in its write-ahead log and its store when it starts. */
-record DiskRecovery(LogScan scan, WitnessState witnessState, List<RecoveredReplica> replicas) {
+record DiskRecovery(
+    LogScan scan,
+    boolean hasLostRecords,
+    WitnessState witnessState,
+    List<RecoveredReplica> replicas) {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskRecovery.class);
 
   /** Reads the disk without changing it. */
-  static DiskRecovery readDisk(Disk disk, KeyValueStore store) throws IOException {
+  static DiskRecovery readDisk(Disk disk, KeyValueStore store, boolean isUnreplicated)
+      throws IOException {
     SortedMap<GroupId, LogReplay> replays = new TreeMap<>();
     var witnessState = new AtomicReference<>(WitnessState.getDefaultInstance());
     LogScan scan =
@@ -57,26 +62,38 @@ record DiskRecovery(LogScan scan, WitnessState witnessState, List<RecoveredRepli
       logDamage = "it has no segment";
     }
     for (RecoveredReplica replica : replicas) {
-      checkRepairable(replica, logDamage);
+      checkRepairable(replica, logDamage, isUnreplicated);
+    }
+    if (logDamage != null && isUnreplicated) {
+      throw createRefusal(logDamage, "a site with replicas: 1");
     }
     if (logDamage != null) {
       LOGGER.error("The write-ahead log is corrupt: {}. Repairing it from peers", logDamage);
       recoveredState.setLogDamaged(true);
     }
-    return new DiskRecovery(scan, recoveredState.build(), replicas);
+    return new DiskRecovery(scan, logDamage != null, recoveredState.build(), replicas);
   }
 
-  private static void checkRepairable(RecoveredReplica replica, @Nullable String logDamage)
+  /** A replica that has lost its store does not know its voters. */
+  private static void checkRepairable(
+      RecoveredReplica replica, @Nullable String logDamage, boolean isUnreplicated)
       throws IOException {
-    boolean isOnlyVoter = replica.index().getLatestMembers().voters().size() == 1;
+    int voterCount = replica.index().getLatestMembers().voters().size();
+    boolean isOnlyVoter =
+        voterCount == 1
+            || (voterCount == 0 && isUnreplicated && replica.group().kind() == GroupKind.PARTITION);
     if (isOnlyVoter && (logDamage != null || replica.hasLostEntries())) {
-      String cause =
-          logDamage == null
-              ? "the store and the write-ahead log do not meet"
-              : "the write-ahead log is corrupt: " + logDamage;
-      throw new IOException(
-          "%s, and %s has no other voter to repair it from; restore the data directory from a backup"
-              .formatted(cause, replica.group()));
+      throw createRefusal(logDamage, replica.group().toString());
     }
+  }
+
+  private static IOException createRefusal(@Nullable String logDamage, String owner) {
+    String cause =
+        logDamage == null
+            ? "the store and the write-ahead log do not meet"
+            : "the write-ahead log is corrupt: " + logDamage;
+    return new IOException(
+        "%s, and %s has no other voter to repair it from; restore the data directory from a backup"
+            .formatted(cause, owner));
   }
 }

@@ -59,9 +59,9 @@ public final class LocalReplicaHost implements ReplicaHost {
       Transport transport,
       ConsensusOptions options)
       throws IOException {
-    DiskRecovery recovery = DiskRecovery.readDisk(disk, store);
+    DiskRecovery recovery = DiskRecovery.readDisk(disk, store, options.unreplicated());
     var writeAheadLog = WriteAheadLog.open(runtime, disk, options.segmentBytes(), recovery.scan());
-    boolean isDiskSuspect = options.restored() || recovery.scan().corruption() != null;
+    boolean isDiskSuspect = options.restored() || recovery.hasLostRecords();
     var host =
         new HostContext(
             runtime,

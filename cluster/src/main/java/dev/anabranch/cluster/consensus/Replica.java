@@ -184,18 +184,19 @@ final class Replica {
     if (isDropped()) {
       return;
     }
+    boolean hasLostData = log.getVoteFloor().getIndex() != 0 || host.witness().isLogDamaged();
     var members = new GroupMembers(voters, List.of());
     InitialState source = host.options().initialState();
     boolean isFirstFounder = voters.getFirst().equals(host.transport().getLocalNode());
     if (source != null
         && isFirstFounder
+        && !host.witness().isLogDamaged()
         && log.getCurrentTerm() == 0
         && source.findAppliedIndex(group).isPresent()) {
       transfer.startImport(source, source.findAppliedIndex(group).getAsLong(), members);
     } else if (log.getLastIndex() == 0) {
-      boolean hasLostData = log.getVoteFloor().getIndex() != 0;
       checkState(
-          voters.size() > 1 || !(hasLostData || host.witness().isLogDamaged()),
+          voters.size() > 1 || !hasLostData,
           "the only replica of %s has lost data; restore the data directory from a backup",
           group);
       if (!hasLostData) {

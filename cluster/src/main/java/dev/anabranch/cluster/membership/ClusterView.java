@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ final class ClusterView implements Topology {
   private final List<GroupId> siteGroups;
   private final Map<GroupId, ReplicaStatus> replicaStatuses = new ConcurrentHashMap<>();
   private final Map<NodeId, Long> disconnectNanosByNode = new HashMap<>();
+  private final Set<NodeId> contactNodes = new ConcurrentSkipListSet<>();
   private volatile SiteState state;
   private volatile ImmutableMap<String, List<NodeId>> nodesBySite;
   private volatile List<NodeId> reportedLiveNodes;
@@ -124,6 +126,34 @@ final class ClusterView implements Topology {
 
   @Nullable ReplicaStatus findReplicaStatus(GroupId group) {
     return replicaStatuses.get(group);
+  }
+
+  /** Returns the address of {@code node} in the site state, or an empty string. */
+  String getPeerAddress(NodeId node) {
+    SiteState current = state;
+    Stream<Member> members =
+        node.site().equals(localSite)
+            ? current.getMembersList().stream()
+            : current.getRemoteSitesList().stream()
+                .filter(site -> site.getSite().equals(node.site()))
+                .flatMap(site -> site.getMembersList().stream());
+    return members
+        .filter(member -> member.getName().equals(node.name()))
+        .map(Member::getPeerAddress)
+        .findFirst()
+        .orElse("");
+  }
+
+  /** Any thread can call this. */
+  void recordContact(NodeId node) {
+    if (node.site().equals(localSite)) {
+      contactNodes.add(node);
+    }
+  }
+
+  /** Returns the nodes of the local site that have announced or sought a leader at this node. */
+  List<NodeId> getContactNodes() {
+    return List.copyOf(contactNodes);
   }
 
   /** Returns the nodes to ask for a group's leader, the best informed first. */

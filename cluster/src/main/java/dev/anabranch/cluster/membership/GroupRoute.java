@@ -218,6 +218,9 @@ final class GroupRoute {
                   if (hint.equals(node)) {
                     confirmLeader(node, response.getEpoch());
                   } else if (response.hasLeader() && followHint) {
+                    if (!response.getLeaderAddress().isEmpty()) {
+                      transport.getNetwork().learnAddress(hint, response.getLeaderAddress());
+                    }
                     probeNode(hint, false);
                   }
                 },

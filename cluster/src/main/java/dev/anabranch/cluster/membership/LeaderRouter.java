@@ -65,7 +65,7 @@ final class LeaderRouter implements GroupRouter, ReplicaListener {
     transport.subscribe(MembershipMethods.ANNOUNCE_LEADER, this::handleAnnouncement);
     transport.register(
         MembershipMethods.FIND_LEADER,
-        (_, request) -> CompletableFuture.completedFuture(handleProbe(request)));
+        (caller, request) -> CompletableFuture.completedFuture(handleProbe(caller, request)));
     transport.addDisconnectListener((peer, _) -> suspectNode(peer));
   }
 
@@ -147,6 +147,7 @@ final class LeaderRouter implements GroupRouter, ReplicaListener {
   }
 
   private void handleAnnouncement(NodeId leader, LeaderAnnouncement announcement) {
+    view.recordContact(leader);
     GroupId group = WireNames.decodeGroup(announcement.getGroup(), view.getPartitionCount());
     getRoute(leader.site(), group).confirmLeader(leader, announcement.getEpoch());
     if (group.kind() == GroupKind.PARTITION && leader.site().equals(localNode.site())) {
@@ -154,7 +155,8 @@ final class LeaderRouter implements GroupRouter, ReplicaListener {
     }
   }
 
-  private FindLeaderResponse handleProbe(FindLeaderRequest request) {
+  private FindLeaderResponse handleProbe(NodeId caller, FindLeaderRequest request) {
+    view.recordContact(caller);
     GroupId group = WireNames.decodeGroup(request.getGroup(), view.getPartitionCount());
     FindLeaderResponse.Builder response = FindLeaderResponse.newBuilder();
     Long epoch = epochsByLedGroup.get(group);
@@ -167,7 +169,7 @@ final class LeaderRouter implements GroupRouter, ReplicaListener {
             ? status.leader()
             : findLeader(localNode.site(), group);
     if (hint != null && !hint.equals(localNode)) {
-      response.setLeader(WireNames.encodeNode(hint));
+      response.setLeader(WireNames.encodeNode(hint)).setLeaderAddress(view.getPeerAddress(hint));
     }
     return response.build();
   }

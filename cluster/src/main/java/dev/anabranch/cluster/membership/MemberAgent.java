@@ -42,6 +42,7 @@ final class MemberAgent {
   private static final Duration DISCONNECTION_TIMEOUT = HEARTBEAT_INTERVAL.plus(HEARTBEAT_TIMEOUT);
 
   private final MembershipOptions options;
+  private final NodeRuntime runtime;
   private final EventLoop loop;
   private final Transport transport;
   private final ReplicaHost replicaHost;
@@ -68,6 +69,7 @@ final class MemberAgent {
       SiteStateFile stateFile)
       throws IOException {
     this.options = options;
+    this.runtime = runtime;
     this.loop = runtime.getControlLoop();
     this.clock = runtime.getClock();
     this.probe = new PerformanceProbe(runtime, transport, replicaHost, view, router::getCallCount);
@@ -104,6 +106,7 @@ final class MemberAgent {
             loop,
             transport,
             view,
+            options.foundingDelay(),
             state -> {
               adoptState(state);
               formed = true;
@@ -216,6 +219,7 @@ final class MemberAgent {
         HeartbeatRequest.newBuilder()
             .setMember(options.getLocalMember())
             .setStateVersion(view.getState().getVersion())
+            .setFoundingId(view.getState().getFoundingId())
             .setWarmingUp(warmingUp)
             .setStopping(stopping);
     if (ready && !warmingUp) {
@@ -242,6 +246,13 @@ final class MemberAgent {
   }
 
   private void applyResponse(HeartbeatResponse response) {
+    if (response.getOtherFounding()) {
+      String reason =
+          "this data directory belongs to another founding of site %s than that of its metadata leader; start the node with an empty data directory"
+              .formatted(localNode.site());
+      runtime.halt(reason, new IllegalStateException(reason));
+      return;
+    }
     if (!router.isLeader(GroupId.SITE_METADATA)) {
       lastRemoteResponseNanos = clock.getMonotonicNanos();
     }

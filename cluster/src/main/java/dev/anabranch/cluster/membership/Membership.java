@@ -53,7 +53,8 @@ public final class Membership {
             view,
             new SiteStateFile(runtime, disk));
     hostController(
-        new SiteController.Context(options, runtime.getClock(), transport, router, view));
+        new SiteController.Context(
+            options, runtime.getClock(), runtime.getRandom(), transport, router, view));
     for (GroupKind kind : GroupKind.values()) {
       hostReconciler(kind, runtime.getClock());
     }

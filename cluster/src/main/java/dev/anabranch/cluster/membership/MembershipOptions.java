@@ -13,13 +13,17 @@ import java.util.List;
  * @param sites in the order of their indexes; the local site's members include the local node
  * @param replicaCount applies when the site is founded
  * @param deadNodeTimeout how long a node can be silent before its replicas are rebuilt elsewhere
+ * @param foundingDelay how long an empty node waits for a contact from an existing site
  */
 public record MembershipOptions(
     NodeId localNode,
     List<SiteMembers> sites,
     int partitionCount,
     int replicaCount,
-    Duration deadNodeTimeout) {
+    Duration deadNodeTimeout,
+    Duration foundingDelay) {
+  /** Covers the interval of announcements and the longest delay between two dials, twice. */
+  public static final Duration FOUNDING_DELAY = Duration.ofSeconds(2);
 
   List<Member> getConfiguredMembers(String site) {
     return sites.stream()

@@ -12,6 +12,7 @@ import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.membership.HeartbeatRequest;
 import dev.anabranch.protocol.membership.HeartbeatResponse;
+import dev.anabranch.protocol.membership.LeaderAnnouncement;
 import dev.anabranch.protocol.membership.Member;
 import dev.anabranch.protocol.membership.MemberState;
 import dev.anabranch.protocol.membership.SetMemberStateRequest;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +43,8 @@ final class SiteController implements GroupLeader {
   private static final byte[] STATE_KEY = {0x10};
   private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
 
+  private static final int TICKS_PER_ANNOUNCEMENT = 2;
+
   private final LeaderSession session;
   private final MembershipOptions options;
   private final ClusterView view;
@@ -49,6 +53,8 @@ final class SiteController implements GroupLeader {
   private final MemberTracker tracker;
   private final Rebalancer rebalancer;
   private final SlowNodeDetector slowNodeDetector;
+  private final RandomGenerator random;
+  private long tickCount;
   private SiteState stagedState;
   private SiteState committedState;
 
@@ -56,6 +62,7 @@ final class SiteController implements GroupLeader {
     this.session = session;
     this.options = context.options();
     this.view = context.view();
+    this.random = context.random();
     this.transport = context.transport();
     this.site = options.localNode().site();
     this.tracker = new MemberTracker(context.clock(), view);
@@ -70,6 +77,7 @@ final class SiteController implements GroupLeader {
   record Context(
       MembershipOptions options,
       NodeClock clock,
+      RandomGenerator random,
       Transport transport,
       GroupRouter router,
       ClusterView view) {}
@@ -93,6 +101,12 @@ final class SiteController implements GroupLeader {
   }
 
   CompletableFuture<HeartbeatResponse> handleHeartbeat(HeartbeatRequest request) {
+    if (request.getFoundingId() != 0
+        && committedState.getFoundingId() != 0
+        && request.getFoundingId() != committedState.getFoundingId()) {
+      return CompletableFuture.completedFuture(
+          HeartbeatResponse.newBuilder().setOtherFounding(true).build());
+    }
     tracker.recordHeartbeat(request);
     registerMember(request.getMember());
     HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
@@ -195,6 +209,12 @@ final class SiteController implements GroupLeader {
       LOG.info("Site {} is founded", site);
       stageState(stagedState.toBuilder().setFounding(false).build());
     }
+    if (!stagedState.getFounding() && stagedState.getFoundingId() == 0) {
+      stageState(stagedState.toBuilder().setFoundingId(random.nextLong() | 1).build());
+    }
+    if (++tickCount % TICKS_PER_ANNOUNCEMENT == 0) {
+      announceToSilentMembers();
+    }
     if (!stagedState.getGlobalFounded() && tracker.findReport(GroupId.GLOBAL_METADATA) != null) {
       stageState(stagedState.toBuilder().setGlobalFounded(true).build());
     }
@@ -202,6 +222,20 @@ final class SiteController implements GroupLeader {
       rebalancer.advanceGroups(committedState);
     }
     session.getLoop().scheduleTick(TICK_INTERVAL, this::runTicks);
+  }
+
+  /** A member that returns can know none of the live nodes, or can have lost its disk. */
+  private void announceToSilentMembers() {
+    LeaderAnnouncement announcement =
+        LeaderAnnouncement.newBuilder()
+            .setGroup(WireNames.encodeGroup(GroupId.SITE_METADATA))
+            .setEpoch(session.getEpoch())
+            .build();
+    for (NodeId node : view.getNodes(site)) {
+      if (!tracker.isLive(node.name())) {
+        transport.send(node, MembershipMethods.ANNOUNCE_LEADER, announcement);
+      }
+    }
   }
 
   private void updateSlowNodes() {

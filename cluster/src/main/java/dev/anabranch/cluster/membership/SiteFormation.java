@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.membership;
 
+import com.google.common.collect.Sets;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +27,10 @@ import org.slf4j.LoggerFactory;
  * node adopts that state: it is new, or it lost its disk. The node founds the site only if all of
  * them have no state and would found the same site. Founders therefore agree on each group's first
  * voters, and a node that cannot reach the existing site waits instead of founding a second one.
+ *
+ * <p>The site can live on nodes that no configuration here lists. They contact their silent
+ * members, so the node first waits for the founding delay, and also asks every node that contacts
+ * it.
  */
 final class SiteFormation {
   private static final Logger LOG = LoggerFactory.getLogger(SiteFormation.class);
@@ -37,17 +43,26 @@ final class SiteFormation {
 
   private final EventLoop loop;
   private final Transport transport;
+  private final ClusterView view;
+  private final long foundingPollCount;
   private final SiteState foundingState;
   private final Consumer<SiteState> stateConsumer;
   private final List<NodeId> configuredNodes;
   private final Set<NodeId> missingNodes = new TreeSet<>();
   private final Set<NodeId> calledNodes = new HashSet<>();
+  private final Set<NodeId> emptyNodes = new HashSet<>();
   private final Set<NodeId> disagreeingNodes = new TreeSet<>();
   private boolean finished;
   private int pollCount;
 
   SiteFormation(
-      EventLoop loop, Transport transport, ClusterView view, Consumer<SiteState> stateConsumer) {
+      EventLoop loop,
+      Transport transport,
+      ClusterView view,
+      Duration foundingDelay,
+      Consumer<SiteState> stateConsumer) {
+    this.view = view;
+    this.foundingPollCount = foundingDelay.dividedBy(POLL_INTERVAL);
     this.loop = loop;
     this.transport = transport;
     this.foundingState = view.getState();
@@ -60,15 +75,23 @@ final class SiteFormation {
     if (finished) {
       return;
     }
+    List<NodeId> unansweredContacts =
+        view.getContactNodes().stream().filter(node -> !emptyNodes.contains(node)).toList();
     boolean fullRound = ++pollCount % POLLS_PER_FULL_ROUND == 0;
     if (fullRound) {
       LOG.warn(
           "Waiting to found or join the site: no agreement from {}; of these, {} are configured with other nodes, zones or replicas",
-          missingNodes,
+          Sets.union(missingNodes, new TreeSet<>(unansweredContacts)),
           disagreeingNodes);
     }
-    (fullRound ? configuredNodes : missingNodes)
-        .stream().filter(calledNodes::add).forEach(this::pollNode);
+    if (missingNodes.isEmpty() && unansweredContacts.isEmpty() && pollCount > foundingPollCount) {
+      finish(foundingState);
+      return;
+    }
+    Stream.concat(
+            (fullRound ? configuredNodes : missingNodes).stream(), unansweredContacts.stream())
+        .filter(calledNodes::add)
+        .forEach(this::pollNode);
     loop.schedule(POLL_INTERVAL, this::pollNodes);
   }
 
@@ -87,10 +110,13 @@ final class SiteFormation {
     }
     if (response.getFormed()) {
       finish(response.getState());
-    } else if (!clearAddresses(response.getState()).equals(clearAddresses(foundingState))) {
+      return;
+    }
+    emptyNodes.add(node);
+    if (clearAddresses(response.getState()).equals(clearAddresses(foundingState))) {
+      missingNodes.remove(node);
+    } else {
       disagreeingNodes.add(node);
-    } else if (missingNodes.remove(node) && missingNodes.isEmpty()) {
-      finish(foundingState);
     }
   }
 

@@ -30,7 +30,15 @@ public final class LogScanner {
   }
 
   public static LogScan scanLog(Disk disk, RecordVisitor visitor) throws IOException {
-    return new LogScanner(disk, visitor).scanSegments(SegmentFormat.listSegments(disk));
+    LogScan scan = new LogScanner(disk, visitor).scanSegments(SegmentFormat.listSegments(disk));
+    int lastSegment = new LastSegmentFile(disk).readSegment();
+    if (scan.corruption() == null
+        && lastSegment != 0
+        && scan.endPosition() < LogPosition.create(lastSegment, SegmentFormat.HEADER_BYTES)) {
+      String corruption = "it has no segment " + SegmentFormat.getPath(lastSegment);
+      return new LogScan(scan.firstSegment(), scan.endPosition(), corruption);
+    }
+    return scan;
   }
 
   private LogScan scanSegments(List<Integer> segments) throws IOException {

@@ -38,6 +38,7 @@ public final class WriteAheadLog implements AutoCloseable {
 
   private final int segmentBytes;
   private final SegmentArchive archive;
+  private final LastSegmentFile lastSegmentFile;
   private final Executor writeExecutor;
   private final Executor archiveExecutor;
   private final Timer syncTimer;
@@ -55,11 +56,16 @@ public final class WriteAheadLog implements AutoCloseable {
   private boolean isStopped;
 
   private WriteAheadLog(
-      NodeRuntime runtime, int segmentBytes, SegmentArchive archive, SegmentWriter writer) {
+      NodeRuntime runtime,
+      int segmentBytes,
+      SegmentArchive archive,
+      LastSegmentFile lastSegmentFile,
+      SegmentWriter writer) {
     this.runtime = runtime;
 
     this.segmentBytes = segmentBytes;
     this.archive = archive;
+    this.lastSegmentFile = lastSegmentFile;
     this.writer = writer;
     writeExecutor = runtime.createSerialExecutor("wal-writer");
     archiveExecutor = runtime.createSerialExecutor("wal-archive");
@@ -78,7 +84,9 @@ public final class WriteAheadLog implements AutoCloseable {
         LogPosition.getOffset(scan.endPosition()) == 0
             ? SegmentWriter.createSegment(disk, scan.firstSegment(), 0, segmentBytes)
             : SegmentWriter.resumeSegment(disk, scan.endPosition(), segmentBytes);
-    return new WriteAheadLog(runtime, segmentBytes, archive, writer);
+    var lastSegmentFile = new LastSegmentFile(disk);
+    lastSegmentFile.writeSegment(LogPosition.getSegment(writer.getEndPosition()));
+    return new WriteAheadLog(runtime, segmentBytes, archive, lastSegmentFile, writer);
   }
 
   /** Queues {@code payload} for the next {@link #sync} and returns its position. */
@@ -215,5 +223,6 @@ public final class WriteAheadLog implements AutoCloseable {
     writer.close();
     int previousEndOffset = LogPosition.getOffset(writer.getEndPosition());
     writer = archive.startSegment(segment, previousEndOffset, segmentBytes);
+    lastSegmentFile.writeSegment(segment);
   }
 }

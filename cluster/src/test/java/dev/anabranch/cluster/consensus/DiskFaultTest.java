@@ -113,6 +113,64 @@ class DiskFaultTest {
     assertThatThrownBy(() -> cluster.startNode(LEADER)).hasMessageContaining("has no segment");
   }
 
+  @Test
+  void refusesToStartOnlyReplicaWhoseLogIsMissingBeforeFirstCheckpoint() throws IOException {
+    ConsensusOptions options = ConsensusOptions.DEFAULT.withUnreplicated(true);
+    var cluster = ReplicaCluster.startCluster(1, options, List.of(LEADER), 1);
+    cluster.waitForWrites(20);
+    deleteLastSegment(cluster.getMachine(LEADER));
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> cluster.startNode(LEADER))
+          .hasMessageContainingAll("no segment wal/0000000001.log", "restore the data directory");
+    }
+  }
+
+  @Test
+  void refusesToStartOnlyReplicaWhoseLastSegmentIsMissing() throws IOException {
+    var cluster = ReplicaCluster.startCluster(1, SMALL_LOG, List.of(LEADER), 1);
+    VirtualMachine machine = cluster.getMachine(LEADER);
+    cluster.getScheduler().runUntil("a second segment", () -> listSegments(machine).size() == 2);
+    // The checkpoint that deletes the first segment never ends.
+    machine.holdBackgroundTask("StoreFlusher");
+    cluster.waitForWrites(10);
+    assertThat(listSegments(machine)).hasSizeGreaterThan(1);
+    deleteLastSegment(machine);
+
+    assertThatThrownBy(() -> cluster.startNode(LEADER)).hasMessageContaining("has no segment");
+  }
+
+  @Test
+  void refusesToStartUnreplicatedPartitionThatHasLostItsStore() {
+    var cluster =
+        ReplicaCluster.startCluster(1, SMALL_LOG.withUnreplicated(true), List.of(LEADER), 1);
+    cluster.waitForWrites(500);
+    corruptStore(cluster);
+
+    assertThatThrownBy(() -> cluster.startNode(LEADER)).hasMessageContaining("do not meet");
+  }
+
+  @Test
+  void repairsLogThatIsMissingBeforeFirstCheckpoint() throws IOException {
+    var cluster = ReplicaCluster.startCluster(1, ConsensusOptions.DEFAULT, NODES, 1);
+    cluster.waitForWrites(20);
+    deleteLastSegment(cluster.getMachine(LEADER));
+
+    cluster.startNode(LEADER);
+
+    cluster.verifyConvergence();
+  }
+
+  private static List<String> listSegments(VirtualMachine machine) {
+    return machine.getDisk().getFilePaths().stream().filter(path -> path.endsWith(".log")).toList();
+  }
+
+  private static void deleteLastSegment(VirtualMachine machine) throws IOException {
+    machine.killProcess();
+    machine.startProcess().getDisk().deleteFile(listSegments(machine).getLast());
+    machine.killProcess();
+  }
+
   private static void corruptStore(ReplicaCluster cluster) {
     VirtualMachine machine = cluster.getMachine(LEADER);
     machine.expectHalts(_ -> true);

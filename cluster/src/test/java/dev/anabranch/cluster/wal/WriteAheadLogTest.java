@@ -148,7 +148,10 @@ class WriteAheadLogTest {
       throws IOException {
     var fixture = new Fixture(seed);
     fixture.writeBatches(40);
-    List<String> paths = fixture.machine.getDisk().getFilePaths();
+    List<String> paths =
+        fixture.machine.getDisk().getFilePaths().stream()
+            .filter(path -> path.startsWith("wal/"))
+            .toList();
     // Without its first segment a log looks truncated. The replicas detect that.
     int firstIndex = damage == Damage.DELETION ? 1 : 0;
     fixture.damageFile(paths.get(fixture.random.nextInt(firstIndex, paths.size() - 1)), damage);

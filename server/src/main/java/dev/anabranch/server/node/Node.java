@@ -41,6 +41,7 @@ import dev.anabranch.server.versioning.VersioningModule;
 import dev.anabranch.server.visibility.PinnedRunFinder;
 import dev.anabranch.server.visibility.VisibilityCalls;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -74,7 +75,7 @@ public final class Node implements AutoCloseable {
             environment.disk(),
             environment.store(),
             transport,
-            environment.consensusOptions());
+            environment.consensusOptions().withUnreplicated(config.replicas() == 1));
     membership =
         new Membership(
             createMembershipOptions(config), runtime, environment.disk(), transport, replicaHost);
@@ -253,6 +254,8 @@ public final class Node implements AutoCloseable {
         sites,
         config.partitions(),
         config.replicas(),
-        config.membership().deadNodeTimeout());
+        config.membership().deadNodeTimeout(),
+        // No other node can know an ephemeral port.
+        config.listen().peer().port() == 0 ? Duration.ZERO : MembershipOptions.FOUNDING_DELAY);
   }
 }

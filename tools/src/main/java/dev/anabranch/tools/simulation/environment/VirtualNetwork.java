@@ -8,10 +8,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -106,6 +108,15 @@ public final class VirtualNetwork {
         }
       }
     }
+  }
+
+  /**
+   * Makes the next processes of {@code node} reach only {@code peers}, the nodes whose addresses
+   * they learn, and the nodes that have sent them a frame. By default a process knows every
+   * address.
+   */
+  public void setConfiguredPeers(NodeId node, Set<NodeId> peers) {
+    getHost(node).configuredPeers = peers;
   }
 
   /** Calls {@code listener} with each frame that reaches a running process. */
@@ -244,6 +255,7 @@ public final class VirtualNetwork {
     final VirtualMachine machine;
     final Map<NodeId, Link[]> linksByTarget = new LinkedHashMap<>();
     @Nullable Endpoint endpoint;
+    @Nullable Set<NodeId> configuredPeers;
 
     Host(VirtualMachine machine) {
       this.machine = machine;
@@ -275,11 +287,13 @@ public final class VirtualNetwork {
   private final class Endpoint implements PeerNetwork {
     final Host host;
     final VirtualProcess process;
+    final @Nullable Set<NodeId> knownPeers;
     @Nullable Receiver receiver;
 
     Endpoint(Host host, VirtualProcess process) {
       this.host = host;
       this.process = process;
+      this.knownPeers = host.configuredPeers == null ? null : new HashSet<>(host.configuredPeers);
     }
 
     @Override
@@ -293,6 +307,9 @@ public final class VirtualNetwork {
     @Override
     public boolean send(
         NodeId target, TrafficClass trafficClass, int stripeIndex, ByteString frame) {
+      if (knownPeers != null && !knownPeers.contains(target)) {
+        return false;
+      }
       if (process.isAlive()) {
         frameCount++;
         scheduler.addToTrace(frame.size());
@@ -309,7 +326,19 @@ public final class VirtualNetwork {
       }
     }
 
+    @Override
+    public void learnAddress(NodeId peer, String address) {
+      addKnownPeer(peer);
+    }
+
+    void addKnownPeer(NodeId peer) {
+      if (knownPeers != null) {
+        knownPeers.add(peer);
+      }
+    }
+
     void receiveFrame(Route route, ByteString content) {
+      addKnownPeer(route.source());
       notifyReceiver(
           target -> target.receiveFrame(route.source(), route.trafficClass(), 0, content));
     }

@@ -1,0 +1,151 @@
+package dev.anabranch.tools.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.membership.MemberStatus;
+import dev.anabranch.protocol.membership.SiteStatus;
+import dev.anabranch.protocol.node.ListNodesRequest;
+import dev.anabranch.protocol.node.NodeServiceGrpc;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.scenario.SimulatedNode;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import dev.anabranch.tools.simulation.worker.Step;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The founders of a site return after other nodes have replaced all of them. */
+final class ReturningNodeTest {
+  private static final ScenarioOptions OPTIONS =
+      ScenarioOptions.DEFAULT
+          .withSites(List.of("east"))
+          .withPartitionCount(4)
+          .withConfigValue("membership.dead-node-timeout", "5s");
+
+  private Scenario scenario;
+  private SimulatedSite east;
+  private List<SimulatedNode> founders;
+  private Set<NodeId> founderIds;
+
+  @BeforeEach
+  void startSite() {
+    scenario = Scenario.start(OPTIONS);
+    east = scenario.getSite("east");
+    founders = east.getNodes();
+    founderIds = founders.stream().map(SimulatedNode::getNodeId).collect(Collectors.toSet());
+    founderIds.forEach(node -> scenario.getNetwork().setConfiguredPeers(node, founderIds));
+  }
+
+  @Test
+  void rejoinsWithoutTheAddressOfTheMetadataLeader() {
+    replaceFounders(node -> node.getMachine().killProcess());
+
+    founders.getFirst().start();
+
+    scenario.waitUntil("the first founder is ready", founders.getFirst()::isReady);
+    runWorkflow("after-return");
+    scenario.finish();
+  }
+
+  @Test
+  void emptyFoundersJoinTheSiteThatLivesOnOtherNodes() {
+    replaceFounders(node -> node.getMachine().killProcess());
+    runWorkflow("before-return");
+
+    founders.forEach(ReturningNodeTest::startWithEmptyDisk);
+
+    waitUntilPlaced(Set.of());
+    assertThat(east.getClient().listRuns()).hasSize(1);
+    scenario.finish();
+  }
+
+  /** Only the absence of a contact tells a first start from this one. */
+  @Test
+  void nodesOfASecondFoundingHaltWhenTheyReachTheSite() {
+    replaceFounders(node -> node.getMachine().killProcess());
+    NetworkFault cut = cutOffFounders();
+    founders.forEach(ReturningNodeTest::startWithEmptyDisk);
+    founders.forEach(node -> node.getMachine().expectHalts(_ -> true));
+    scenario.waitUntil("the second founding", founders.getFirst()::isReady);
+    scenario.runFor(Duration.ofSeconds(2));
+
+    cut.heal();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(founders)
+        .allSatisfy(
+            node ->
+                assertThat(node.getMachine().getHaltCauses())
+                    .singleElement()
+                    .asString()
+                    .contains("another founding of site east"));
+  }
+
+  private static void startWithEmptyDisk(SimulatedNode node) {
+    node.getMachine().getDisk().wipe();
+    node.start();
+  }
+
+  private NetworkFault cutOffFounders() {
+    return scenario.getNetwork().cutRoutes(this::isBetweenFoundersAndOthers);
+  }
+
+  private boolean isBetweenFoundersAndOthers(Route route) {
+    return founderIds.contains(route.source()) != founderIds.contains(route.target());
+  }
+
+  /** {@code firstFault} removes the first founder, and the others are killed. */
+  private void replaceFounders(Consumer<SimulatedNode> firstFault) {
+    for (int index = 0; index < founders.size(); index++) {
+      SimulatedNode founder = founders.get(index);
+      SimulatedNode replacement = east.addNode();
+      scenario.waitUntil("the replacement is ready", replacement::isReady);
+      if (index == 0) {
+        firstFault.accept(founder);
+      } else {
+        founder.getMachine().killProcess();
+      }
+      waitUntilPlaced(
+          founders.subList(0, index + 1).stream()
+              .map(node -> node.getNodeId().name())
+              .collect(Collectors.toSet()));
+    }
+  }
+
+  private void waitUntilPlaced(Set<String> nodesWithoutReplica) {
+    east.getClient()
+        .pollUntil(
+            "only " + nodesWithoutReplica + " have no replica",
+            () ->
+                east.getClient()
+                    .call(
+                        NodeServiceGrpc.getListNodesMethod(),
+                        ListNodesRequest.getDefaultInstance()),
+            status ->
+                status.getMovingGroupCount() == 0
+                    && status.getLeaderlessGroupCount() == 0
+                    && listNodesWithoutReplica(status).equals(nodesWithoutReplica));
+  }
+
+  private static Set<String> listNodesWithoutReplica(SiteStatus status) {
+    return status.getNodesList().stream()
+        .filter(node -> node.getReplicaCount() == 0)
+        .map(MemberStatus::getMember)
+        .map(member -> member.getName())
+        .collect(Collectors.toSet());
+  }
+
+  private void runWorkflow(String workflowId) {
+    east.startWorker();
+    east.getClient().startWorkflow(workflowId, Step.runActivity());
+    east.getClient().awaitResult(workflowId);
+  }
+}
