@@ -35,6 +35,9 @@ import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import dev.anabranch.engine.state.TaskTokens;
+import dev.anabranch.engine.state.TokenCodec;
+import dev.anabranch.protocol.state.TaskToken;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -189,10 +192,15 @@ final class TaskStarter {
       WorkflowTransaction update, String identity, String requestId, boolean isSticky) {
     return WorkflowTaskHandler.startTask(update.getDecision(), identity, requestId, isSticky)
         .map(
-            task ->
-                buildWorkflowTask(
-                    update, task, queries.listWaitingQueries(update.getKey(), task.runId())))
+            task -> buildWorkflowTask(update, task, listCarriedQueries(update.getKey(), task)))
         .orElseGet(() -> completedFuture(Optional.empty()));
+  }
+
+  /** A retry carries none, because their results can have made the first attempt too large. */
+  private Map<String, WorkflowQuery> listCarriedQueries(WorkflowKey key, StartedWorkflowTask task) {
+    return task.response().getAttempt() > 1
+        ? Map.of()
+        : queries.listWaitingQueries(key, task.runId());
   }
 
   /**
@@ -327,6 +335,11 @@ final class TaskStarter {
       Map<String, WorkflowQuery> waitingQueries) {
     PollWorkflowTaskQueueResponse.Builder response =
         task.response().toBuilder().putAllQueries(waitingQueries);
+    if (!waitingQueries.isEmpty()) {
+      TaskToken token = TaskTokens.parseToken(response.getTaskToken());
+      response.setTaskToken(
+          TokenCodec.encodeToken(token.toBuilder().setCarriesQueries(true).build()));
+    }
     return update
         .getCommit()
         .thenCompose(

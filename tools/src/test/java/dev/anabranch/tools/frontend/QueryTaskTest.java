@@ -24,6 +24,8 @@ import io.temporal.api.enums.v1.TaskQueueKind;
 import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import io.temporal.api.taskqueue.v1.StickyExecutionAttributes;
 import io.temporal.api.taskqueue.v1.TaskQueue;
+import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.QueryWorkflowRequest;
@@ -84,6 +86,22 @@ class QueryTaskTest {
     client.startWorkflow(WORKFLOW_ID);
 
     assertReplyIsRefused(client, queryTask, "");
+  }
+
+  @Test
+  void oversizedCompletionTerminatesTheRunOnlyIfItsTaskCarriedNoQuery() {
+    worker.scheduleActivities(WORKFLOW_ID, List.of());
+    client.signalWorkflow(WORKFLOW_ID, "tracking");
+    Futures.logUnexpectedFailure(startQuery(client));
+    scenario.runFor(Duration.ofMillis(100));
+    PollWorkflowTaskQueueResponse task = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+    assertThat(task.getQueriesCount()).isEqualTo(1);
+
+    assertThat(reportOversizedCompletion(task)).isEqualTo(EventType.EVENT_TYPE_WORKFLOW_TASK_FAILED);
+    PollWorkflowTaskQueueResponse retry = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+    assertThat(retry.getQueriesCount()).isZero();
+    assertThat(reportOversizedCompletion(retry))
+        .isEqualTo(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED);
   }
 
   @Test
@@ -266,6 +284,18 @@ class QueryTaskTest {
     return sender
         .getChannel()
         .call(WorkflowServiceGrpc.getQueryWorkflowMethod(), request, QUERY_TIMEOUT);
+  }
+
+  /** Returns the type of the run's last event after the report. */
+  private EventType reportOversizedCompletion(PollWorkflowTaskQueueResponse task) {
+    client.callOnce(
+        WorkflowServiceGrpc.getRespondWorkflowTaskFailedMethod(),
+        RespondWorkflowTaskFailedRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskToken(task.getTaskToken())
+            .setCause(WorkflowTaskFailedCause.WORKFLOW_TASK_FAILED_CAUSE_GRPC_MESSAGE_TOO_LARGE)
+            .build());
+    return client.getHistory(WORKFLOW_ID, "").getLast().getEventType();
   }
 
   private String awaitText(CompletableFuture<QueryWorkflowResponse> answer) {
