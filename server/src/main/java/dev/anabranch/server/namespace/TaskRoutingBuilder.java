@@ -12,7 +12,6 @@ import io.temporal.api.deployment.v1.WorkerDeploymentVersionInfo;
 import io.temporal.api.deployment.v1.WorkerDeploymentVersionInfo.VersionTaskQueueInfo;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,22 +48,28 @@ final class TaskRoutingBuilder {
   }
 
   private void addVersions(WorkerDeploymentRecord deployment) {
-    Set<VersionTaskQueueInfo> deploymentQueues = new HashSet<>();
-    deployment
-        .getVersionsList()
-        .forEach(version -> deploymentQueues.addAll(version.getTaskQueueInfosList()));
+    List<VersionTaskQueueInfo> currentQueues =
+        listQueues(deployment, deployment.getInfo().getRoutingConfig().getCurrentDeploymentVersion());
     for (WorkerDeploymentVersionInfo version : deployment.getVersionsList()) {
       Set<VersionTaskQueueInfo> versionQueues =
           new LinkedHashSet<>(version.getTaskQueueInfosList());
       // A worker can complete a workflow task before its first activity poll is registered. The
-      // activities of that pinned run must wait for the poll, and not go to another version.
-      version.getTaskQueueInfosList().stream()
-          .map(queue -> queue.toBuilder().setType(TASK_QUEUE_TYPE_ACTIVITY).build())
-          .filter(deploymentQueues::contains)
-          .forEach(versionQueues::add);
+      // activities of that pinned run must wait for the poll, and not go to the current version.
+      if (!wasActivatedWithKnownQueues(version)) {
+        version.getTaskQueueInfosList().stream()
+            .map(queue -> queue.toBuilder().setType(TASK_QUEUE_TYPE_ACTIVITY).build())
+            .filter(currentQueues::contains)
+            .forEach(versionQueues::add);
+      }
       versionQueues.forEach(
           queue -> getQueue(queue).addVersionIds(WorkerDeployments.getVersionId(version)));
     }
+  }
+
+  /** Such an activation has checked for missing task queues, or was told to ignore them. */
+  private static boolean wasActivatedWithKnownQueues(WorkerDeploymentVersionInfo version) {
+    return version.hasFirstActivationTime()
+        && !version.getFirstActivationTime().equals(version.getCreateTime());
   }
 
   private void addRoutes(WorkerDeploymentRecord deployment) {
