@@ -15,7 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads certificates and keys again when their files change. A failed reload keeps the old ones.
+ * Loads certificates and keys again when their files change. A failed reload keeps the old ones,
+ * and is repeated, because a certificate can become valid later.
  */
 final class FileReloader implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(FileReloader.class);
@@ -54,8 +55,9 @@ final class FileReloader implements Closeable {
   private static void reloadIfChanged(Reloadable material, AtomicReference<String> lastDigest) {
     try {
       String digest = computeDigest(material);
-      if (!digest.equals(lastDigest.getAndSet(digest))) {
+      if (!digest.equals(lastDigest.get())) {
         material.loadFiles();
+        lastDigest.set(digest);
         LOG.info("Reloaded {}", material.getFiles());
       }
     } catch (IOException | RuntimeException e) {
