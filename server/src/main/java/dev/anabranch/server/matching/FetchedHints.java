@@ -25,10 +25,10 @@ final class FetchedHints {
     newHints.forEach(hint -> hints.add(new FetchedHint(source, hint, nowNanos)));
   }
 
-  List<TaskHint> takeHints(int count) {
-    List<TaskHint> takenHints = new ArrayList<>(count);
+  List<FetchedHint> takeHints(int count) {
+    List<FetchedHint> takenHints = new ArrayList<>(count);
     while (takenHints.size() < count) {
-      takenHints.add(hints.removeFirst().hint());
+      takenHints.add(hints.removeFirst());
     }
     return takenHints;
   }
@@ -43,5 +43,5 @@ final class FetchedHints {
     return hintsBySource;
   }
 
-  private record FetchedHint(NodeId source, TaskHint hint, long fetchNanos) {}
+  record FetchedHint(NodeId source, TaskHint hint, long fetchNanos) {}
 }

@@ -51,7 +51,7 @@ final class LeaderClient {
     this.claimIdPrefix = Long.toUnsignedString(processId, Character.MAX_RADIX) + "-";
     this.releasedTasks =
         context.runtime().getMeterRegistry().counter("anabranch.matching.released");
-    this.evictions = new CacheEvictions(context, this::startTask);
+    this.evictions = new CacheEvictions(context, (claim, hint) -> startTask(claim, hint, () -> {}));
   }
 
   CacheEvictions getEvictions() {
@@ -62,7 +62,8 @@ final class LeaderClient {
     return claimIdPrefix + Long.toString(claimCount.incrementAndGet(), Character.MAX_RADIX);
   }
 
-  void startTask(PollClaim claim, TaskHint hint) {
+  /** Runs {@code obsolescenceListener} if the leader starts no task for {@code hint}. */
+  void startTask(PollClaim claim, TaskHint hint, Runnable obsolescenceListener) {
     String epoch = evictions.getEvictionEpoch(claim.getPoller(), hint);
     Poller poller = claim.getPoller().toBuilder().setEvictionEpoch(epoch).build();
     var request =
@@ -82,6 +83,9 @@ final class LeaderClient {
           } else if (task.getKind() == TaskKind.TASK_KIND_EVICTION) {
             evictions.beginEviction(claim, hint, task);
           } else {
+            if (task.getKind() == TaskKind.TASK_KIND_NONE) {
+              obsolescenceListener.run();
+            }
             claim.deliverTask(task);
           }
         });

@@ -145,7 +145,9 @@ final class PollQueue {
         hasBacklog |= batch.getHasBacklog() || claims.size() < batch.getHintsCount();
       }
     }
-    startTasks(claims, batch.getHintsList());
+    for (int index = 0; index < claims.size(); index++) {
+      startTask(claims.get(index), source, batch.getHints(index));
+    }
     return AssignTasksResponse.newBuilder()
         .setAcceptedCount(claims.size())
         .setIdlePollCount(idleCount)
@@ -334,21 +336,32 @@ final class PollQueue {
     return claims;
   }
 
-  private void startTasks(List<PollClaim> claims, List<TaskHint> hints) {
-    for (int index = 0; index < claims.size(); index++) {
-      leaderClient.startTask(claims.get(index), hints.get(index));
+  private void startTask(PollClaim claim, NodeId source, TaskHint hint) {
+    leaderClient.startTask(claim, hint, () -> reportObsoleteHint(source));
+  }
+
+  /** A hint outlives its task. Otherwise such hints could use up a queue's whole rate. */
+  private void reportObsoleteHint(NodeId source) {
+    synchronized (this) {
+      if (maxTasksPerSecond.isEmpty()) {
+        return;
+      }
     }
+    TaskOffer offer = TaskOffer.newBuilder().setQueue(queueId).setUnusedHintCount(1).build();
+    context.transport().send(source, MatchingMethods.OFFER_TASKS, offer);
   }
 
   /** Gives fetched hints to idle polls, and fetches more if they are needed. */
   private void serveIdlePolls() {
     List<PollClaim> claims;
-    List<TaskHint> hints;
+    List<FetchedHints.FetchedHint> hints;
     synchronized (this) {
       claims = claimPolls(fetchedHints.getCount());
       hints = fetchedHints.takeHints(claims.size());
     }
-    startTasks(claims, hints);
+    for (int index = 0; index < claims.size(); index++) {
+      startTask(claims.get(index), hints.get(index).source(), hints.get(index).hint());
+    }
     fetchTasks();
   }
 
@@ -435,7 +448,7 @@ final class PollQueue {
     }
     hintsBySource.forEach(
         (source, hints) -> {
-          TaskOffer offer = TaskOffer.newBuilder().setQueue(queueId).addAllHints(hints).build();
+          TaskOffer offer = TaskOffer.newBuilder().setQueue(queueId).addAllHints(hints).setUnusedHintCount(hints.size()).build();
           context.transport().send(source, MatchingMethods.OFFER_TASKS, offer);
         });
   }

@@ -62,6 +62,9 @@ final class RendezvousQueue {
     if (offer.getRendezvousCount() > 0) {
       rendezvousCount = offer.getRendezvousCount();
     }
+    if (rateLimit != null) {
+      rateLimit.returnTokens(offer.getUnusedHintCount());
+    }
     addHints(offer.getHintsList());
     if (isAbandoned && idleNodes.isEmpty()) {
       redirectStickyTasks();

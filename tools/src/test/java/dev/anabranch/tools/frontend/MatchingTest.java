@@ -285,6 +285,26 @@ class MatchingTest {
   }
 
   @Test
+  void endedTasksDoNotCountTowardsTheRateLimit() {
+    scheduleBacklog(1, 15);
+    scenario.runFor(Duration.ofSeconds(1));
+    worker.getClient().terminateWorkflow("shipment-0");
+    worker.scheduleActivities("invoice", List.of(ManualWorker.createActivity("live", 0)));
+    var poll = worker.createActivityPoll();
+    poll.getTaskQueueMetadataBuilder().setMaxTasksPerSecond(DoubleValue.of(1));
+    long startNanos = scenario.getScheduler().getNowNanos();
+
+    var task =
+        worker
+            .getClient()
+            .callOnce(WorkflowServiceGrpc.getPollActivityTaskQueueMethod(), poll.build());
+
+    assertThat(task.getActivityId()).isEqualTo("live");
+    assertThat(Duration.ofNanos(scenario.getScheduler().getNowNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
   void describeReportsPollersAndBacklogOfAllNodes() {
     scheduleBacklog(4, 3);
     for (int index = 0; index < 5; index++) {
