@@ -73,7 +73,8 @@ public final class WorkflowTaskHandler {
     if (request.hasFailure()) {
       attributes.setFailure(decision.getLimits().limitFailure(request.getFailure()));
     }
-    if (request.getCause() == WORKFLOW_TASK_FAILED_CAUSE_GRPC_MESSAGE_TOO_LARGE && !token.getCarriesQueries()) {
+    if (request.getCause() == WORKFLOW_TASK_FAILED_CAUSE_GRPC_MESSAGE_TOO_LARGE
+        && !token.getCarriesQueries()) {
       // Every retry would produce the same oversized completion. A retry carries no queries.
       TerminateHandler.terminateByServer(decision, "GrpcMessageTooLarge");
       return;

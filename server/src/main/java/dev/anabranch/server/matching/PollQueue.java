@@ -448,7 +448,12 @@ final class PollQueue {
     }
     hintsBySource.forEach(
         (source, hints) -> {
-          TaskOffer offer = TaskOffer.newBuilder().setQueue(queueId).addAllHints(hints).setUnusedHintCount(hints.size()).build();
+          TaskOffer offer =
+              TaskOffer.newBuilder()
+                  .setQueue(queueId)
+                  .addAllHints(hints)
+                  .setUnusedHintCount(hints.size())
+                  .build();
           context.transport().send(source, MatchingMethods.OFFER_TASKS, offer);
         });
   }

@@ -49,7 +49,8 @@ final class TaskRoutingBuilder {
 
   private void addVersions(WorkerDeploymentRecord deployment) {
     List<VersionTaskQueueInfo> currentQueues =
-        listQueues(deployment, deployment.getInfo().getRoutingConfig().getCurrentDeploymentVersion());
+        listQueues(
+            deployment, deployment.getInfo().getRoutingConfig().getCurrentDeploymentVersion());
     for (WorkerDeploymentVersionInfo version : deployment.getVersionsList()) {
       Set<VersionTaskQueueInfo> versionQueues =
           new LinkedHashSet<>(version.getTaskQueueInfosList());

@@ -10,6 +10,8 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.DispatchableTask;
 import dev.anabranch.engine.state.DispatchableTasks;
 import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.TaskTokens;
+import dev.anabranch.engine.state.TokenCodec;
 import dev.anabranch.engine.task.StartedWorkflowTask;
 import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.engine.versioning.VersionRouter;
@@ -19,6 +21,7 @@ import dev.anabranch.protocol.matching.QueueId;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.state.PendingWorkflowTask;
+import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.PollClaim;
 import dev.anabranch.server.matching.QueueKey;
@@ -35,9 +38,6 @@ import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import dev.anabranch.engine.state.TaskTokens;
-import dev.anabranch.engine.state.TokenCodec;
-import dev.anabranch.protocol.state.TaskToken;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -191,8 +191,7 @@ final class TaskStarter {
   CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> startWorkflowTask(
       WorkflowTransaction update, String identity, String requestId, boolean isSticky) {
     return WorkflowTaskHandler.startTask(update.getDecision(), identity, requestId, isSticky)
-        .map(
-            task -> buildWorkflowTask(update, task, listCarriedQueries(update.getKey(), task)))
+        .map(task -> buildWorkflowTask(update, task, listCarriedQueries(update.getKey(), task)))
         .orElseGet(() -> completedFuture(Optional.empty()));
   }
 

@@ -22,15 +22,15 @@ import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.enums.v1.QueryResultType;
 import io.temporal.api.enums.v1.TaskQueueKind;
 import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
+import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
 import io.temporal.api.taskqueue.v1.StickyExecutionAttributes;
 import io.temporal.api.taskqueue.v1.TaskQueue;
-import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
-import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.QueryWorkflowRequest;
 import io.temporal.api.workflowservice.v1.QueryWorkflowResponse;
 import io.temporal.api.workflowservice.v1.RespondQueryTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
@@ -97,7 +97,8 @@ class QueryTaskTest {
     PollWorkflowTaskQueueResponse task = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
     assertThat(task.getQueriesCount()).isEqualTo(1);
 
-    assertThat(reportOversizedCompletion(task)).isEqualTo(EventType.EVENT_TYPE_WORKFLOW_TASK_FAILED);
+    assertThat(reportOversizedCompletion(task))
+        .isEqualTo(EventType.EVENT_TYPE_WORKFLOW_TASK_FAILED);
     PollWorkflowTaskQueueResponse retry = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
     assertThat(retry.getQueriesCount()).isZero();
     assertThat(reportOversizedCompletion(retry))

@@ -27,13 +27,13 @@ final class HandshakeTest {
     handshake.setDeploymentFormat(() -> FormatVersions.VERSION_2);
 
     assertThatThrownBy(() -> checkHello(hello))
-        .hasMessageContainingAll("version 1", "version 2", "upgrade the older node");
+        .hasMessageContainingAll("version 1", "versions 2 to 3", "upgrade the older node");
   }
 
   @Test
   void refusesVersion1InTheSameSite() {
     assertThatThrownBy(() -> checkHello(createHello("east").clearFormats().build()))
-        .hasMessageContainingAll("version 1", "version 2", "stop all nodes of site east");
+        .hasMessageContainingAll("version 1", "version 3", "stop all nodes of site east");
   }
 
   @Test
