@@ -55,7 +55,7 @@ public final class MessageElements {
         : countElements(type, CodedInputStream.newInstance(row));
   }
 
-  private static Descriptor getMessageType(Parser<?> parser) {
+  static Descriptor getMessageType(Parser<?> parser) {
     try {
       return ((Message) parser.parsePartialFrom(ByteString.EMPTY)).getDescriptorForType();
     } catch (InvalidProtocolBufferException e) {

@@ -46,9 +46,9 @@ sealed interface RequestFrame {
   }
 
   /** Returns the request message, or throws an {@link ApiException} that names the defect. */
-  default <Q> Q parseRequest(Parser<Q> parser) {
+  default <Q> ClientMessages.ParsedMessage<Q> parseRequest(Parser<Q> parser) {
     try {
-      return ClientMessages.parseMessage(parser, getBytes());
+      return ClientMessages.parseWithBytes(parser, getBytes());
     } catch (InvalidProtocolBufferException failure) {
       throw createMalformedError(failure);
     }

@@ -171,9 +171,8 @@ final class UnaryCallHandler<Q extends Message, R extends Message>
     }
 
     private CompletableFuture<ByteString> dispatchRequest(RequestFrame wireFrame) {
-      RequestFrame frame = wireFrame.inflateFrame();
-      Q request = frame.parseRequest(requestParser);
-      return dispatcher.callSerialized(method, request, frame.getBytes(), context);
+      var request = wireFrame.inflateFrame().parseRequest(requestParser);
+      return dispatcher.callSerialized(method, request.message(), request.bytes(), context);
     }
 
     /** While the request waits here, it keeps further large requests in their clients. */

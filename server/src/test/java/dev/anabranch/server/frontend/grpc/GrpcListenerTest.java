@@ -48,8 +48,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -277,19 +279,36 @@ class GrpcListenerTest {
   }
 
   @Test
-  void refusesAFailureThatIsTooDeepToStore() {
+  void shortensAFailureThatIsTooDeepToStore() {
+    List<RespondActivityTaskFailedRequest> requests = new CopyOnWriteArrayList<>();
     dispatcher.register(
         WorkflowServiceGrpc.getRespondActivityTaskFailedMethod(),
-        (request, context) ->
-            completedFuture(RespondActivityTaskFailedResponse.getDefaultInstance()));
+        (request, context) -> {
+          requests.add(request);
+          return completedFuture(RespondActivityTaskFailedResponse.getDefaultInstance());
+        });
     var deepest = createNestedFailure(ClientMessages.MAX_NESTING_DEPTH);
-    var tooDeep = createNestedFailure(ClientMessages.MAX_NESTING_DEPTH + 1);
 
-    assertThat(stub.respondActivityTaskFailed(deepest).getFailuresList()).isEmpty();
-    Status status = getFailure(() -> stub.respondActivityTaskFailed(tooDeep));
+    for (var request :
+        List.of(
+            deepest,
+            createNestedFailure(ClientMessages.MAX_NESTING_DEPTH + 1),
+            createNestedFailure(500))) {
+      assertThat(stub.respondActivityTaskFailed(request).getFailuresList()).isEmpty();
+    }
 
-    assertThat(status.getCode()).isEqualTo(Status.Code.INVALID_ARGUMENT);
-    assertThat(status.getDescription()).contains("levels of nesting");
+    assertThat(requests.getFirst()).isEqualTo(deepest);
+    for (var request : requests.subList(1, 3)) {
+      List<Failure> chain =
+          Stream.iterate(
+                  request.getFailure(),
+                  Objects::nonNull,
+                  failure -> failure.hasCause() ? failure.getCause() : null)
+              .toList();
+      assertThat(chain).hasSize(72);
+      assertThat(chain.get(70).getMessage()).matches("The server removed (10|429) nested causes.");
+      assertThat(chain.getLast().getMessage()).isEqualTo("root");
+    }
   }
 
   @Test
@@ -428,7 +447,7 @@ class GrpcListenerTest {
   }
 
   private static RespondActivityTaskFailedRequest createNestedFailure(int depth) {
-    Failure failure = Failure.getDefaultInstance();
+    Failure failure = Failure.newBuilder().setMessage("root").build();
     for (int level = 1; level < depth; level++) {
       failure = Failure.newBuilder().setCause(failure).build();
     }
