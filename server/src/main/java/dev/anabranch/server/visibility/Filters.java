@@ -8,7 +8,6 @@ import dev.anabranch.protocol.UnknownKinds;
 import dev.anabranch.protocol.visibility.Filter;
 import dev.anabranch.protocol.visibility.FilterList;
 import dev.anabranch.protocol.visibility.TermRange;
-import dev.anabranch.server.attribute.AttributeValues;
 import dev.anabranch.server.attribute.RunField;
 import dev.anabranch.server.attribute.Terms;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
@@ -53,23 +52,19 @@ final class Filters {
   }
 
   static boolean matchesRun(Filter filter, WorkflowExecutionInfo info) {
+    return new RunMatcher(info).matchesFilter(filter);
+  }
+
+  /** Returns the number of comparisons in {@code filter}. */
+  static int countComparisons(Filter filter) {
     return switch (filter.getKindCase()) {
       case ALL_OF ->
-          filter.getAllOf().getFiltersList().stream().allMatch(part -> matchesRun(part, info));
+          filter.getAllOf().getFiltersList().stream().mapToInt(Filters::countComparisons).sum();
       case ANY_OF ->
-          filter.getAnyOf().getFiltersList().stream().anyMatch(part -> matchesRun(part, info));
-      case NEGATION -> !matchesRun(filter.getNegation(), info);
-      case RANGE ->
-          AttributeValues.listTerms(info, filter.getRange().getAttribute()).stream()
-              .anyMatch(term -> containsTerm(filter.getRange(), term));
-      case TEXT ->
-          AttributeValues.listElements(info, filter.getText().getAttribute()).stream()
-              .flatMap(value -> AttributeValues.splitWords(value.asText()).stream())
-              .anyMatch(filter.getText().getWordsList()::contains);
-      case KIND_NOT_SET -> {
-        UnknownKinds.checkKindAbsent(filter);
-        yield true;
-      }
+          filter.getAnyOf().getFiltersList().stream().mapToInt(Filters::countComparisons).sum();
+      case NEGATION -> countComparisons(filter.getNegation());
+      case TEXT -> filter.getText().getWordsCount();
+      case RANGE, KIND_NOT_SET -> 1;
     };
   }
 
@@ -169,10 +164,5 @@ final class Filters {
         first.getRange().getAttribute(),
         Comparators.max(first.getRange().getStart(), second.getRange().getStart(), Terms.ORDER),
         Comparators.min(first.getRange().getEnd(), second.getRange().getEnd(), Terms.ORDER));
-  }
-
-  private static boolean containsTerm(TermRange range, ByteString term) {
-    return Terms.ORDER.compare(range.getStart(), term) <= 0
-        && Terms.ORDER.compare(term, range.getEnd()) < 0;
   }
 }

@@ -36,9 +36,15 @@ final class IndexScan {
   private static final int FIRST_SLICE_ROW_COUNT = 24;
   private static final int SLICE_ROW_COUNT = 1_000;
 
+  /** So many bytes of a run, or comparisons of the filter, count as one more row of a slice. */
+  private static final int BYTES_PER_ROW = 2 << 10;
+
+  private static final int COMPARISONS_PER_ROW = 64;
+
   private final IndexLayout layout;
   private final ByteString runPrefix;
   private final Filter filter;
+  private final int filterCost;
   private final List<Filter> conjuncts;
   private final SortOrder order;
   private final Predicate<ListedRun> visitor;
@@ -52,6 +58,7 @@ final class IndexScan {
     this.layout = new IndexLayout(request.getNamespaceId(), request.getDivision());
     this.runPrefix = layout.getRunPrefix();
     this.filter = request.getFilter();
+    this.filterCost = Filters.countComparisons(filter) / COMPARISONS_PER_ROW;
     this.conjuncts = Filters.listConjuncts(filter);
     this.order = request.getOrder();
     this.cursor = request.getCursor();
@@ -118,7 +125,16 @@ final class IndexScan {
     Stream<WorkflowExecutionInfo> runs =
         runKeys.stream().map(runKey -> findRun(reader, runKey)).filter(Objects::nonNull);
     if (order.getByCloseTime()) {
-      runs = runs.sorted(Comparator.comparing(IndexLayout::getCloseTimeKey, keyOrder));
+      // The sort holds all runs, so a large memo is read again afterwards.
+      runs =
+          runs.map(
+                  info ->
+                      info.getMemo().getSerializedSize() > BYTES_PER_ROW
+                          ? info.toBuilder().clearMemo().build()
+                          : info)
+              .sorted(Comparator.comparing(IndexLayout::getCloseTimeKey, keyOrder))
+              .map(info -> info.hasMemo() ? info : findRun(reader, IndexLayout.getRunKey(info)))
+              .filter(Objects::nonNull);
     }
     stopped =
         !runs.filter(info -> cursor.isEmpty() || keyOrder.compare(getSortKey(info), cursor) > 0)
@@ -146,7 +162,9 @@ final class IndexScan {
                   ? StoredRows.parseRow(WorkflowExecutionInfo.parser(), value)
                   : findRun(reader, order.getByCloseTime() ? removeTerm(cursor) : cursor);
           stopped = info != null && !visitRun(info);
-          return !stopped && --remainingRowCount > 0;
+          remainingRowCount -=
+              1 + filterCost + (info == null ? 0 : info.getSerializedSize() / BYTES_PER_ROW);
+          return !stopped && remainingRowCount > 0;
         };
     byte[] startKey = prefix.concat(bounds.getStart()).toByteArray();
     byte[] endKey = prefix.concat(bounds.getEnd()).toByteArray();

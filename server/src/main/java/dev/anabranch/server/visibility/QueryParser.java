@@ -69,7 +69,7 @@ final class QueryParser {
     Filter filter =
         condition.isBlank()
             ? Filter.getDefaultInstance()
-            : translator.translateCondition(parseCondition(condition));
+            : translateCondition(translator, condition);
     boolean hasGrouping = "G".equalsIgnoreCase(clauses.group("clause"));
     if (hasGrouping && !clauses.group("items").strip().equals("`ExecutionStatus`")) {
       throw createQueryError("GROUP BY supports only ExecutionStatus");
@@ -111,6 +111,16 @@ final class QueryParser {
     String content = literal.substring(1, literal.length() - 1);
     Pattern escape = literal.startsWith("'") ? ESCAPE_OR_DOUBLED_QUOTE : ESCAPE;
     return escape.matcher(content).replaceAll("$1");
+  }
+
+  /** The SQL parser and its syntax tree recurse once per operator, of any kind. */
+  private static Filter translateCondition(FilterTranslator translator, String condition) {
+    try {
+      return translator.translateCondition(parseCondition(condition));
+    } catch (StackOverflowError _) {
+      throw createQueryError(
+          "it chains too many operators; the limit is " + MAX_NAME_COUNT + " conditions");
+    }
   }
 
   private static Expression parseCondition(String condition) {
