@@ -27,6 +27,9 @@ import java.util.List;
  * the history. A running attempt learns of a pause or a reset from its next heartbeat.
  */
 public final class ActivityControlHandler {
+  /** Each selected activity gets its own copy of the new options. */
+  private static final int MAX_TOTAL_OPTION_BYTES = 4 << 20;
+
   /** Selects activities by ID, by type, or all of them. */
   private record Selector(
       String runId, String activityId, String activityType, boolean matchesAll) {
@@ -115,9 +118,17 @@ public final class ActivityControlHandler {
             request.getId(),
             request.getType(),
             request.getMatchAll());
+    FieldMask mask = parseMask(request);
+    long optionBytes = 0;
     var response = UpdateActivityOptionsResponse.newBuilder();
     for (PendingActivity activity : selectActivities(decision, selector)) {
-      ActivityOptions options = getUpdatedOptions(decision, activity, request);
+      ActivityOptions options = getUpdatedOptions(decision, activity, request, mask);
+      optionBytes += options.getSerializedSize();
+      if (optionBytes > MAX_TOTAL_OPTION_BYTES) {
+        throw Errors.createInvalidArgument(
+            "The new options of the selected activities exceed the limit of %d bytes together.",
+            MAX_TOTAL_OPTION_BYTES);
+      }
       ActivityModified.Builder change = ActivityModified.newBuilder().setOptions(options);
       if (activity.getInBackoff() && activity.getAttempt() > 1) {
         change.setRetryTimeMillis(
@@ -131,18 +142,25 @@ public final class ActivityControlHandler {
     return response.build();
   }
 
-  private static ActivityOptions getUpdatedOptions(
-      Decision decision, PendingActivity activity, UpdateActivityOptionsRequest request) {
-    ActivityOptions current = ActivityOptionsCodec.toOptions(activity.getAttributes());
-    if (request.getRestoreOriginal()) {
-      return activity.hasOriginalOptions() ? activity.getOriginalOptions() : current;
-    }
+  private static FieldMask parseMask(UpdateActivityOptionsRequest request) {
     // Clients send the paths in snake case or in camel case.
     FieldMask mask =
         FieldMaskUtil.fromJsonString(String.join(",", request.getUpdateMask().getPathsList()));
     if (!FieldMaskUtil.isValid(ActivityOptions.class, mask)) {
       throw Errors.createInvalidArgument(
           "UpdateMask %s names an unknown activity option.", mask.getPathsList());
+    }
+    return FieldMaskUtil.normalize(mask);
+  }
+
+  private static ActivityOptions getUpdatedOptions(
+      Decision decision,
+      PendingActivity activity,
+      UpdateActivityOptionsRequest request,
+      FieldMask mask) {
+    ActivityOptions current = ActivityOptionsCodec.toOptions(activity.getAttributes());
+    if (request.getRestoreOriginal()) {
+      return activity.hasOriginalOptions() ? activity.getOriginalOptions() : current;
     }
     ActivityOptions.Builder options = current.toBuilder();
     FieldMaskUtil.merge(

@@ -66,6 +66,7 @@ public final class AnnotationCommandHandler {
                     .setSearchAttributes(validateSearchAttributes(decision, upserted))
                     .setWorkflowTaskCompletedEventId(context.completedEventId())));
     checkSize(decision.getRun().getSearchAttributes());
+    decision.chargeUpsert(decision.getRun().getSearchAttributes().getIndexedFieldsCount());
   }
 
   public static void upsertMemo(CommandContext context) {
@@ -84,6 +85,7 @@ public final class AnnotationCommandHandler {
                     .setUpsertedMemo(upserted)
                     .setWorkflowTaskCompletedEventId(context.completedEventId())));
     decision.getLimits().checkPayloadSize("Memo", decision.getRun().getMemo());
+    decision.chargeUpsert(decision.getRun().getMemo().getFieldsCount());
   }
 
   /** Returns {@code attributes} with their types. Throws {@code INVALID_ARGUMENT}. */

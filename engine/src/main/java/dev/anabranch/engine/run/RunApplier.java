@@ -122,9 +122,18 @@ public final class RunApplier {
       }
       case EVENT_TYPE_WORKFLOW_PROPERTIES_MODIFIED -> {
         Memo upserted = event.getWorkflowPropertiesModifiedEventAttributes().getUpsertedMemo();
-        run.setMemo(
-            Memo.newBuilder()
-                .putAllFields(mergeFields(run.getMemo().getFieldsMap(), upserted.getFieldsMap())));
+        // In place, because a reset or a fold applies thousands of these to one builder.
+        Memo.Builder memo = run.getMemoBuilder();
+        upserted
+            .getFieldsMap()
+            .forEach(
+                (name, value) -> {
+                  if (REMOVAL_VALUES.contains(value.getData())) {
+                    memo.removeFields(name);
+                  } else {
+                    memo.putFields(name, value);
+                  }
+                });
       }
       default -> applyClosed(run, event);
     }

@@ -12,6 +12,7 @@ import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
 import dev.anabranch.protocol.state.RunState;
+import io.temporal.api.enums.v1.ContinueAsNewInitiator;
 import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.failure.v1.TimeoutFailureInfo;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -19,6 +20,9 @@ import io.temporal.api.history.v1.WorkflowExecutionStartedEventAttributes;
 
 /** The run timeout, and the execution timeout that spans a chain of runs. */
 public final class RunTimeouts {
+  /** Runs that time out follow each other without a worker, and pass no admission control. */
+  private static final long MIN_RUN_INTERVAL_MILLIS = 1_000;
+
   private RunTimeouts() {}
 
   public static long getDeadlineMillis(RunState run) {
@@ -41,6 +45,16 @@ public final class RunTimeouts {
         getExpirationMillis(decision.getRun()) <= decision.getTimeMillis()
             ? new Succession(RETRY_STATE_TIMEOUT, null)
             : Successors.decideAfterFailure(decision, failure);
+    var nextStart = succession.nextStart();
+    long minBackoffMillis =
+        Runs.getExecutionTimeMillis(decision.getRun())
+            + MIN_RUN_INTERVAL_MILLIS
+            - decision.getTimeMillis();
+    if (nextStart != null
+        && nextStart.getInitiator() == ContinueAsNewInitiator.CONTINUE_AS_NEW_INITIATOR_RETRY
+        && Times.toMillis(nextStart.getFirstWorkflowTaskBackoff()) < minBackoffMillis) {
+      nextStart.setFirstWorkflowTaskBackoff(Times.toDuration(minBackoffMillis));
+    }
     HistoryEvent.Builder event = decision.createEvent(EVENT_TYPE_WORKFLOW_EXECUTION_TIMED_OUT);
     var attributes =
         event

@@ -23,6 +23,9 @@ import java.util.UUID;
  * over the parent state (R3). If a handler throws, the caller discards the decision.
  */
 public final class Decision {
+  /** Each upsert copies and measures all keys, on the partition's loop. */
+  private static final int MAX_UPSERTED_KEY_COUNT = 1_000_000;
+
   private final WorkflowState parentState;
   private final DecisionContext context;
   private final long timeMillis;
@@ -30,6 +33,8 @@ public final class Decision {
   private final List<TransitionRecord> records = new ArrayList<>();
   private final List<RunState> supersededRuns = new ArrayList<>();
   private TransitionApplier applier;
+  private long recordBytes;
+  private long upsertedKeyCount;
 
   public Decision(WorkflowState parentState, DecisionContext context) {
     this.parentState = parentState;
@@ -160,8 +165,20 @@ public final class Decision {
 
   public void appendRecord(TransitionRecord.Builder builder) {
     TransitionRecord record = builder.build();
+    StateSizeLimit.checkTransitionSize(getWorkflowId(), recordBytes + record.getSerializedSize());
     applier.applyRecord(record);
     records.add(record);
+    recordBytes += record.getSerializedSize();
+  }
+
+  /** Counts an upsert that leaves {@code keyCount} keys. Throws {@code INVALID_ARGUMENT}. */
+  public void chargeUpsert(int keyCount) {
+    upsertedKeyCount += keyCount;
+    if (upsertedKeyCount > MAX_UPSERTED_KEY_COUNT) {
+      throw Errors.createInvalidArgument(
+          "The upserts of one workflow task, times the keys of the memo or search attributes after each, exceed %d. Upsert several keys at once.",
+          MAX_UPSERTED_KEY_COUNT);
+    }
   }
 
   /** Makes the branch end in the current failover version, which permits dispatch (R4). */
@@ -182,17 +199,10 @@ public final class Decision {
     return records.size();
   }
 
-  long getRecordBytes() {
-    long byteCount = 0;
-    for (TransitionRecord record : records) {
-      byteCount += record.getSerializedSize();
-    }
-    return byteCount;
-  }
-
   /** Discards every record after the first {@code recordCount}. */
   public void truncateRecords(int recordCount) {
     records.subList(recordCount, records.size()).clear();
+    recordBytes = records.stream().mapToLong(TransitionRecord::getSerializedSize).sum();
     supersededRuns.clear();
     applier = createApplier();
     records.forEach(applier::applyRecord);

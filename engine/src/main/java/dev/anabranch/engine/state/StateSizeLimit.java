@@ -56,10 +56,16 @@ public final class StateSizeLimit {
           "The state of workflow %s would have %d bytes; the limit is %d."
               .formatted(decision.getWorkflowId(), stateBytes, MAX_STORED_STATE_BYTES));
     }
-    if (decision.getRecordBytes() > MAX_TRANSITION_BYTES) {
+  }
+
+  /**
+   * Throws before a decision grows to records of {@code recordBytes} bytes, if that is too many.
+   */
+  static void checkTransitionSize(String workflowId, long recordBytes) {
+    if (recordBytes > MAX_TRANSITION_BYTES) {
       throw Errors.createInvalidArgument(
-          "The operation would add %d bytes of events to workflow %s at once; the limit is %d.",
-          decision.getRecordBytes(), decision.getWorkflowId(), MAX_TRANSITION_BYTES);
+          "The operation would add at least %d bytes of events to workflow %s at once; the limit is %d.",
+          recordBytes, workflowId, MAX_TRANSITION_BYTES);
     }
   }
 }

@@ -4,20 +4,27 @@ import static dev.anabranch.engine.testing.Commands.cancelTimer;
 import static dev.anabranch.engine.testing.Commands.recordMarker;
 import static dev.anabranch.engine.testing.Commands.scheduleActivity;
 import static dev.anabranch.engine.testing.Commands.startTimer;
+import static dev.anabranch.engine.testing.Commands.upsertMemo;
 import static dev.anabranch.engine.testing.TestBranch.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
 import com.sun.management.ThreadMXBean;
+import dev.anabranch.engine.activity.ActivityControlHandler;
 import dev.anabranch.engine.run.TerminateHandler;
 import dev.anabranch.engine.signal.SignalHandler;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.engine.testing.UpdateMessages;
 import dev.anabranch.protocol.ClientMessages;
+import dev.anabranch.protocol.transition.Transition;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.Payload;
 import io.temporal.api.common.v1.Priority;
@@ -27,6 +34,7 @@ import io.temporal.api.taskqueue.v1.StickyExecutionAttributes;
 import io.temporal.api.update.v1.Outcome;
 import io.temporal.api.update.v1.Response;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UpdateActivityOptionsRequest;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -81,7 +89,7 @@ class RequestLimitsTest {
   }
 
   @Test
-  void failsTheTaskForAnUpdateOutcomeThatIsTooDeepToStore() {
+  void shortensAnUpdateOutcomeThatIsTooDeepToStore() throws InvalidProtocolBufferException {
     Failure failure = Failure.getDefaultInstance();
     for (int level = 0; level < ClientMessages.MAX_NESTING_DEPTH; level++) {
       failure = Failure.newBuilder().setCause(failure).build();
@@ -97,8 +105,83 @@ class RequestLimitsTest {
     WorkflowTaskCompletion result =
         branch.completeTask(request -> request.addMessages(acceptance).addMessages(completion));
 
-    assertThat(result.rejection()).hasMessageContaining("BadUpdateWorkflowExecutionMessage");
-    assertThat(branch.getEventTypes(1)).doesNotContain("WorkflowExecutionUpdateCompleted");
+    assertThat(result.rejection()).isNull();
+    assertThat(branch.getEventTypes(1)).contains("WorkflowExecutionUpdateCompleted");
+    Transition transition = branch.getTransitions().getLast();
+    CodedInputStream input = transition.toByteString().newCodedInput();
+    input.setRecursionLimit(ClientMessages.MAX_NESTING_DEPTH);
+    assertThat(Transition.parser().parseFrom(input)).isEqualTo(transition);
+  }
+
+  @Test
+  void failsTheTaskWhoseUpsertsCopyTooManyKeys() {
+    List<Command> commands =
+        IntStream.range(0, 2_000).mapToObj(index -> upsertMemo("key-" + index, "value")).toList();
+
+    assertThat(branch.fork().completeTask(request -> request.addAllCommands(commands)).rejection())
+        .hasMessageContaining("exceed 1000000");
+    assertThat(
+            branch
+                .completeTask(request -> request.addAllCommands(commands.subList(0, 1_000)))
+                .rejection())
+        .isNull();
+    assertThat(branch.getRun().getMemo().getFieldsCount()).isEqualTo(1_000);
+  }
+
+  @Test
+  void refusesActivityOptionsWhoseCopiesAreTooLarge() {
+    List<Command> commands =
+        IntStream.range(0, 50).mapToObj(index -> scheduleActivity("upload-" + index)).toList();
+    branch.completeTask(request -> request.addAllCommands(commands));
+    var request = UpdateActivityOptionsRequest.newBuilder().setMatchAll(true);
+    request.getUpdateMaskBuilder().addPaths("retry_policy");
+    request
+        .getActivityOptionsBuilder()
+        .getRetryPolicyBuilder()
+        .addNonRetryableErrorTypes(LONG_NAME);
+
+    assertThat(
+            assertFailsWith(
+                Code.INVALID_ARGUMENT,
+                () ->
+                    branch.execute(
+                        decision ->
+                            ActivityControlHandler.updateOptions(decision, request.build()))))
+        .hasMessageContaining("4194304 bytes");
+  }
+
+  @Test
+  void refusesARecordBeforeTheTransitionExceedsItsLimit() {
+    var signal = SignalWorkflowExecutionRequest.newBuilder().setSignalName("large");
+    signal.getInputBuilder().addPayloadsBuilder().setData(ByteString.copyFrom(new byte[2_000_000]));
+
+    assertFailsWith(
+        Code.INVALID_ARGUMENT,
+        () ->
+            branch.execute(
+                decision -> {
+                  for (int index = 0; index < 40; index++) {
+                    SignalHandler.signalWorkflow(
+                        decision, signal.setRequestId("request-" + index).build(), false);
+                  }
+                }));
+  }
+
+  @Test
+  void runThatTimesOutIsRetriedNoSoonerThanASecondAfterItsStart() {
+    TestBranch retried = new TestBranch("retried");
+    retried.start(
+        request ->
+            request
+                .setWorkflowRunTimeout(Durations.fromMillis(1))
+                .getRetryPolicyBuilder()
+                .setInitialInterval(Durations.fromMillis(1)));
+
+    retried.advanceTime(1);
+
+    assertThat(retried.getRun().getStart().getAttempt()).isEqualTo(2);
+    assertThat(Runs.getExecutionTimeMillis(retried.getRun()))
+        .isEqualTo(TestBranch.START_MILLIS + 1_000);
   }
 
   @ParameterizedTest

@@ -15,6 +15,7 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import io.temporal.api.common.v1.Payload;
 import io.temporal.api.common.v1.SearchAttributes;
 import io.temporal.api.enums.v1.IndexedValueType;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ public final class SearchAttributeTypes {
       ImmutableSet.of(SCHEDULE_ID, ACTIVITY_ID, ACTIVITY_TYPE);
 
   private static final String SERVER_DIVISION_PREFIX = "Temporal";
+
+  /** Each index key of a run contains its division. */
+  private static final int MAX_DIVISION_BYTES = 255;
 
   /** The attributes that SDKs and the server set without registration. */
   private static final ImmutableMap<String, IndexedValueType> PREDEFINED_TYPES =
@@ -132,6 +136,11 @@ public final class SearchAttributeTypes {
   }
 
   private static void checkDivision(String division) {
+    int byteCount = division.getBytes(StandardCharsets.UTF_8).length;
+    if (byteCount > MAX_DIVISION_BYTES) {
+      throw Errors.createInvalidArgument(
+          "%s exceeds size limit: %d bytes, limit %d.", DIVISION, byteCount, MAX_DIVISION_BYTES);
+    }
     if (division.startsWith(SERVER_DIVISION_PREFIX)) {
       throw Errors.createInvalidArgument(
           "%s '%s' is reserved: only the server sets values that start with '%s'.",

@@ -2,11 +2,17 @@ package dev.anabranch.server.schedule;
 
 import io.temporal.api.schedule.v1.StructuredCalendarSpec;
 import java.time.LocalDate;
+import java.time.YearMonth;
 import java.time.ZonedDateTime;
 import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A calendar as sets of values, so that a comparison does not depend on the number of ranges. */
 final class CalendarMatcher {
+  /** The longest gap between two February 29 that are the same day of the week. */
+  private static final int MAX_YEARS_BETWEEN_MATCHES = 40;
+
   private final BitSet seconds;
   private final BitSet minutes;
   private final BitSet hours;
@@ -39,14 +45,12 @@ final class CalendarMatcher {
         && matchesMonth(time.toLocalDate());
   }
 
-  /** Returns the end of the largest unit of {@code time} that does not match. */
-  ZonedDateTime skipMismatch(ZonedDateTime time) {
+  /** Returns a later time before which none matches, or null if no later day does. */
+  @Nullable ZonedDateTime skipMismatch(ZonedDateTime time) {
     LocalDate date = time.toLocalDate();
-    if (!matchesMonth(date)) {
-      return getStartOfDay(date.withDayOfMonth(1).plusMonths(1), time);
-    }
-    if (!matchesDay(date)) {
-      return getStartOfDay(date.plusDays(1), time);
+    if (!matchesMonth(date) || !matchesDay(date)) {
+      LocalDate nextDate = findDateAfter(date);
+      return nextDate == null ? null : getStartOfDay(nextDate, time);
     }
     if (!hours.get(time.getHour())) {
       return getNextHour(time);
@@ -63,6 +67,32 @@ final class CalendarMatcher {
       return time.plusSeconds(1);
     }
     return minutes.cardinality() < 60 ? getNextMinute(time) : getNextHour(time);
+  }
+
+  private @Nullable LocalDate findDateAfter(LocalDate date) {
+    if (daysOfWeek.isEmpty()) {
+      return null;
+    }
+    IntStream candidateYears =
+        years.isEmpty()
+            ? IntStream.rangeClosed(date.getYear(), date.getYear() + MAX_YEARS_BETWEEN_MATCHES)
+            : years.stream().filter(year -> year >= date.getYear());
+    for (int year : candidateYears.toArray()) {
+      for (int month = months.nextSetBit(year == date.getYear() ? date.getMonthValue() : 1);
+          month > 0;
+          month = months.nextSetBit(month + 1)) {
+        int dayCount = YearMonth.of(year, month).lengthOfMonth();
+        for (int day = daysOfMonth.nextSetBit(1);
+            day > 0 && day <= dayCount;
+            day = daysOfMonth.nextSetBit(day + 1)) {
+          LocalDate candidate = LocalDate.of(year, month, day);
+          if (candidate.isAfter(date) && matchesDay(candidate)) {
+            return candidate;
+          }
+        }
+      }
+    }
+    return null;
   }
 
   private boolean matchesMonth(LocalDate date) {

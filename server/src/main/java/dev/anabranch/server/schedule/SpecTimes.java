@@ -132,7 +132,7 @@ final class SpecTimes {
       return NEVER;
     }
     ZonedDateTime time = Instant.ofEpochSecond(Math.floorDiv(afterMillis, 1_000) + 1).atZone(zone);
-    while (time.getYear() <= CalendarField.YEAR.getMaximum()) {
+    while (time != null && time.getYear() <= CalendarField.YEAR.getMaximum()) {
       comparisonCount++;
       if (calendar.matchesTime(time)) {
         return time.toInstant().toEpochMilli();

@@ -10,10 +10,10 @@ import dev.anabranch.server.attribute.Terms;
 import dev.anabranch.server.store.PartitionTable;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.TreeSet;
+import java.util.Set;
 
 /**
  * The keys of one division of a namespace in the visibility table. They are part of the disk
@@ -72,14 +72,14 @@ record IndexLayout(String namespaceId, String division) {
         .concat(Terms.encodeString(versionId));
   }
 
-  NavigableSet<ByteString> listPostingKeys(WorkflowExecutionInfo info) {
+  Set<ByteString> listPostingKeys(WorkflowExecutionInfo info) {
     List<String> attributes =
         new ArrayList<>(info.getSearchAttributes().getIndexedFieldsMap().keySet());
     for (RunField field : RunField.values()) {
       attributes.add(field.getAttributeName());
     }
     ByteString runKey = getRunKey(info);
-    NavigableSet<ByteString> keys = new TreeSet<>(Terms.ORDER);
+    Set<ByteString> keys = new LinkedHashSet<>();
     keys.add(getPrefix(RunField.CLOSE_TIME.getAttributeName()).concat(getCloseTimeKey(info)));
     String pinnedVersionId = VersionRouter.getPinnedVersionId(info.getVersioningInfo());
     if (!pinnedVersionId.isEmpty() && !info.hasCloseTime()) {
@@ -89,8 +89,9 @@ record IndexLayout(String namespaceId, String division) {
       if (RunField.hasIndex(attribute)
           && !attribute.isEmpty()
           && RunField.findByName(attribute) != RunField.START_TIME) {
+        ByteString prefix = getPrefix(attribute);
         for (ByteString term : AttributeValues.listTerms(info, attribute)) {
-          keys.add(getPrefix(attribute).concat(term).concat(runKey));
+          keys.add(prefix.concat(term).concat(runKey));
         }
       }
     }

@@ -8,6 +8,7 @@ import com.google.protobuf.util.Timestamps;
 import dev.anabranch.protocol.ApiException;
 import io.temporal.api.schedule.v1.ScheduleSpec;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,31 @@ final class SpecTimesTest {
 
     assertThat(listTimes(spec, Instant.EPOCH, 5))
         .containsExactly(midnight.minusSeconds(1), nextMidnight);
+  }
+
+  @Test
+  void calendarsThatNeverMatchUseLittleOfTheBudget() {
+    ScheduleSpec spec =
+        SpecNormalizer.normalizeSpec(
+            ScheduleSpec.newBuilder()
+                .addAllCronString(Collections.nCopies(100, "0 0 31 2,4,6,9,11 *"))
+                .setStartTime(Timestamps.MIN_VALUE)
+                .build());
+    SpecTimes times = new SpecTimes(spec, "nightly");
+
+    assertThat(times.getNextTime(Timestamps.toMillis(Timestamps.MIN_VALUE)))
+        .isEqualTo(SpecTimes.NEVER);
+    assertThat(times.isOverBudget()).isFalse();
+  }
+
+  @Test
+  void rarestDateIsFoundAcrossACenturyWithoutALeapDay() {
+    assertThat(
+            listTimes(
+                createSpec("0 0 29 2 Sun").setStartTime(Timestamps.MIN_VALUE),
+                Instant.parse("1880-03-01T00:00:00Z"),
+                1))
+        .containsExactly(Instant.parse("1920-02-29T00:00:00Z"));
   }
 
   @Test

@@ -20,6 +20,7 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.visibility.ListedRun;
 import dev.anabranch.protocol.visibility.ScanRequest;
 import dev.anabranch.server.attribute.SearchAttributeTypes;
+import io.temporal.api.common.v1.SearchAttributes;
 import io.temporal.api.enums.v1.IndexedValueType;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.time.Instant;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -128,6 +130,54 @@ final class IndexScanTest {
 
     assertThat(ROWS.getReadCount() - readCount - boundedReadCount)
         .isLessThanOrEqualTo(boundedReadCount);
+  }
+
+  @Test
+  void sliceOfALargeFilterReadsFewRuns() {
+    String values =
+        IntStream.range(0, 5_000)
+            .mapToObj(index -> "'v" + index + "'")
+            .collect(Collectors.joining(","));
+    var filter = QueryParser.parseQuery(NAMESPACE, "Ports NOT IN (" + values + ")").filter();
+    List<ListedRun> runs = new ArrayList<>();
+    IndexScan scan =
+        new IndexScan(
+            ScanRequest.newBuilder().setNamespaceId(NAMESPACE.getId()).setFilter(filter).build(),
+            runs::add);
+
+    int maxSliceRunCount = 0;
+    for (boolean hasEnded = false; !hasEnded; ) {
+      int runCount = runs.size();
+      hasEnded = scan.runSlice(ROWS);
+      maxSliceRunCount = Math.max(maxSliceRunCount, runs.size() - runCount);
+    }
+
+    assertThat(runs).hasSize(RUN_COUNT);
+    assertThat(maxSliceRunCount).isLessThan(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NOT ", "1=1 AND ", "1+"})
+  void longChainOfOperatorsIsAnInvalidQuery(String operator) {
+    String query = operator.repeat(60_000 / operator.length()) + "1=1";
+
+    assertThatThrownBy(() -> QueryParser.parseQuery(NAMESPACE, query))
+        .isInstanceOf(ApiException.class)
+        .hasMessageContaining("invalid query");
+  }
+
+  @Test
+  void divisionThatWouldInflateEveryIndexKeyIsRefused() {
+    var division =
+        SearchAttributeTypes.createPayload(
+            IndexedValueType.INDEXED_VALUE_TYPE_KEYWORD, "x".repeat(256));
+    var attributes =
+        SearchAttributes.newBuilder()
+            .putIndexedFields(SearchAttributeTypes.DIVISION, division)
+            .build();
+
+    assertThatThrownBy(() -> SearchAttributeTypes.validateAttributes(NAMESPACE, attributes))
+        .hasMessageContaining("256 bytes, limit 255");
   }
 
   @Test
