@@ -18,6 +18,7 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
+import dev.anabranch.engine.task.EventReferences;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
 import dev.anabranch.engine.task.WorkflowTaskHandler;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
@@ -114,6 +115,15 @@ public final class ResetHandler {
     return OverrideHandler.isOverrideChange(event)
         || (includesSignals(request) && event.hasWorkflowExecutionSignaledEventAttributes())
         || (includesUpdates(request) && Updates.findRequest(event) != null);
+  }
+
+  /** Returns whether {@code request} reads {@code event} of its base run. */
+  public static boolean isRequired(ResetWorkflowExecutionRequest request, HistoryEvent event) {
+    long finishEventId = request.getWorkflowTaskFinishEventId();
+    return event.getEventId() < finishEventId
+        || isReapplied(request, event)
+        || (EventReferences.isChildOutcome(event)
+            && EventReferences.getInitiatingEventId(event) < finishEventId);
   }
 
   /** Returns whether the history of {@code run} is small enough for a reset to any event. */

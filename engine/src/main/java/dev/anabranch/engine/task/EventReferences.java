@@ -13,6 +13,19 @@ public final class EventReferences {
         && !event.hasChildWorkflowExecutionStartedEventAttributes();
   }
 
+  /** Returns whether {@code event} ends a child that has started. */
+  public static boolean isChildOutcome(HistoryEvent event) {
+    return switch (event.getEventType()) {
+      case EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED,
+          EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_FAILED,
+          EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_CANCELED,
+          EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_TIMED_OUT,
+          EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_TERMINATED ->
+          true;
+      default -> false;
+    };
+  }
+
   /** Returns the Scheduled or Initiated event of a Started event or an outcome, or else 0. */
   public static long getInitiatingEventId(HistoryEvent event) {
     return switch (event.getEventType()) {

@@ -23,6 +23,7 @@ import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Serves one reset at the partition leader. It reads the base run and the runs that continued from
@@ -54,7 +55,7 @@ final class WorkflowReset {
   }
 
   private CompletableFuture<String> resetRun(String baseRunId) {
-    return readRun(baseRunId)
+    return readRun(baseRunId, event -> ResetHandler.isRequired(request, event))
         .thenCompose(
             base ->
                 readLaterRuns(base)
@@ -72,7 +73,7 @@ final class WorkflowReset {
     if (history.run().getStatus() != WORKFLOW_EXECUTION_STATUS_CONTINUED_AS_NEW) {
       return completedFuture(history);
     }
-    return readRun(nextRunId)
+    return readRun(nextRunId, event -> ResetHandler.isReapplied(request, event))
         .thenCompose(
             next -> {
               next.events().stream()
@@ -120,7 +121,9 @@ final class WorkflowReset {
             .equals(second.getVersioning().getInfo().getVersioningOverride());
   }
 
-  private CompletableFuture<RunHistory> readRun(String runId) {
-    return call.getPartition().getHistoryReader().readRunEvents(call.getKey(), runId);
+  private CompletableFuture<RunHistory> readRun(String runId, Predicate<HistoryEvent> filter) {
+    return call.getPartition()
+        .getHistoryReader()
+        .readRunEvents(call.getKey(), runId, (_, event) -> filter.test(event));
   }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.protocol.ApiException;
@@ -27,6 +28,7 @@ import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseResp
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -160,11 +162,23 @@ public final class HistoryReader {
    * Markers lack their attributes; see {@link InheritedEvents}.
    */
   public CompletableFuture<RunHistory> readRunEvents(WorkflowKey key, String runId) {
+    return readRunEvents(key, runId, (_, _) -> true);
+  }
+
+  /**
+   * Like {@link #readRunEvents(WorkflowKey, String)}, with an empty event in place of each that
+   * {@code filter} rejects. Fails with {@code INVALID_ARGUMENT} if the others do not fit in a
+   * transition.
+   */
+  public CompletableFuture<RunHistory> readRunEvents(
+      WorkflowKey key, String runId, BiPredicate<RunState, HistoryEvent> filter) {
     return store
         .readWorkflow(key)
         .thenCompose(
             snapshot ->
-                store.resolveRun(snapshot, runId).thenCompose(run -> readRunEvents(snapshot, run)));
+                store
+                    .resolveRun(snapshot, runId)
+                    .thenCompose(run -> readRunEvents(snapshot, run, filter)));
   }
 
   /** Starts {@code reset} once memory is reserved for the history of the run {@code runId}. */
@@ -176,10 +190,14 @@ public final class HistoryReader {
         .thenCompose(byteCount -> resetLimiter.runRead(byteCount, reset));
   }
 
+  private static long getMaxReadBytes(RunState run) {
+    return Math.min(run.getHistorySizeBytes(), StateSizeLimit.MAX_TRANSITION_BYTES);
+  }
+
   private static long estimateResetBytes(RunState run) {
     boolean hasLaterRuns =
         run.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_CONTINUED_AS_NEW;
-    return HISTORY_COPIES_PER_RESET * run.getHistorySizeBytes()
+    return HISTORY_COPIES_PER_RESET * getMaxReadBytes(run)
         + (hasLaterRuns ? StateSizeLimit.MAX_TRANSITION_BYTES : 0);
   }
 
@@ -196,7 +214,8 @@ public final class HistoryReader {
         });
   }
 
-  private CompletableFuture<RunHistory> readRunEvents(WorkflowSnapshot snapshot, RunRecord record) {
+  private CompletableFuture<RunHistory> readRunEvents(
+      WorkflowSnapshot snapshot, RunRecord record, BiPredicate<RunState, HistoryEvent> filter) {
     RunState run = record.getRun();
     TransitionId tipId = snapshot.state().getTipId();
     if (record.getFate() == RunFate.RUN_FATE_LOST) {
@@ -206,13 +225,24 @@ public final class HistoryReader {
     store.getPacer().chargeCost((int) (lastEventId / EVENTS_PER_COST_UNIT));
     HistoryScan scan =
         new HistoryScan(
-            run, run.getFirstTransitionId(), 1, lastEventId, Integer.MAX_VALUE, Long.MAX_VALUE);
+            run,
+            run.getFirstTransitionId(),
+            1,
+            lastEventId,
+            Integer.MAX_VALUE,
+            StateSizeLimit.MAX_TRANSITION_BYTES);
+    scan.setFilter(event -> filter.test(run, event));
     Function<WorkflowRows, RunHistory> query =
-        rows ->
-            new RunHistory(
-                run, scan.readEvents(rows, snapshot.getBranch()).parseInheritedEvents(), tipId);
+        rows -> {
+          if (scan.readEvents(rows, snapshot.getBranch()).hasMore()) {
+            throw Errors.createInvalidArgument(
+                "The events of run %s that a reset would copy exceed the limit of %d bytes.",
+                run.getRunId(), StateSizeLimit.MAX_TRANSITION_BYTES);
+          }
+          return new RunHistory(run, scan.parseInheritedEvents(), tipId);
+        };
     return limiter.runRead(
-        Math.max(ReadLimiter.ESTIMATED_READ_BYTES, 2 * run.getHistorySizeBytes()),
+        Math.max(ReadLimiter.ESTIMATED_READ_BYTES, 2 * getMaxReadBytes(run)),
         () -> store.readRows(snapshot.key(), query));
   }
 

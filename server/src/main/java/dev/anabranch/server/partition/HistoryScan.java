@@ -11,6 +11,8 @@ import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Collects consecutive events of one run from the transitions of a branch. Blocking. */
@@ -21,6 +23,7 @@ final class HistoryScan {
   private final int maxEventCount;
   private final long maxByteCount;
   private final List<ByteString> events = new ArrayList<>();
+  private UnaryOperator<ByteString> filter = UnaryOperator.identity();
   private long nextEventId;
   private long byteCount;
   private boolean isFull;
@@ -64,6 +67,17 @@ final class HistoryScan {
     return this;
   }
 
+  /** Replaces each event that {@code filter} rejects with an empty one, which has no size. */
+  void setFilter(
+      Predicate<HistoryEvent>
+          filter) { // A slice would keep the rejected events of its transition in memory.
+    this.filter =
+        event ->
+            filter.test(InheritedEvents.parseEvent(event))
+                ? ByteString.copyFrom(event.asReadOnlyByteBuffer())
+                : ByteString.EMPTY;
+  }
+
   EncodedEvents copyEvents() {
     return EncodedEvents.copyEvents(events);
   }
@@ -99,7 +113,8 @@ final class HistoryScan {
     return true;
   }
 
-  private boolean addEvent(ByteString event, EncodedTransition transition) {
+  private boolean addEvent(ByteString storedEvent, EncodedTransition transition) {
+    ByteString event = filter.apply(storedEvent);
     byteCount += event.size();
     if (byteCount > maxByteCount && !events.isEmpty()) {
       isFull = true;

@@ -8,6 +8,7 @@ import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
@@ -69,7 +70,8 @@ public final class LateSignals {
     return store
         .getWriteGate()
         .awaitWritable(key.namespaceId())
-        .thenCompose(_ -> store.getHistoryReader().readRunEvents(key, ""))
+        .thenCompose(
+            _ -> store.getHistoryReader().readRunEvents(key, "", (run, _) -> !Runs.isOpen(run)))
         .thenCompose(
             history ->
                 store
