@@ -8,12 +8,14 @@ import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.metrics.TaskQueueMetrics;
 import dev.anabranch.server.metrics.TaskQueueMetrics.QueueMeters;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.store.PartitionTable;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +31,15 @@ import org.jspecify.annotations.Nullable;
 final class BacklogCounter {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  private record FirstChange(QueueMeters meters, boolean isRemoval) {}
+  /** A namespace that is created again shares its meters with the deleted one. */
+  private record QueueLabel(String namespaceId, QueueMeters meters) {}
+
+  private record FirstChange(QueueLabel label, boolean isRemoval) {}
 
   private final LeaderSession session;
   private final TaskQueueMetrics metrics;
   private final NamespaceDirectory directory;
-  private final Map<QueueMeters, Long> rowCounts = new HashMap<>();
+  private final Map<QueueLabel, Long> rowCounts = new HashMap<>();
 
   /** By row key. Null after the scan. */
   private @Nullable Map<ByteString, FirstChange> firstChanges = new ConcurrentHashMap<>();
@@ -48,17 +53,26 @@ final class BacklogCounter {
 
   /** {@code increment} is 1 for a new row and -1 for a deleted one. */
   void recordChange(BacklogRow row, int increment) {
-    QueueMeters meters = getMeters(row);
+    QueueLabel label = getLabel(row);
     if (firstChanges != null) {
       firstChanges.putIfAbsent(
-          ByteString.copyFrom(row.key()), new FirstChange(meters, increment < 0));
+          ByteString.copyFrom(row.key()), new FirstChange(label, increment < 0));
     }
-    addRows(meters, increment);
+    addRows(label, increment);
+  }
+
+  /** Stops counting the rows of a deleted namespace, which are dropped without a change each. */
+  void removeDeletedNamespaces() {
+    for (QueueLabel label : List.copyOf(rowCounts.keySet())) {
+      if (isDeleted(label)) {
+        label.meters().backlog().addAndGet(-requireNonNull(rowCounts.remove(label)));
+      }
+    }
   }
 
   /** Call it when the session has closed. */
   void close() {
-    rowCounts.forEach((meters, count) -> meters.backlog().addAndGet(-count));
+    rowCounts.forEach((label, count) -> label.meters().backlog().addAndGet(-count));
     rowCounts.clear();
   }
 
@@ -83,33 +97,40 @@ final class BacklogCounter {
     session.getLoop().schedule(RETRY_DELAY, this::startScan);
   }
 
-  private Multiset<QueueMeters> countInitialRows(
+  private Multiset<QueueLabel> countInitialRows(
       KeyValueReader reader, Map<ByteString, FirstChange> changes) {
-    Multiset<QueueMeters> counts = HashMultiset.create();
+    Multiset<QueueLabel> counts = HashMultiset.create();
     changes.values().stream()
         .filter(FirstChange::isRemoval)
-        .forEach(change -> counts.add(change.meters()));
+        .forEach(change -> counts.add(change.label()));
     reader.scan(
         PartitionTable.TASK_BACKLOG.startKey().build(),
         PartitionTable.TASK_BACKLOG.startKey().buildPrefixEnd(),
         (key, value) -> {
           if (!changes.containsKey(ByteString.copyFrom(key))) {
-            counts.add(getMeters(BacklogRow.parseRow(key, value)));
+            counts.add(getLabel(BacklogRow.parseRow(key, value)));
           }
           return true;
         });
     return counts;
   }
 
-  private void addRows(QueueMeters meters, long count) {
-    if (session.isOpen()) {
-      rowCounts.merge(meters, count, Long::sum);
-      meters.backlog().addAndGet(count);
+  private void addRows(QueueLabel label, long count) {
+    if (session.isOpen() && !isDeleted(label)) {
+      rowCounts.merge(label, count, Long::sum);
+      label.meters().backlog().addAndGet(count);
     }
   }
 
-  private QueueMeters getMeters(BacklogRow row) {
-    return metrics.getMeters(
-        row.queue().namespaceId(), row.hint().getNormalQueue(), row.queue().isActivityQueue());
+  private boolean isDeleted(QueueLabel label) {
+    NamespaceRecord namespace = directory.findById(label.namespaceId());
+    return namespace != null && namespace.getDeleted();
+  }
+
+  private QueueLabel getLabel(BacklogRow row) {
+    String namespaceId = row.queue().namespaceId();
+    return new QueueLabel(
+        namespaceId,
+        metrics.getMeters(namespaceId, row.hint().getNormalQueue(), row.queue().isActivityQueue()));
   }
 }

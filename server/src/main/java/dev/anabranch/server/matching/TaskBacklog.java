@@ -79,7 +79,16 @@ public final class TaskBacklog implements StateListener {
     this.directory = directory;
     this.directorySubscription =
         directory.addListener(
-            namespace -> session.getLoop().execute(() -> updateRouting(namespace.getId())));
+            namespace ->
+                session
+                    .getLoop()
+                    .execute(
+                        () -> {
+                          updateRouting(namespace.getId());
+                          if (namespace.getDeleted()) {
+                            counter.removeDeletedNamespaces();
+                          }
+                        }));
     writeGate.addWritableListener(this::activateNamespace);
   }
 

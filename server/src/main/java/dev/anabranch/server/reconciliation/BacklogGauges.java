@@ -2,9 +2,13 @@ package dev.anabranch.server.reconciliation;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.storage.KeyParser;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.reconciliation.DirtyFlag;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.namespace.Subscription;
 import dev.anabranch.server.partition.PartitionMetrics;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.store.Failures;
@@ -18,6 +22,8 @@ final class BacklogGauges {
 
   private final LeaderSession session;
   private final PartitionMetrics metrics;
+  private final NamespaceDirectory directory;
+  private final Subscription directorySubscription;
   private Backlog published = new Backlog(0, 0);
   private boolean isRecountScheduled;
 
@@ -26,6 +32,14 @@ final class BacklogGauges {
   BacklogGauges(WorkflowStore store) {
     this.session = store.getSession();
     this.metrics = store.getContext().getMetrics();
+    this.directory = store.getContext().getDirectory();
+    this.directorySubscription =
+        directory.addListener(
+            namespace -> {
+              if (namespace.getDeleted()) {
+                session.getLoop().execute(this::scheduleRecount);
+              }
+            });
   }
 
   void scheduleRecount() {
@@ -36,13 +50,14 @@ final class BacklogGauges {
   }
 
   void close() {
+    directorySubscription.cancel();
     publishBacklog(new Backlog(0, 0));
   }
 
   private void recountBacklog() {
     isRecountScheduled = false;
     Futures.handleOutcome(
-        session.awaitCommit().thenCompose(_ -> session.readBulk(BacklogGauges::readBacklog)),
+        session.awaitCommit().thenCompose(_ -> session.readBulk(this::readBacklog)),
         (backlog, failure) -> {
           if (failure != null) {
             Failures.reportFailure("the reconciliation backlog", failure);
@@ -60,7 +75,7 @@ final class BacklogGauges {
     published = backlog;
   }
 
-  private static Backlog readBacklog(KeyValueReader reader) {
+  private Backlog readBacklog(KeyValueReader reader) {
     return new Backlog(
         countRows(
             reader,
@@ -69,16 +84,22 @@ final class BacklogGauges {
         countRows(reader, PartitionTable.PENDING_INPUT, _ -> true));
   }
 
-  private static long countRows(
-      KeyValueReader reader, PartitionTable table, Predicate<byte[]> filter) {
+  private long countRows(KeyValueReader reader, PartitionTable table, Predicate<byte[]> filter) {
     long[] rowCount = {0};
     reader.scan(
         table.startKey().build(),
         table.startKey().buildPrefixEnd(),
-        (_, value) -> {
-          rowCount[0] += filter.test(value) ? 1 : 0;
+        (key, value) -> {
+          rowCount[0] += filter.test(value) && !isInDeletedNamespace(key) ? 1 : 0;
           return true;
         });
     return rowCount[0];
+  }
+
+  private boolean isInDeletedNamespace(byte[] rowKey) {
+    KeyParser parser = new KeyParser(rowKey);
+    parser.readByte();
+    NamespaceRecord namespace = directory.findById(parser.readString());
+    return namespace != null && namespace.getDeleted();
   }
 }

@@ -14,6 +14,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.search.Search;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.temporal.api.operatorservice.v1.DeleteNamespaceRequest;
+import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +50,20 @@ class StepMetricsTest {
     }
 
     assertThat(getActivityBacklog()).isEqualTo(170);
+  }
+
+  @Test
+  void backlogOmitsTheTasksOfADeletedNamespace() {
+    worker.scheduleActivities("shipment", List.of(ManualWorker.createActivity("step", 0)));
+    assertThat(getActivityBacklog()).isEqualTo(1);
+
+    east.getClient()
+        .call(
+            OperatorServiceGrpc.getDeleteNamespaceMethod(),
+            DeleteNamespaceRequest.newBuilder().setNamespace(Scenario.NAMESPACE).build());
+    scenario.runFor(Duration.ofSeconds(15));
+
+    assertThat(getActivityBacklog()).isZero();
   }
 
   @Test
