@@ -19,6 +19,7 @@ public final class PartitionContext {
   private static final long MIN_CACHE_EXCESS_BYTES = 2 << 20;
   private static final int MAX_REPORT_COUNT = 3;
   private static final long MAX_RESET_BYTES = 128 << 20;
+  private static final long MAX_REBUILD_BYTES = 128 << 20;
 
   private final NodeRuntime runtime;
   private final NamespaceDirectory directory;
@@ -40,6 +41,8 @@ public final class PartitionContext {
   private final MemoryBudget reportBudget =
       new MemoryBudget(MAX_REPORT_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
   private final MemoryBudget resetBudget = new MemoryBudget(MAX_RESET_BYTES);
+  private final MemoryBudget switchBudget = new MemoryBudget(WorkflowWriter.MAX_SALVAGEABLE_BYTES);
+  private final MemoryBudget rebuildBudget = new MemoryBudget(MAX_REBUILD_BYTES);
   private final AtomicInteger sessionCount = new AtomicInteger();
 
   public PartitionContext(
@@ -121,6 +124,14 @@ public final class PartitionContext {
 
   MemoryBudget getResetBudget() {
     return resetBudget;
+  }
+
+  MemoryBudget getSwitchBudget() {
+    return switchBudget;
+  }
+
+  MemoryBudget getRebuildBudget() {
+    return rebuildBudget;
   }
 
   PacingBudget getPacingBudget() {

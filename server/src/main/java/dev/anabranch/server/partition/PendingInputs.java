@@ -21,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,9 @@ public final class PendingInputs {
   private final LeaderSession session;
   private final HeadOperations heads;
   private final SequencedMap<WorkflowKey, CachedRows> cachedRows =
+      BoundedMap.createFifoMap(MAX_CACHED_WORKFLOW_COUNT);
+
+  private final SequencedMap<WorkflowKey, Object> deletionWatches =
       BoundedMap.createFifoMap(MAX_CACHED_WORKFLOW_COUNT);
 
   /** Consecutive rows of one workflow. {@code isLast} says that no row follows them. */
@@ -114,6 +118,7 @@ public final class PendingInputs {
     WorkflowKey key = entry.getKey();
     byte[] rowKey = getRowKey(key, input);
     session.delete(rowKey);
+    deletionWatches.remove(key);
     CachedRows rows = cachedRows.get(key);
     if (rows != null) {
       rows.inputsByKey.remove(rowKey);
@@ -123,6 +128,13 @@ public final class PendingInputs {
   /** Call it when the workflow's dirty flag is deleted. */
   public void evictWorkflow(WorkflowKey key) {
     cachedRows.remove(key);
+    deletionWatches.remove(key);
+  }
+
+  /** The result returns true only while the workflow has all rows that are written from now on. */
+  public BooleanSupplier watchRows(WorkflowKey key) {
+    Object watch = deletionWatches.computeIfAbsent(key, _ -> new Object());
+    return () -> watch.equals(deletionWatches.get(key));
   }
 
   /** Like {@link #readPage}, for the session's committed rows and possibly its staged ones. */

@@ -39,6 +39,46 @@ public final class RunRecords {
     return records;
   }
 
+  /**
+   * Returns {@code record} without the fields of any size that no index has. An index row has the
+   * memo, which its deletion does not need.
+   */
+  public static RunRecord removePayloads(RunRecord record, boolean keepsMemo) {
+    RunState.Builder run =
+        record.getRun().toBuilder()
+            .clearBufferedEvents()
+            .clearActivities()
+            .clearAbandonedActivities()
+            .clearTimers()
+            .clearChildren()
+            .clearExternalRequests()
+            .clearUpdates()
+            .clearCompletedUpdates()
+            .clearRejectedUpdates()
+            .clearMessageFingerprints()
+            .clearAttachedRequestIds()
+            .clearUserMetadata()
+            .clearStandaloneActivity();
+    if (run.hasStart()) {
+      run.getStartBuilder()
+          .clearInput()
+          .clearHeader()
+          .clearMemo()
+          .clearSearchAttributes()
+          .clearLastCompletionResult()
+          .clearContinuedFailure()
+          .clearRetryPolicy()
+          .clearCompletionCallbacks();
+    }
+    if (run.hasCloseEvent()) {
+      run.getCloseEventBuilder().clearAttributes().clearUserMetadata().clearLinks();
+    }
+    if (!keepsMemo) {
+      run.clearMemo();
+    }
+    return record.toBuilder().setRun(run).clearFirstEvent().build();
+  }
+
   /** Reads a run that is not current in {@code snapshot}. */
   static Optional<RunRecord> findRecord(
       WorkflowRows rows, WorkflowSnapshot snapshot, String runId) {

@@ -184,6 +184,10 @@ public final class WorkflowEntry {
     return salvageableSteps.values();
   }
 
+  boolean hasCapacityFor(CompletedStep step) {
+    return salvageableBytes + step.getSerializedSize() <= WorkflowWriter.MAX_SALVAGEABLE_BYTES;
+  }
+
   void addSalvageableStep(CompletedStep step) {
     if (salvageableSteps.putIfAbsent(step.getReceipt().getStepKey(), step) == null) {
       salvageableBytes += step.getSerializedSize();
@@ -291,11 +295,11 @@ public final class WorkflowEntry {
   }
 
   /** Returns whether thousands of calls must not each hold a state of this size. */
-  boolean isLarge() {
+  public boolean isLarge() {
     return getChargedBytes() > LARGE_ENTRY_BYTES;
   }
 
-  long getChargedBytes() {
+  public long getChargedBytes() {
     return chargedBytes;
   }
 

@@ -45,9 +45,23 @@ public final class WorkflowLoader {
       rows.scanTransitionRows(List.of(unfolded), false, row -> foldTransition(entry, row));
     }
     if (!head.getLacksSalvageableSteps() && !entry.getTree().getLosingBranches().isEmpty()) {
-      rows.readSalvageableSteps().forEach(entry::addSalvageableStep);
+      loadSalvageableSteps(rows, entry);
     }
     return entry;
+  }
+
+  /** Loads none if they are too large, which release 0.2.0 allowed. */
+  private static void loadSalvageableSteps(WorkflowRows rows, WorkflowEntry entry) {
+    rows.scanSalvageableSteps(
+        step -> {
+          if (entry.hasCapacityFor(step)) {
+            entry.addSalvageableStep(step);
+            return true;
+          }
+          List.copyOf(entry.getSalvageableStepsByKey().keySet())
+              .forEach(entry::removeSalvageableStep);
+          return false;
+        });
   }
 
   private static boolean foldTransition(WorkflowEntry entry, byte[] row) {

@@ -38,6 +38,8 @@ public final class WorkflowStore implements Partition {
   private final LoadQueue loadQueue;
   private final BackgroundLoads backgroundLoads;
   private final ReadLimiter reportLimiter;
+  private final ReadLimiter switchLimiter;
+  private final ReadLimiter rebuildLimiter;
   private final RunDeletions deletions = new RunDeletions(this);
 
   public WorkflowStore(
@@ -65,6 +67,8 @@ public final class WorkflowStore implements Partition {
     loadQueue = new LoadQueue(session, context, cache);
     backgroundLoads = new BackgroundLoads(session, context, cache);
     reportLimiter = new ReadLimiter(session, context.getReportBudget());
+    switchLimiter = new ReadLimiter(session, context.getSwitchBudget());
+    rebuildLimiter = new ReadLimiter(session, context.getRebuildBudget());
   }
 
   public void start() {
@@ -84,6 +88,19 @@ public final class WorkflowStore implements Partition {
     headWriter.close();
     historyReader.close();
     reportLimiter.close();
+    switchLimiter.close();
+    rebuildLimiter.close();
+  }
+
+  /** Runs {@code operation}, which rolls back a long tail, as the only one of the node. */
+  public <T> CompletableFuture<T> runLargeSwitch(Supplier<CompletableFuture<T>> operation) {
+    return switchLimiter.runRead(WorkflowWriter.MAX_SALVAGEABLE_BYTES, operation);
+  }
+
+  /** Starts {@code rebuild} once memory is reserved for an entry of {@code byteCount} bytes. */
+  public <T> CompletableFuture<T> runLargeRebuild(
+      long byteCount, Supplier<CompletableFuture<T>> rebuild) {
+    return rebuildLimiter.runRead(byteCount, rebuild);
   }
 
   /** Runs {@code read}, which can parse rows of any size, as one of a few per node. */

@@ -36,6 +36,9 @@ import java.util.function.BiConsumer;
  * rebuilds.
  */
 public final class WorkflowWriter {
+  /** A workflow's entry holds the results that it can salvage. One run's history has no more. */
+  public static final int MAX_SALVAGEABLE_BYTES = 50 << 20;
+
   private static final int MIN_HEAD_INTERVAL_BYTES = 32 << 10;
   private static final int HEAD_INTERVAL_IN_STATES = 8;
   private static final int CHECKPOINT_INTERVAL_IN_STATES = 32;
@@ -159,9 +162,30 @@ public final class WorkflowWriter {
 
   /** Keeps the result of a step of a losing branch, until the winner completes that step. */
   public void addSalvageableStep(WorkflowEntry entry, CompletedStep step) {
+    if (!entry.hasCapacityFor(step)) {
+      discardSalvageableSteps(entry, step.getFailoverVersion());
+    }
+    if (step.getFailoverVersion() < entry.getHead().getMinSalvageableVersion()) {
+      return;
+    }
     long stepKey = step.getReceipt().getStepKey();
     session.put(WorkflowRows.getSalvageableStepKey(entry.getKey(), stepKey), step.toByteArray());
     entry.addSalvageableStep(step);
+    heads.writeHead(entry);
+    cache.updateSize(entry);
+  }
+
+  /**
+   * Drops all steps, and refuses further ones up to {@code failoverVersion}. A part of a tail must
+   * not be salvaged, because an omitted step can have undone an earlier one.
+   */
+  public void discardSalvageableSteps(WorkflowEntry entry, long failoverVersion) {
+    long maxVersion = Math.max(failoverVersion, entry.getHead().getMinSalvageableVersion() - 1);
+    for (CompletedStep step : List.copyOf(entry.getSalvageableSteps())) {
+      maxVersion = Math.max(maxVersion, step.getFailoverVersion());
+      removeSalvageableStep(entry, step);
+    }
+    entry.getHeadBuilder().setMinSalvageableVersion(maxVersion + 1);
     heads.writeHead(entry);
     cache.updateSize(entry);
   }

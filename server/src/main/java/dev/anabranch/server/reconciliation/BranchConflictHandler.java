@@ -41,9 +41,10 @@ final class BranchConflictHandler implements ConflictHandler {
   private final PendingInputs pendingInputs;
   private final RollbackLog rollbackLog;
   private final PreparedReads preparedReads;
+  private final PreparedReads longTailReads;
 
   /** What a branch switch reads first. {@code parentFold} is for an {@link InlineRebuild}. */
-  record PreparedSwitch(RolledBackRecords rolledBack, @Nullable BranchFold parentFold) {}
+  record PreparedSwitch(LosingTailReader tail, @Nullable BranchFold parentFold) {}
 
   BranchConflictHandler(WorkflowStore store, Reconciler reconciler, RollbackLog rollbackLog) {
     this.store = store;
@@ -53,6 +54,7 @@ final class BranchConflictHandler implements ConflictHandler {
     this.pendingInputs = reconciler.getPendingInputs();
     this.rollbackLog = rollbackLog;
     this.preparedReads = new PreparedReads(store);
+    this.longTailReads = new PreparedReads(store);
   }
 
   @Override
@@ -85,9 +87,10 @@ final class BranchConflictHandler implements ConflictHandler {
       return new StoreResult.Deferred(read);
     }
     preparedReads.removeRead(entry, transition);
+    longTailReads.removeRead(entry, transition);
     TransitionId oldTipId = entry.getTree().getWinningTipId();
     writer.storeTransition(entry, serialized);
-    recordSwitch(entry, oldTipId, read.resultNow().rolledBack());
+    recordSwitch(entry, oldTipId, read.resultNow().tail().getRecords());
     BranchFold parentFold = read.resultNow().parentFold();
     if (parentFold != null
         && InlineRebuild.tryFinishRebuild(store, entry, parentFold, transition)) {
@@ -157,6 +160,7 @@ final class BranchConflictHandler implements ConflictHandler {
       return new StoreResult.Deferred(read);
     }
     preparedReads.removeRead(entry, transition);
+    longTailReads.removeRead(entry, transition);
     TransitionId oldTipId = entry.getTree().getWinningTipId();
     mergeTree(entry, tree, purged);
     store.getHeads().adoptPurgeBoundary(entry, purged.getState());
@@ -170,19 +174,19 @@ final class BranchConflictHandler implements ConflictHandler {
         SerializedTransition.serializeMessage(transition.toBuilder().clearPurgedHistory().build()));
     purged.getLateSignalsList().forEach(signal -> writer.writeLateSignal(entry, signal));
     writer.requestPurge(entry.getKey(), id);
-    recordSwitch(entry, oldTipId, read.resultNow().rolledBack());
+    recordSwitch(entry, oldTipId, read.resultNow().tail().getRecords());
     reconciler.requireRebuild(entry);
     return STORED;
   }
 
   @Override
-  public CompletableFuture<PreparedSwitch> prefetchRolledBackRecords(
+  public CompletableFuture<?> prefetchRolledBackRecords(
       WorkflowEntry entry, Transition transition) {
     Placement placement =
         entry.getTree().getPlacement(transition.getId(), transition.getParentId());
     return placement == Placement.REPLACES_WINNER
-        ? prepareSwitch(entry, transition, entry.getTree().getBranch(transition.getParentId()))
-        : CompletableFuture.completedFuture(new PreparedSwitch(new RolledBackRecords(), null));
+        ? prefetchSwitch(entry, transition, entry.getTree().getBranch(transition.getParentId()))
+        : CompletableFuture.completedFuture(null);
   }
 
   private void recordSwitch(WorkflowEntry entry, TransitionId oldTipId, RolledBackRecords work) {
@@ -204,8 +208,22 @@ final class BranchConflictHandler implements ConflictHandler {
   }
 
   private void storeRolledBackRecords(WorkflowEntry entry, RolledBackRecords work) {
-    writer.writeRunRecords(entry, work.getRuns());
+    if (work.hasTooManyResults()) {
+      writer.discardSalvageableSteps(
+          entry, work.getSummary().getRanges().getLast().getFailoverVersion());
+    }
     work.getSteps().forEach(step -> writer.addSalvageableStep(entry, step));
+    storeInputsAndRuns(entry, work);
+  }
+
+  /** The flag lets a later leader delete the rows if the switch never follows. */
+  private void stagePage(WorkflowEntry entry, RolledBackRecords work) {
+    storeInputsAndRuns(entry, work);
+    reconciler.writeDirtyFlag(entry);
+  }
+
+  private void storeInputsAndRuns(WorkflowEntry entry, RolledBackRecords work) {
+    writer.writeRunRecords(entry, work.getRuns());
     work.getInputs().forEach(input -> pendingInputs.writeRow(entry, input));
     work.getOccurrencesByInputId()
         .forEach(
@@ -215,8 +233,34 @@ final class BranchConflictHandler implements ConflictHandler {
 
   private CompletableFuture<PreparedSwitch> prepareSwitch(
       WorkflowEntry entry, Transition transition, Branch newBranch) {
+    CompletableFuture<PreparedSwitch> read = prefetchSwitch(entry, transition, newBranch);
+    if (read.state() != CompletableFuture.State.SUCCESS || read.resultNow().tail().isComplete()) {
+      return read;
+    }
+    LosingTailReader tail = createTailReader(entry, newBranch);
+    CompletableFuture<PreparedSwitch> longRead =
+        longTailReads.prepareResult(
+            entry,
+            transition,
+            () ->
+                tail.readTail(store, pendingInputs, this::stagePage)
+                    .thenApply(_ -> new PreparedSwitch(tail, null)));
+    if (longRead.state() != CompletableFuture.State.SUCCESS
+        || longRead.resultNow().tail().isComplete()) {
+      return longRead;
+    }
+    longTailReads.removeRead(entry, transition);
+    return prepareSwitch(entry, transition, newBranch);
+  }
+
+  private static LosingTailReader createTailReader(WorkflowEntry entry, Branch newBranch) {
     Branch oldBranch = entry.getTree().getWinningBranch();
-    TransitionId forkId = oldBranch.findForkPoint(newBranch);
+    return new LosingTailReader(entry.getKey(), oldBranch, oldBranch.findForkPoint(newBranch));
+  }
+
+  private CompletableFuture<PreparedSwitch> prefetchSwitch(
+      WorkflowEntry entry, Transition transition, Branch newBranch) {
+    LosingTailReader tail = createTailReader(entry, newBranch);
     // The fold shares the store's lookup of the history with the scan of the losing transitions.
     boolean foldsToParent =
         transition.getPurgedHistory().isEmpty()
@@ -226,10 +270,9 @@ final class BranchConflictHandler implements ConflictHandler {
         entry,
         transition,
         rows -> {
-          RolledBackRecords work = new RolledBackRecords();
-          rows.scanTransitions(oldBranch.getRangesAfter(forkId), work::addTransition);
+          tail.prefetchTail(rows);
           return new PreparedSwitch(
-              work, foldsToParent ? InlineRebuild.foldToParent(rows, newBranch) : null);
+              tail, foldsToParent ? InlineRebuild.foldToParent(rows, newBranch) : null);
         });
   }
 }

@@ -3,26 +3,23 @@ package dev.anabranch.server.reconciliation;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.protocol.partition.RunRecord;
-import dev.anabranch.protocol.partition.WorkflowHeadOrBuilder;
-import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.BackgroundPacer;
 import dev.anabranch.server.partition.BranchFold;
 import dev.anabranch.server.partition.FoldFailure;
-import dev.anabranch.server.partition.RunRecords;
-import dev.anabranch.server.partition.StateChange.RunChange;
+import dev.anabranch.server.partition.RunRecordScan;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.WorkflowWriter;
 import dev.anabranch.server.store.WorkflowRows;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,11 +46,13 @@ final class Rebuild {
   private final CompletableFuture<Optional<FoldFailure>> result = new CompletableFuture<>();
   private final List<Transition> arrivals = new ArrayList<>();
   private @Nullable WorkflowState state;
+
+  /** Present once the run rows have been scanned for an ancestor of {@code state}. */
+  private @Nullable ChangedRuns changedRuns;
+
   private long bytesSinceCheckpoint;
   private @Nullable CompletableFuture<Void> pause;
   private boolean isUrgent;
-
-  private record SliceResult(BranchFold fold, List<RunRecord> storedRuns) {}
 
   Rebuild(WorkflowStore store, WorkflowEntry entry, Supplier<BranchRepair> repairFactory) {
     this.repairFactory = repairFactory;
@@ -111,34 +110,28 @@ final class Rebuild {
     TransitionId boundaryId = entry.getHead().getPurgeBoundaryId();
     WorkflowState partialState =
         state != null && canContinue(state, winner, boundaryId) ? state : null;
+    if (partialState == null) {
+      changedRuns = null;
+    }
+    ChangedRuns scannedRuns = changedRuns;
     arrivals.clear();
-    CompletableFuture<SliceResult> slice =
-        entry
-            .awaitCommit()
-            .thenCompose(
-                _ ->
-                    store.readRows(
-                        entry.getKey(),
-                        rows -> readSlice(rows, winner, oldState, partialState, boundaryId)));
+    Function<WorkflowRows, BranchFold> readSlice =
+        rows -> {
+          WorkflowState base =
+              partialState != null
+                  ? partialState
+                  : findBaseState(rows, winner, oldState, boundaryId);
+          BranchFold fold = new BranchFold(base).foldSlice(rows, winner);
+          if (scannedRuns != null) {
+            scannedRuns.readRuns(rows, fold);
+          }
+          return fold;
+        };
     Futures.handleOrHalt(
         store.getContext().getRuntime(),
-        slice,
-        sliceResult -> finishSlice(sliceResult, winner),
+        entry.awaitCommit().thenCompose(_ -> store.readRows(entry.getKey(), readSlice)),
+        fold -> finishSlice(fold, winner),
         result::completeExceptionally);
-  }
-
-  private SliceResult readSlice(
-      WorkflowRows rows,
-      Branch winner,
-      WorkflowState oldState,
-      @Nullable WorkflowState partialState,
-      TransitionId boundaryId) {
-    WorkflowState base =
-        partialState != null ? partialState : findBaseState(rows, winner, oldState, boundaryId);
-    BranchFold fold = new BranchFold(base).foldSlice(rows, winner);
-    boolean hasOtherRuns = !hasOneRun(oldState, winner) || !hasOneRun(fold.getState(), winner);
-    return new SliceResult(
-        fold, hasOtherRuns && fold.hasReached(winner) ? rows.readAllRunRecords() : List.of());
   }
 
   private WorkflowState findBaseState(
@@ -169,41 +162,73 @@ final class Rebuild {
             || TransitionIds.ORDER.compare(base.getTipId(), boundaryId) >= 0);
   }
 
-  private void finishSlice(SliceResult slice, Branch foldedBranch) {
-    BranchFold fold = slice.fold();
+  private void finishSlice(BranchFold fold, Branch foldedBranch) {
     Branch winner = entry.getTree().getWinningBranch();
     if (BranchRepair.isRequired(entry)) {
       repairBranch();
       return;
     }
     boolean isCurrent = winner.contains(foldedBranch.getTipId());
-    boolean hasReadRuns = fold.hasReached(foldedBranch);
-    if (isCurrent && hasReadRuns) {
-      // A switch since the slice began leaves some of them on a losing branch, and omits one.
-      for (Transition arrival : arrivals) {
-        if (winner.contains(arrival.getId())
-            && TransitionIds.isSame(arrival.getParentId(), fold.getState().getTipId())) {
-          fold.addTransition(arrival);
-        }
-      }
+    boolean hasReachedTip = isCurrent && fold.hasReached(foldedBranch);
+    if (changedRuns != null && !changedRuns.isValid(entry)) {
+      changedRuns = null;
+    }
+    ChangedRuns runs = changedRuns;
+    if (runs == null
+        && hasReachedTip
+        && hasOneRun(entry.getState(), foldedBranch)
+        && hasOneRun(fold.getState(), foldedBranch)) {
+      runs = new ChangedRuns(entry, fold.getState());
+    }
+    if (hasReachedTip) {
+      foldArrivals(fold, winner);
     }
     writeProgress(fold);
+    if (runs != null) {
+      runs.addFoldedRecords(fold.getRunRecords());
+    }
     int cost =
         FIXED_SLICE_COST + BackgroundPacer.getCost(fold.getTransitionCount(), fold.getByteCount());
     if (isCurrent && fold.getFailure().isPresent()) {
       result.complete(fold.getFailure());
-    } else if (hasReadRuns && fold.hasReached(winner)) {
+    } else if (hasReachedTip && runs == null) {
+      continueAfter(scanRuns(fold.getState(), cost));
+    } else if (hasReachedTip && runs != null && fold.hasReached(winner)) {
       store.getPacer().chargeCost(cost);
-      List<RunRecord> runs = new ArrayList<>(slice.storedRuns());
-      runs.addAll(fold.getRunRecords());
       store
           .getHeads()
           .finishRebuild(
-              entry, fold.getState(), getRunChanges(runs, fold.getState()), bytesSinceCheckpoint);
+              entry,
+              fold.getState(),
+              runs.listChanges(entry, fold.getState()),
+              bytesSinceCheckpoint);
       result.complete(Optional.empty());
     } else {
-      continueAfterPause(cost);
+      continueAfter(acquirePermit(cost));
     }
+  }
+
+  private void foldArrivals(BranchFold fold, Branch winner) {
+    // A switch since the slice began leaves some of them on a losing branch, and omits one.
+    for (Transition arrival : arrivals) {
+      if (winner.contains(arrival.getId())
+          && TransitionIds.isSame(arrival.getParentId(), fold.getState().getTipId())
+          // The next slice reads the rows of a deleted run.
+          && Transitions.getDeletedRunIds(arrival).isEmpty()) {
+        fold.addTransition(arrival);
+      }
+    }
+  }
+
+  private CompletableFuture<Void> scanRuns(WorkflowState foldedState, int sliceCost) {
+    ChangedRuns runs = new ChangedRuns(entry, foldedState);
+    return acquirePermit(sliceCost)
+        .thenCompose(_ -> entry.awaitCommit())
+        .thenCompose(
+            _ ->
+                RunRecordScan.visitRuns(
+                    store, entry.getKey(), this::acquirePermit, runs::addScannedRun))
+        .thenRun(() -> changedRuns = runs);
   }
 
   private void writeProgress(BranchFold fold) {
@@ -218,42 +243,18 @@ final class Rebuild {
     }
   }
 
-  private void continueAfterPause(int cost) {
+  private CompletableFuture<Void> acquirePermit(int cost) {
     if (isUrgent) {
       store.getPacer().chargeCost(cost);
-      runSlice();
-      return;
+      return CompletableFuture.completedFuture(null);
     }
-    pause = store.getPacer().acquirePermit(cost);
+    CompletableFuture<Void> permit = store.getPacer().acquirePermit(cost);
+    pause = permit;
+    return permit;
+  }
+
+  private void continueAfter(CompletableFuture<Void> step) {
     Futures.handleOrHalt(
-        store.getContext().getRuntime(), pause, _ -> runSlice(), result::completeExceptionally);
-  }
-
-  private List<RunChange> getRunChanges(List<RunRecord> records, WorkflowState newState) {
-    WorkflowHeadOrBuilder head = entry.getHead();
-    TransitionId oldBoundaryId =
-        head.hasIndexedBoundaryId() ? head.getIndexedBoundaryId() : head.getPurgeBoundaryId();
-    Map<String, RunState> oldRuns = getVisibleRuns(records, entry.getState(), oldBoundaryId);
-    List<RunChange> changes = new ArrayList<>();
-    getVisibleRuns(records, newState, head.getPurgeBoundaryId())
-        .forEach(
-            (runId, run) -> {
-              RunState oldRun = oldRuns.remove(runId);
-              if (oldRun == null || !run.equals(oldRun)) {
-                changes.add(new RunChange(oldRun, run));
-              }
-            });
-    oldRuns.values().forEach(run -> changes.add(new RunChange(run, null)));
-    return changes;
-  }
-
-  private Map<String, RunState> getVisibleRuns(
-      List<RunRecord> records, WorkflowState folded, TransitionId boundaryId) {
-    Branch branch = entry.getTree().getBranch(folded.getTipId());
-    Map<String, RunState> runs = RunRecords.selectSupersededRuns(records, branch, boundaryId);
-    if (folded.hasRun()) {
-      runs.put(folded.getRun().getRunId(), folded.getRun());
-    }
-    return runs;
+        store.getContext().getRuntime(), step, _ -> runSlice(), result::completeExceptionally);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.FoldFailure;
 import dev.anabranch.server.partition.InputLookup;
@@ -133,21 +134,26 @@ final class Reconciler {
     return store
         .getPacer()
         .acquirePermit(PASS_COST)
-        .thenCompose(
-            _ ->
-                store
-                    .getCache()
-                    .useEntry(
-                        key,
-                        entry -> {
-                          TransitionId tipId = entry.getTree().getWinningTipId();
-                          return rebuildIfRequired(entry).thenApply(_ -> tipId);
-                        }))
+        .thenCompose(_ -> store.getCache().useEntry(key, this::rebuildWithReservation))
         .thenCompose(
             tipId ->
                 Reinjection.drainInputs(
                     store, pendingInputs, key, tipId, this::salvageAndClearDirtyFlag))
         .thenRun(gauges::scheduleRecount);
+  }
+
+  /** A rebuild pins its entry. One that waits for memory must not keep the entry reachable. */
+  private CompletableFuture<TransitionId> rebuildWithReservation(WorkflowEntry entry) {
+    WorkflowKey key = entry.getKey();
+    return entry.isRebuilding() && entry.isLarge()
+        ? store.runLargeRebuild(
+            entry.getChargedBytes(), () -> store.getCache().useEntry(key, this::rebuildAndGetTip))
+        : rebuildAndGetTip(entry);
+  }
+
+  private CompletableFuture<TransitionId> rebuildAndGetTip(WorkflowEntry entry) {
+    TransitionId tipId = entry.getTree().getWinningTipId();
+    return rebuildIfRequired(entry).thenApply(_ -> tipId);
   }
 
   private CompletableFuture<Void> rebuildIfRequired(WorkflowEntry entry) {
@@ -200,7 +206,12 @@ final class Reconciler {
     boolean isRetryable = failure instanceof FoldFailure.MissingHistory;
     String reason = failure.formatReason();
     if (!reason.equals(entry.getHead().getQuarantineReason())) {
-      quarantineWorkflow(entry, reason, isRetryable ? Level.WARN : Level.ERROR);
+      NamespaceRecord namespace =
+          store.getContext().getDirectory().findById(entry.getKey().namespaceId());
+      Level logLevel = isRetryable ? Level.WARN : Level.ERROR;
+      // The rows of a deleted namespace vanish during a rebuild.
+      quarantineWorkflow(
+          entry, reason, namespace != null && namespace.getDeleted() ? Level.DEBUG : logLevel);
     }
     if (isRetryable) {
       session
@@ -233,7 +244,8 @@ final class Reconciler {
     return salvage;
   }
 
-  private void writeDirtyFlag(WorkflowEntry entry) {
+  /** Queues no pass. */
+  void writeDirtyFlag(WorkflowEntry entry) {
     store.getHeads().setDirtyFlag(entry);
     flagWriteCount++;
     gauges.scheduleRecount();

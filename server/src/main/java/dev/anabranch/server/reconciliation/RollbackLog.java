@@ -110,8 +110,7 @@ final class RollbackLog {
     if (!TransitionIds.isNone(forkId)) {
       record.setForkId(forkId);
     }
-    work.getSteps().forEach(step -> record.addSteps(describeStep(step)));
-    work.getInputs().forEach(input -> record.addInputs(describeInput(input)));
+    record.addAllSteps(work.getStepDescriptions()).addAllInputs(work.getInputDescriptions());
     session.put(getRecordKey(key.namespaceId(), lastSequence), record.build().toByteArray());
     session.put(getLastSequenceKey(), Longs.toByteArray(lastSequence));
     if (canHaveExecutions(record)) {
@@ -126,7 +125,7 @@ final class RollbackLog {
     return record.getStepsCount() > 0 || record.getAttemptCount() > 0 || !record.hasAttemptCount();
   }
 
-  private static RolledBackStep describeStep(CompletedStep step) {
+  static RolledBackStep describeStep(CompletedStep step) {
     return RolledBackStep.newBuilder()
         .setRunId(step.getRunId())
         .setScheduledEventId(step.getCompletion().getScheduledEventId())

@@ -4,12 +4,15 @@ import dev.anabranch.engine.reconciliation.StepTracker;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.partition.RunRecord;
+import dev.anabranch.protocol.reconciliation.RolledBackInput;
+import dev.anabranch.protocol.reconciliation.RolledBackStep;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.partition.LostRuns;
+import dev.anabranch.server.partition.WorkflowWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +27,9 @@ final class RolledBackRecords {
   private final List<CompletedStep> steps = new ArrayList<>();
   private final List<RunRecord> runs = new ArrayList<>();
   private final Map<String, InputOccurrence> occurrencesByInputId = new LinkedHashMap<>();
+  private final List<RolledBackStep> stepDescriptions = new ArrayList<>();
+  private final List<RolledBackInput> inputDescriptions = new ArrayList<>();
+  private long stepBytes;
   private int attemptCount;
 
   /** Adds the next transition. Returns true, so that a scan continues. */
@@ -31,10 +37,18 @@ final class RolledBackRecords {
     summary.addTransition(transition);
     for (WorkflowInput input : Transitions.getInputs(transition)) {
       inputs.add(input);
+      inputDescriptions.add(RollbackLog.describeInput(input));
       occurrencesByInputId.put(
           input.getReceipt().getInputId(), InputLookup.createOccurrence(transition, input));
     }
-    steps.addAll(Transitions.getCompletedSteps(transition));
+    for (CompletedStep step : Transitions.getCompletedSteps(transition)) {
+      stepDescriptions.add(RollbackLog.describeStep(step));
+      stepBytes += step.getSerializedSize();
+      steps.add(step);
+      if (hasTooManyResults()) {
+        steps.clear();
+      }
+    }
     runs.addAll(LostRuns.createRecords(transition));
     for (TransitionRecord record : transition.getRecordsList()) {
       if (StepTracker.isExecution(record)) {
@@ -42,6 +56,26 @@ final class RolledBackRecords {
       }
     }
     return true;
+  }
+
+  /** Returns whether {@link #getSteps} omits all steps. */
+  boolean hasTooManyResults() {
+    return stepBytes > WorkflowWriter.MAX_SALVAGEABLE_BYTES;
+  }
+
+  /** Drops the inputs and runs, whose rows have been staged. Their descriptions stay. */
+  void clearInputsAndRuns() {
+    inputs.clear();
+    occurrencesByInputId.clear();
+    runs.clear();
+  }
+
+  List<RolledBackStep> getStepDescriptions() {
+    return stepDescriptions;
+  }
+
+  List<RolledBackInput> getInputDescriptions() {
+    return inputDescriptions;
   }
 
   int getAttemptCount() {

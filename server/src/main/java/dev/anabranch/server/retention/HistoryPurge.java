@@ -11,6 +11,7 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.partition.BranchFold;
 import dev.anabranch.server.partition.LateSignals;
+import dev.anabranch.server.partition.RunRecordScan;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowStore;
@@ -87,13 +88,14 @@ final class HistoryPurge {
       return completedFuture(failedPrecondition);
     }
     WorkflowSnapshot snapshot = entry.createSnapshot();
+    PurgeCandidates candidates = new PurgeCandidates(snapshot, settledId);
     return entry
         .awaitCommit()
         .thenCompose(
             _ ->
-                store.readRows(
-                    key,
-                    rows -> PurgePlan.createPlan(snapshot, rows.readAllRunRecords(), settledId)))
+                RunRecordScan.visitRuns(
+                    store, key, store.getPacer()::acquirePermit, candidates::addRun))
+        .thenApply(_ -> candidates.createPlan())
         .thenCompose(
             plan -> purgeToBoundary(plan, snapshot.getBranch().truncateAfter(plan.boundaryId())));
   }

@@ -71,15 +71,20 @@ record PurgePlan(TransitionId boundaryId, List<RunRecord> obsoleteRuns) {
       boolean isPurged =
           TransitionIds.ORDER.compare(record.getTransitionId(), snapshot.purgeBoundaryId()) <= 0;
       if (!isPurged && !deletedRunIds.contains(record.getRun().getRunId())) {
-        // A run that one transition starts and supersedes is not in the state after it.
-        TransitionId firstId = record.getRun().getFirstTransitionId();
-        limits.add(firstId.equals(record.getTransitionId()) ? TransitionIds.NONE : firstId);
+        limits.add(getLimit(record));
       }
     }
     if (snapshot.state().hasRun()) {
       limits.add(snapshot.state().getRun().getFirstTransitionId());
     }
     return Collections.min(limits, TransitionIds.ORDER);
+  }
+
+  /** Returns the latest boundary that keeps the superseded run of {@code record}. */
+  static TransitionId getLimit(RunRecord record) {
+    // A run that one transition starts and supersedes is not in the state after it.
+    TransitionId firstId = record.getRun().getFirstTransitionId();
+    return firstId.equals(record.getTransitionId()) ? TransitionIds.NONE : firstId;
   }
 
   private static Set<String> getRunIds(List<RunRecord> records) {

@@ -15,7 +15,6 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
-import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.LateSignals;
 import dev.anabranch.server.partition.RunRecords;
 import dev.anabranch.server.partition.WorkflowEntry;
@@ -45,7 +44,10 @@ public final class TreeTruncation {
   private final HistoryTree remainder;
   private final TransitionId gcWatermarkId;
   private final List<Consumer<KeyValueWriter>> writes = new ArrayList<>();
-  private final List<RunRecord> runRecords;
+
+  /** The run rows up to the watermark, without payloads. */
+  private final List<RunRecord> runRecords = new ArrayList<>();
+
   private final boolean hasLateSignal;
 
   private TreeTruncation(
@@ -55,12 +57,17 @@ public final class TreeTruncation {
     this.remainder = tree.removeThrough(gcWatermarkId);
     this.gcWatermarkId = gcWatermarkId;
     WorkflowRows rows = new WorkflowRows(reader, key);
-    runRecords = rows.readAllRunRecords();
-    hasLateSignal =
-        WorkflowRows.readRows(
-                reader, PartitionTable.LATE_SIGNAL.startKey(key), WorkflowInput.parser())
-            .stream()
-            .anyMatch(input -> LateSignals.isLate(rows, input));
+    rows.scanRunRecords(
+        null,
+        records -> {
+          records.stream()
+              .filter(record -> !TransitionIds.isAfter(record.getTransitionId(), gcWatermarkId))
+              .forEach(
+                  record ->
+                      runRecords.add(RunRecords.removePayloads(record, /* keepsMemo= */ false)));
+          return true;
+        });
+    hasLateSignal = rows.hasLateSignal(input -> LateSignals.isLate(rows, input));
     planDeletions(reader);
     planNewRoots(rows);
   }
@@ -146,9 +153,7 @@ public final class TreeTruncation {
         PartitionTable.CHECKPOINT,
         KeyBuilder.getSuccessor(WorkflowRows.getCheckpointKey(key, gcWatermarkId)));
     for (RunRecord record : runRecords) {
-      if (!TransitionIds.isAfter(record.getTransitionId(), gcWatermarkId)) {
-        writes.add(writer -> writer.delete(WorkflowRows.getRunKey(key, record)));
-      }
+      writes.add(writer -> writer.delete(WorkflowRows.getRunKey(key, record)));
     }
     // These keys name no transition. Their rows count for nothing once it has left the tree.
     if (remainder.isEmpty()) {

@@ -295,26 +295,66 @@ public final class WorkflowRows {
     return readRows(reader, PartitionTable.RUN.startKey(key).addString(runId), RunRecord.parser());
   }
 
-  public List<RunRecord> readAllRunRecords() {
-    return readRows(reader, PartitionTable.RUN.startKey(key), RunRecord.parser());
+  /**
+   * Visits the rows of each run ID after {@code previousRunId}, or of all if that is null, until
+   * {@code visitor} returns false. Holds the rows of two runs in memory at most.
+   */
+  public void scanRunRecords(@Nullable String previousRunId, Predicate<List<RunRecord>> visitor) {
+    KeyBuilder prefix = PartitionTable.RUN.startKey(key);
+    List<RunRecord> records = new ArrayList<>();
+    reader.scan(
+        previousRunId == null
+            ? prefix.build()
+            : PartitionTable.RUN.startKey(key).addString(previousRunId).buildPrefixEnd(),
+        prefix.buildPrefixEnd(),
+        (_, value) -> {
+          RunRecord record = StoredRows.parseRow(RunRecord.parser(), value);
+          if (!records.isEmpty()
+              && !records.getFirst().getRun().getRunId().equals(record.getRun().getRunId())) {
+            boolean continues = visitor.test(List.copyOf(records));
+            records.clear();
+            if (!continues) {
+              return false;
+            }
+          }
+          return records.add(record);
+        });
+    if (!records.isEmpty()) {
+      visitor.test(records);
+    }
+  }
+
+  /** Holds one row in memory at a time, and stops at the first match. */
+  public boolean hasLateSignal(Predicate<WorkflowInput> condition) {
+    return hasMatchingRow(PartitionTable.LATE_SIGNAL, WorkflowInput.parser(), condition);
   }
 
   /** Holds one row in memory at a time, and stops at the first match. */
   public boolean hasRunRecord(Predicate<RunRecord> condition) {
+    return hasMatchingRow(PartitionTable.RUN, RunRecord.parser(), condition);
+  }
+
+  private <M> boolean hasMatchingRow(
+      PartitionTable table, Parser<M> parser, Predicate<M> condition) {
     boolean[] isFound = {false};
-    KeyBuilder prefix = PartitionTable.RUN.startKey(key);
+    KeyBuilder prefix = table.startKey(key);
     reader.scan(
         prefix.build(),
         prefix.buildPrefixEnd(),
         (_, value) -> {
-          isFound[0] = condition.test(StoredRows.parseRow(RunRecord.parser(), value));
+          isFound[0] = condition.test(StoredRows.parseRow(parser, value));
           return !isFound[0];
         });
     return isFound[0];
   }
 
-  public List<CompletedStep> readSalvageableSteps() {
-    return readRows(reader, PartitionTable.SALVAGEABLE_STEP.startKey(key), CompletedStep.parser());
+  /** Visits the steps until {@code visitor} returns false. */
+  public void scanSalvageableSteps(Predicate<CompletedStep> visitor) {
+    KeyBuilder prefix = PartitionTable.SALVAGEABLE_STEP.startKey(key);
+    reader.scan(
+        prefix.build(),
+        prefix.buildPrefixEnd(),
+        (_, value) -> visitor.test(StoredRows.parseRow(CompletedStep.parser(), value)));
   }
 
   private boolean hasRows(PartitionTable table) {

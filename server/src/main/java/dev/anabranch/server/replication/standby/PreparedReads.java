@@ -11,6 +11,7 @@ import dev.anabranch.server.store.WorkflowRows;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Reads that must finish before a replicated transition can be stored. A result is valid for one
@@ -39,9 +40,16 @@ public final class PreparedReads {
   }
 
   /** Returns the read for {@code transition}, and starts it with {@code query} if none is valid. */
-  @SuppressWarnings("unchecked") // A transition and a tip always select the same query.
   public <T> CompletableFuture<T> prepareRead(
       WorkflowEntry entry, Transition transition, Function<WorkflowRows, T> query) {
+    WorkflowKey key = entry.getKey();
+    return prepareResult(entry, transition, () -> store.readRows(key, query));
+  }
+
+  /** Like {@link #prepareRead}, for an {@code operation} of several reads. */
+  @SuppressWarnings("unchecked") // A transition and a tip always select the same operation.
+  public <T> CompletableFuture<T> prepareResult(
+      WorkflowEntry entry, Transition transition, Supplier<CompletableFuture<T>> operation) {
     ReadKey key = new ReadKey(entry, transition);
     TransitionId tipId = entry.getTree().getWinningTipId();
     PreparedRead read = reads.get(key);
@@ -50,8 +58,7 @@ public final class PreparedReads {
         && !read.result().isCompletedExceptionally()) {
       return (CompletableFuture<T>) read.result();
     }
-    CompletableFuture<T> result =
-        entry.awaitCommit().thenCompose(_ -> store.readRows(key.workflow(), query));
+    CompletableFuture<T> result = entry.awaitCommit().thenCompose(_ -> operation.get());
     reads.putLast(key, new PreparedRead(tipId, result));
     return result;
   }

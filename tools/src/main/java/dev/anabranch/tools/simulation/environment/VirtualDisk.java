@@ -44,6 +44,7 @@ public final class VirtualDisk {
   private long syncLatencyNanos = DEFAULT_SYNC_LATENCY.toNanos();
   private Consumer<List<Map.Entry<byte[], byte[]>>> putListener = _ -> {};
   private Consumer<byte[]> readListener = _ -> {};
+  private Consumer<byte[]> scanListener = _ -> {};
   private int syncCountUntilPowerCut;
   private boolean isFull;
   private boolean isSyncFailing;
@@ -94,6 +95,15 @@ public final class VirtualDisk {
   /** {@code listener} receives the first key of each lookup or scan that no write buffer serves. */
   public void setReadListener(Consumer<byte[]> listener) {
     readListener = listener;
+  }
+
+  /** {@code listener} receives the key of each row that a forward scan is about to visit. */
+  public void setScanListener(Consumer<byte[]> listener) {
+    scanListener = listener;
+  }
+
+  void reportScannedRow(byte[] key) {
+    scanListener.accept(key);
   }
 
   void reportRead(byte[] firstKey) {

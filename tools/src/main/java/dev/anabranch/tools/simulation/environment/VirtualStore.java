@@ -92,7 +92,14 @@ final class VirtualStore implements AppendableStore {
     @Override
     public void scan(byte[] startKey, byte[] endKey, RowVisitor visitor) {
       disk.reportRead(startKey);
-      getRows().scan(startKey, endKey, visitor);
+      getRows()
+          .scan(
+              startKey,
+              endKey,
+              (key, value) -> {
+                disk.reportScannedRow(key);
+                return visitor.visit(key, value);
+              });
     }
 
     @Override

@@ -1,0 +1,169 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.protocol.reconciliation.RolledBackInput;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.environment.VirtualDisk;
+import dev.anabranch.tools.simulation.ledger.PartitionRows;
+import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.common.v1.Header;
+import io.temporal.api.common.v1.Memo;
+import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Work whose size the age of a workflow controls, and that each new leader would repeat. */
+final class StoredWorkScenarioTest extends MemoryFixture {
+  private static final String WORKFLOW_ID = "shipment";
+  private static final int RUN_COUNT = 300;
+  private static final int SIGNAL_COUNT = 12;
+  private static final int MEBIBYTE = 1 << 20;
+
+  private final SimulatedSite central = scenario.getSite("central");
+  private final VirtualDisk eastDisk = east.getNodes().getFirst().getMachine().getDisk();
+
+  private boolean isCounting;
+
+  StoredWorkScenarioTest() {
+    super(ScenarioOptions.DEFAULT.withNodesPerSite(1).withPartitionCount(1));
+  }
+
+  @Test
+  void purgeHoldsFewOfTheRetainedRuns() {
+    List<WorkflowExecution> runs = createRuns();
+    List<Long> memoCounts = sampleMemosInRunScans();
+
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
+            requests.createDelete(runs.getFirst()));
+    scenario.waitUntil("the purge", () -> countRows(PartitionTable.RUN) == RUN_COUNT - 2);
+
+    assertThat(memoCounts).isNotEmpty().allMatch(count -> count < 30);
+    assertThat(east.getClient().getHistory(WORKFLOW_ID, runs.get(1).getRunId())).isNotEmpty();
+    assertThat(east.getClient().listRuns()).hasSize(RUN_COUNT - 1);
+    scenario.finish();
+  }
+
+  @Test
+  void rebuildHoldsFewOfTheRetainedRuns() {
+    createRuns();
+    east.holdReplication();
+    String lostRunId = startWorkflow(createStart(WORKFLOW_ID, 1)).getRunId();
+    central.getClient().failOverByForce();
+    String winningRunId =
+        central.getClient().startWorkflow(WORKFLOW_ID, new Step.AwaitSignal("release"));
+    central.getClient().terminateWorkflow(WORKFLOW_ID);
+    List<Long> memoCounts = sampleMemosInRunScans();
+
+    scenario.healFaults();
+    scenario.waitUntil(
+        "the rebuild", () -> east.getCounterTotal("anabranch.reconciliation.rebuilds") > 0);
+
+    assertThat(memoCounts).isNotEmpty().allMatch(count -> count < 30);
+    eastDisk.setScanListener(_ -> {});
+    scenario.finish();
+    assertThat(east.getClient().listRuns())
+        .extracting(info -> info.getExecution().getRunId())
+        .hasSize(RUN_COUNT + 1)
+        .contains(winningRunId)
+        .doesNotContain(lostRunId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void switchCommitsTheInputsOfALongTailInPages(boolean restartsDuringSwitch) {
+    startWorkflow(createStart(WORKFLOW_ID, 1));
+    scenario.awaitReplication();
+    east.holdReplication();
+    Header padding =
+        Header.newBuilder()
+            .putFields("padding", TextPayloads.encodeText("x".repeat(MEBIBYTE / 2)).getPayloads(0))
+            .build();
+    List<String> signalNames =
+        IntStream.range(0, SIGNAL_COUNT).mapToObj(index -> "stranded-" + index).toList();
+    signalNames.forEach(
+        name ->
+            east.getClient()
+                .sendSignal(
+                    requests.createSignal(WORKFLOW_ID, name).toBuilder()
+                        .setHeader(padding)
+                        .build()));
+    east.isolate();
+    central.getClient().failOverByForce();
+    central.getClient().signalWorkflow(WORKFLOW_ID, "winning");
+
+    scenario.healFaults();
+    scenario
+        .getScheduler()
+        .runUntil("the first pending input", () -> countRows(PartitionTable.PENDING_INPUT) > 0);
+
+    assertThat(countRows(PartitionTable.PENDING_INPUT)).isLessThan(SIGNAL_COUNT / 2);
+    if (restartsDuringSwitch) {
+      east.killNodes();
+      east.startNodes();
+    }
+    central
+        .getClient()
+        .awaitEvents(
+            WORKFLOW_ID, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED, SIGNAL_COUNT + 1);
+    scenario.awaitReplication();
+    scenario.waitUntil(
+        "the deletion of the pending inputs", () -> countRows(PartitionTable.PENDING_INPUT) == 0);
+    assertThat(
+            east.getClient().listRollbacks().stream()
+                .flatMap(record -> record.getInputsList().stream())
+                .map(RolledBackInput::getSignalName))
+        .containsExactlyElementsOf(signalNames);
+  }
+
+  private List<WorkflowExecution> createRuns() {
+    List<WorkflowExecution> runs = new ArrayList<>();
+    for (int index = 0; index < RUN_COUNT; index++) {
+      runs.add(startWorkflow(createStart(WORKFLOW_ID, 100)));
+      east.getClient().terminateWorkflow(WORKFLOW_ID);
+    }
+    scenario.awaitReplication();
+    return runs;
+  }
+
+  /** Returns the list that receives the number of new memos at every hundredth scanned run row. */
+  private List<Long> sampleMemosInRunScans() {
+    LiveObjects memos = new LiveObjects(Memo.class);
+    List<Long> memoCounts = new ArrayList<>();
+    int[] rowCount = {0};
+    eastDisk.setScanListener(
+        key -> {
+          if (!isCounting
+              && PartitionRows.isInTable(key, PartitionTable.RUN)
+              && ++rowCount[0] % 100 == 0) {
+            memoCounts.add(memos.countNewInstances());
+          }
+        });
+    return memoCounts;
+  }
+
+  private int countRows(PartitionTable table) {
+    int[] rowCount = {0};
+    isCounting = true;
+    eastDisk
+        .getRows()
+        .scan(
+            new byte[] {0},
+            new byte[] {-1},
+            (key, _) -> {
+              rowCount[0] += PartitionRows.isInTable(key, table) ? 1 : 0;
+              return true;
+            });
+    isCounting = false;
+    return rowCount[0];
+  }
+}
