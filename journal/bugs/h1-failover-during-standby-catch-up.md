@@ -9,6 +9,8 @@
   active site. An activating site that has everything within the bound counts the partition. A complete detachment now lasts until
   the site's partitions have stored it. The bound names the restart ID and the incarnation, so one on an old disk is void.
   Automatic failover prefers a site that has caught up. `namespace describe` names the site that an activation waits for.
+- **Second attempt:** simulator seeds 13759 and 80079 still failed. A stalled disk had kept the standby from storing either bound, while
+  a later version was activated. The bound now also has the version at the restart, which any later activation covers.
 - **Rejected:** keeping the site detached for its whole catch-up. A detached site is sent nothing, and a site that is sent entries
   must know that it may not confirm them. It would also not cover a standby that restarts too quickly to be detached.
 - **Tests:** `RecoveringStandbyTest`. Two of its cases check that the activation still waits where it must.

@@ -113,18 +113,24 @@ final class ActivationQuorum {
             : responsesBySite
                 .getOrDefault(site, VersionFenceResponse.getDefaultInstance())
                 .getAcceptanceBound();
-    boolean hasPositions =
-        bound.getWatermarksCount() > 0
-            && bound.getWatermarksList().stream()
-                .allMatch(
-                    position -> getCommittedSequence(position) >= getConfirmableSequence(position));
-    return hasPositions
+    boolean hasLaterActivation =
+        bound.getFailoverVersion() > 0
+            && logs.describeLogs(namespace.getId()).stream()
+                .filter(log -> log.getWatermark().getFailoverVersion() > bound.getFailoverVersion())
+                .anyMatch(log -> hasConfirmableEntries(log.getActivation().getWatermarksList()));
+    return hasLaterActivation
+        || (bound.getWatermarksCount() > 0 && hasConfirmableEntries(bound.getWatermarksList()))
         || (bound.getBarrierRevision() > 0
             && caughtUpSites.stream()
                 .filter(other -> !other.equals(site))
                 .anyMatch(
                     other ->
                         isIntact(other) || hasCompletedBarrier(other, bound.getBarrierRevision())));
+  }
+
+  private boolean hasConfirmableEntries(List<Watermark> positions) {
+    return positions.stream()
+        .allMatch(position -> getCommittedSequence(position) >= getConfirmableSequence(position));
   }
 
   /** Starts to pull from the fenced site that brings the quorum closest with the fewest entries. */

@@ -89,6 +89,7 @@ final class RestartRecovery {
     }
     String site = session.getLocalSite();
     List<NamespaceRecord> namespaces = listAffectedNamespaces(directory);
+    namespaces.forEach(fences::recordBound);
     List<Authority> authorities =
         namespaces.stream()
             .filter(namespace -> namespace.getActiveSite().equals(site))

@@ -44,7 +44,7 @@ final class StandbyRecovery {
   }
 
   void handleNamespaceChange(String namespaceId) {
-    fences.recordDetachment(namespaceId);
+    fences.recordBound(namespaceId);
     // The record is read second, so that it is from after a restart.
     boolean isBlocked = session.restartGuard().isBlocked(namespaceId);
     NamespaceRecord namespace = session.findLiveNamespace(namespaceId);

@@ -202,22 +202,33 @@ final class VersionFences {
             .build();
   }
 
-  /** Stages the barrier of this site's detachment, if that is complete during a recovery. */
-  void recordDetachment(String namespaceId) {
+  /**
+   * Stages what the namespace's record shows of a recovery: a version, and a complete detachment.
+   */
+  void recordBound(String namespaceId) {
     // The record is read second, so that it is from after a restart.
     boolean isBlocked = session.restartGuard().isBlocked(namespaceId);
     NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
-    if (isBlocked
-        || namespace == null
-        || !isRecovering(namespaceId)
-        || !NamespaceSites.isDetached(namespace, session.getLocalSite())) {
+    if (isBlocked || namespace == null || !isRecovering(namespaceId)) {
       return;
     }
+    recordBound(namespace);
+  }
+
+  /** {@code namespace} must have been read after the restart or the loss of the disks. */
+  void recordBound(NamespaceRecord namespace) {
     AcceptanceBound bound = getAcceptanceBound(namespace);
-    if (namespace.getDetachment().getComplete() && bound.getBarrierRevision() == 0) {
-      storeBound(
-          namespaceId,
-          bound.toBuilder().setBarrierRevision(namespace.getDetachment().getBarrierRevision()));
+    AcceptanceBound.Builder updated = bound.toBuilder();
+    if (bound.getFailoverVersion() == 0) {
+      updated.setFailoverVersion(namespace.getFailoverVersion());
+    }
+    if (bound.getBarrierRevision() == 0
+        && NamespaceSites.isDetached(namespace, session.getLocalSite())
+        && namespace.getDetachment().getComplete()) {
+      updated.setBarrierRevision(namespace.getDetachment().getBarrierRevision());
+    }
+    if (!updated.build().equals(bound)) {
+      storeBound(namespace.getId(), updated);
     }
   }
 
@@ -229,7 +240,7 @@ final class VersionFences {
     }
   }
 
-  /** Returns whether {@link #recordDetachment} can still have something to record. */
+  /** Returns whether {@link #recordBound} can still have a detachment to record. */
   boolean needsDetachment(String namespaceId) {
     boolean isDiskStateKnown = isDiskStateKnown(namespaceId);
     NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
