@@ -16,4 +16,5 @@
 - **Tests:** `RecoveringStandbyTest`. Two of its cases check that the activation still waits where it must.
 - **Remaining waits:** the third site lags behind the bound of a standby that was never detached; the active site dies before the
   standby has reached it; or it dies within 5 s of a start with empty disks, when the global group has no majority that remembers its log.
-- **Cost:** a returning site is attached one round trip later, or 10 s later if one of its partitions has no leader.
+- **Cost:** a returning site is attached one round trip later, or a minute later if one of its partitions has no leader. A
+  limit of 10 s failed `failover` seed 4 on overloaded cores, where the nodes took 20 s from the lease to readiness.

@@ -135,4 +135,12 @@ public final class Transitions {
         .clearParentId()
         .build();
   }
+
+  /** Returns whether {@code transition} is a root, or starts a run that needs no earlier one. */
+  public static boolean isIndependentStart(Transition transition) {
+    return !transition.hasParentId()
+        || (transition.getRecordsCount() > 0
+            && transition.getRecords(0).hasRunStarted()
+            && transition.getRecords(0).getRunStarted().getBaseRunId().isEmpty());
+  }
 }

@@ -21,7 +21,7 @@ final class SiteDetacher {
   private static final int MAX_INCOMPLETE_COUNT = 8;
 
   /** A partition without a leader must not keep the other partitions of its site detached. */
-  private static final Duration RECORDING_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration RECORDING_TIMEOUT = Duration.ofMinutes(1);
 
   private final ReplicationProbe probe;
 

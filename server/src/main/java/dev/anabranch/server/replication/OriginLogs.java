@@ -11,10 +11,12 @@ import dev.anabranch.protocol.replication.SiteWatermarks;
 import dev.anabranch.protocol.replication.Watermark;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ final class OriginLogs {
   private final Map<String, NavigableMap<Long, OriginLog>> logsByNamespace = new LinkedHashMap<>();
   private final List<Consumer<OriginLog>> commitListeners = new ArrayList<>();
   private final List<Consumer<String>> changeListeners = new ArrayList<>();
+  private final Set<String> applyingNamespaceIds = new HashSet<>();
 
   OriginLogs(ReplicationSession session, List<StoredLog> storedLogs) {
     this.session = session;
@@ -151,6 +154,19 @@ final class OriginLogs {
             log ->
                 Watermarks.getOrStart(positions, log.getVersion()).getSequence()
                     < log.getDescriptor().getTrimmedThrough().getSequence());
+  }
+
+  /** Returns whether the namespace's trees are ahead of its logs; see {@link StagedSnapshots}. */
+  boolean isApplyingSnapshot(String namespaceId) {
+    return applyingNamespaceIds.contains(namespaceId);
+  }
+
+  void setApplyingSnapshot(String namespaceId, boolean isApplying) {
+    if (isApplying) {
+      applyingNamespaceIds.add(namespaceId);
+    } else {
+      applyingNamespaceIds.remove(namespaceId);
+    }
   }
 
   /** Returns whether a log of the namespace was trimmed although {@code site} still needed it. */

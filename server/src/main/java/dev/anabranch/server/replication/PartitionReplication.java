@@ -19,6 +19,7 @@ import dev.anabranch.protocol.replication.RestartRecord;
 import dev.anabranch.protocol.replication.SiteWatermarks;
 import dev.anabranch.protocol.replication.SnapshotTransferRequest;
 import dev.anabranch.protocol.replication.SnapshotTransferResponse;
+import dev.anabranch.protocol.replication.StagedSnapshot;
 import dev.anabranch.protocol.replication.VersionFence;
 import dev.anabranch.server.namespace.Subscription;
 import dev.anabranch.server.partition.WriteGate;
@@ -48,12 +49,15 @@ public final class PartitionReplication implements PeerBranches {
   private final LogReceivers receivers;
   private final SegmentFetcher fetcher;
   private final List<Subscription> subscriptions = new ArrayList<>();
+  private final Map<String, StagedSnapshot> storedSnapshots;
   private @Nullable TransitionSink sink;
+  private @Nullable StagedSnapshots stagedSnapshots;
   private @Nullable SnapshotTransferReceiver snapshotTransferReceiver;
 
   private PartitionReplication(ReplicationSession session, StoredState stored) {
     this.session = session;
     this.logs = new OriginLogs(session, stored.logs());
+    this.storedSnapshots = stored.snapshots();
     this.fences = new FenceTable(session, stored.fences());
     this.versionFences = new VersionFences(session, logs, stored.versionFences());
     this.confirmations = new ConfirmationTracker(session, logs, versionFences);
@@ -80,6 +84,7 @@ public final class PartitionReplication implements PeerBranches {
                     OriginLogs.readStoredLogs(reader),
                     FenceTable.readStoredFences(reader),
                     VersionFences.readStoredFences(reader),
+                    StagedSnapshots.readStoredSnapshots(reader),
                     RestartGuard.readStoredRecord(reader)))
         .thenApply(
             stored -> {
@@ -137,9 +142,11 @@ public final class PartitionReplication implements PeerBranches {
   public void start(TransitionSink transitionSink) {
     sink = transitionSink;
     long sessionId = session.context().runtime().getRandom().nextLong() | 1;
+    SnapshotApplier applier =
+        new SnapshotApplier(session, logs, transitionSink, receivers::resumeAfterSkip);
+    stagedSnapshots = new StagedSnapshots(session, logs, applier, storedSnapshots);
     snapshotTransferReceiver =
-        new SnapshotTransferReceiver(
-            session, logs, transitionSink, sessionId, receivers::resumeAfterSkip);
+        new SnapshotTransferReceiver(session, logs, applier, stagedSnapshots, sessionId);
     receivers.start(transitionSink);
     peers.start(confirmations, transitionSink, sessionId);
     new LogTrimmer(session, logs, peers, new ChangeIndex(session, logs, transitionSink)).start();
@@ -204,6 +211,7 @@ public final class PartitionReplication implements PeerBranches {
     logs.notifyChange(namespaceId);
     recovery.handleNamespaceChange(namespaceId);
     versionRaiser.handleNamespaceChange(namespaceId);
+    requireNonNull(stagedSnapshots).handleNamespaceChange(namespaceId);
     gate.handleNamespaceChange(namespaceId);
   }
 
@@ -242,5 +250,6 @@ public final class PartitionReplication implements PeerBranches {
       List<OriginLogs.StoredLog> logs,
       Map<String, Fence> fences,
       Map<String, VersionFence> versionFences,
+      Map<String, StagedSnapshot> snapshots,
       RestartRecord restart) {}
 }

@@ -141,7 +141,7 @@ record SnapshotPlan(
     return true;
   }
 
-  private static List<Watermark> listEnds(List<LogDescriptor> descriptors) {
+  static List<Watermark> listEnds(List<LogDescriptor> descriptors) {
     return Lists.transform(descriptors, LogDescriptor::getTrimmedThrough);
   }
 }

@@ -1,36 +1,26 @@
 package dev.anabranch.server.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.Empty;
-import com.google.rpc.Code;
-import dev.anabranch.cluster.storage.KeyValueReader;
-import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.replication.LogDescriptor;
 import dev.anabranch.protocol.replication.SnapshotAdmission;
 import dev.anabranch.protocol.replication.SnapshotTransferId;
 import dev.anabranch.protocol.replication.SnapshotTransferPage;
-import dev.anabranch.protocol.replication.SnapshotTransferProgress;
 import dev.anabranch.protocol.replication.SnapshotTransferRequest;
 import dev.anabranch.protocol.replication.SnapshotTransferResponse;
-import dev.anabranch.protocol.transition.Transition;
-import dev.anabranch.server.partition.SerializedTransition;
 import dev.anabranch.server.store.Failures;
-import dev.anabranch.server.store.PartitionTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
-/**
- * Stores the pages of a {@link SnapshotTransferSender}, and adopts its watermarks after the last
- * one.
- */
+/** Admits one {@link SnapshotTransferSender} per namespace, and stages its pages. */
 final class SnapshotTransferReceiver {
   private final ReplicationSession session;
   private final OriginLogs logs;
-  private final TransitionSink sink;
-  private final Consumer<OriginLog> skipListener;
+  private final SnapshotApplier applier;
+  private final StagedSnapshots stagedSnapshots;
   private final long sessionId;
   private final List<CompletableFuture<Void>> pagesInProgress = new ArrayList<>();
   private final Map<String, SnapshotPageQueue> queuesByNamespace = new TreeMap<>();
@@ -38,13 +28,13 @@ final class SnapshotTransferReceiver {
   SnapshotTransferReceiver(
       ReplicationSession session,
       OriginLogs logs,
-      TransitionSink sink,
-      long sessionId,
-      Consumer<OriginLog> skipListener) {
+      SnapshotApplier applier,
+      StagedSnapshots stagedSnapshots,
+      long sessionId) {
     this.session = session;
     this.logs = logs;
-    this.sink = sink;
-    this.skipListener = skipListener;
+    this.applier = applier;
+    this.stagedSnapshots = stagedSnapshots;
     this.sessionId = sessionId;
   }
 
@@ -71,22 +61,27 @@ final class SnapshotTransferReceiver {
   }
 
   private SnapshotPageQueue getQueue(SnapshotTransferRequest request) {
-    SnapshotPageQueue queue = queuesByNamespace.get(request.getNamespaceId());
-    if (queue == null || !queue.getTransferId().equals(request.getTransferId())) {
+    if (!isAdmitted(request)) {
       throw SnapshotPageQueue.createEndedError();
     }
-    return queue;
+    return requireNonNull(queuesByNamespace.get(request.getNamespaceId()));
+  }
+
+  private boolean isAdmitted(SnapshotTransferRequest request) {
+    SnapshotPageQueue queue = queuesByNamespace.get(request.getNamespaceId());
+    return queue != null && queue.getTransferId().equals(request.getTransferId());
   }
 
   private CompletableFuture<SnapshotTransferResponse> admitTransfer(
       String namespaceId, SnapshotTransferId transferId) {
     SnapshotTransferResponse.Builder response = SnapshotTransferResponse.newBuilder();
     SnapshotPageQueue current = queuesByNamespace.get(namespaceId);
+    if (logs.isApplyingSnapshot(namespaceId)
+        || (current != null && !current.isReplaceableBy(transferId))) {
+      return confirmAndRespond(
+          namespaceId, response.setAdmission(SnapshotAdmission.SNAPSHOT_ADMISSION_BUSY));
+    }
     if (current != null) {
-      if (!current.isReplaceableBy(transferId)) {
-        return confirmAndRespond(
-            namespaceId, response.setAdmission(SnapshotAdmission.SNAPSHOT_ADMISSION_BUSY));
-      }
       current.close();
     }
     queuesByNamespace.put(
@@ -97,21 +92,8 @@ final class SnapshotTransferReceiver {
             this::storePage,
             queue -> queuesByNamespace.remove(namespaceId, queue)));
     response.setAdmission(SnapshotAdmission.SNAPSHOT_ADMISSION_GRANTED);
-    return session
-        .leader()
-        .read(reader -> readProgress(reader, namespaceId))
-        .thenCompose(progress -> confirmAndRespond(namespaceId, response.setProgress(progress)));
-  }
-
-  private static SnapshotTransferProgress readProgress(KeyValueReader reader, String namespaceId) {
-    byte[] row = reader.get(buildProgressKey(namespaceId));
-    return row == null
-        ? SnapshotTransferProgress.getDefaultInstance()
-        : MessageCodec.parseMessage(SnapshotTransferProgress.parser(), row);
-  }
-
-  private static byte[] buildProgressKey(String namespaceId) {
-    return PartitionTable.SNAPSHOT_PROGRESS.startKey().addString(namespaceId).build();
+    return confirmAndRespond(
+        namespaceId, response.setProgress(stagedSnapshots.getProgress(namespaceId)));
   }
 
   private CompletableFuture<Void> storePage(SnapshotTransferRequest request) {
@@ -119,70 +101,24 @@ final class SnapshotTransferReceiver {
     pagesInProgress.removeIf(CompletableFuture::isDone);
     pagesInProgress.add(stored);
     session.continueWith(
-        session.computeInBackground(
-            () ->
-                MessageCodec.decompressMessage(
-                    SnapshotTransferPage.parser(), request.getCompressedPage())),
-        page -> storeDecodedPage(request.getNamespaceId(), page, stored),
+        applier.decodePage(request.getCompressedPage()),
+        page -> storeDecodedPage(request, page, stored),
         stored::completeExceptionally);
     return stored;
   }
 
   private void storeDecodedPage(
-      String namespaceId, SnapshotTransferPage page, CompletableFuture<Void> stored) {
+      SnapshotTransferRequest request, SnapshotTransferPage page, CompletableFuture<Void> stored) {
     if (page.hasSessionId() && page.getSessionId() != sessionId) {
       stored.completeExceptionally(Failures.createSessionClosedError());
-      return;
+    } else if (!request.hasTransferId()) {
+      // A sender of format version 1 neither names its transfer nor waits for an admission.
+      applier.applyPage(request.getNamespaceId(), page, stored);
+    } else if (isAdmitted(request) && stagedSnapshots.tryAddPage(request, page)) {
+      stored.complete(null);
+    } else {
+      stored.completeExceptionally(SnapshotPageQueue.createEndedError());
     }
-    sink.prefetchWorkflows(namespaceId, page.getTransitionsList());
-    session.continueWith(
-        page.hasListing()
-            ? sink.removeUnlistedWorkflows(namespaceId, page.getListing())
-            : CompletableFuture.<Void>completedFuture(null),
-        _ -> storeFrom(0, namespaceId, page, stored),
-        stored::completeExceptionally);
-  }
-
-  private void storeFrom(
-      int startIndex,
-      String namespaceId,
-      SnapshotTransferPage page,
-      CompletableFuture<Void> stored) {
-    for (int index = startIndex; index < page.getTransitionsCount(); index++) {
-      Transition transition = page.getTransitions(index);
-      switch (sink.storeReplicatedTransition(
-          namespaceId, SerializedTransition.serializeMessage(transition))) {
-        case TransitionSink.StoreResult.Stored _ -> {}
-        case TransitionSink.StoreResult.ParentMissing _ -> {
-          stored.completeExceptionally(
-              new ApiException(
-                  Code.ABORTED,
-                  "The snapshot lacks a parent transition of workflow "
-                      + transition.getWorkflowId()));
-          return;
-        }
-        case TransitionSink.StoreResult.Deferred(CompletableFuture<?> ready) -> {
-          int deferredIndex = index;
-          session.continueWith(
-              ready,
-              value -> storeFrom(deferredIndex, namespaceId, page, stored),
-              stored::completeExceptionally);
-          return;
-        }
-      }
-    }
-    for (LogDescriptor snapshotLog : page.getLogsList()) {
-      long version = snapshotLog.getTrimmedThrough().getFailoverVersion();
-      OriginLog log = logs.getOrCreateLog(namespaceId, version);
-      log.skipTo(snapshotLog);
-      skipListener.accept(log);
-    }
-    if (page.hasProgress()) {
-      session.leader().put(buildProgressKey(namespaceId), page.getProgress().toByteArray());
-    } else if (page.getLogsCount() > 0) {
-      session.leader().delete(buildProgressKey(namespaceId));
-    }
-    stored.complete(null);
   }
 
   private CompletableFuture<SnapshotTransferResponse> confirmAndRespond(

@@ -23,9 +23,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Sends a snapshot of one namespace of a partition to a site that needs trimmed log entries.
  *
- * <p>The receiver admits one source at a time, and stores its progress with each page. It adopts
- * the watermarks of the {@link SnapshotPlan} with the last page, and log shipping resumes from
- * there. It keeps whatever else it has, including a stranded tail.
+ * <p>The receiver admits one source at a time, and stores its progress with each page. It applies
+ * the pages once it has all, adopts the watermarks of the {@link SnapshotPlan}, and log shipping
+ * resumes from there. It keeps whatever else it has, including a stranded tail.
  */
 final class SnapshotTransferSender {
   /** The pages in flight from a partition to one site, if only one namespace needs a transfer. */
@@ -83,6 +83,11 @@ final class SnapshotTransferSender {
   private void handleAdmission(SnapshotTransferResponse receiver) {
     if (!logs.isTrimmedPast(namespaceId, receiver.getWatermarksList())) {
       result.complete(receiver.getWatermarksList());
+      return;
+    }
+    if (logs.isApplyingSnapshot(namespaceId)) {
+      // A transition within this site's watermarks can have a parent beyond them.
+      session.schedule(SnapshotPageQueue.IDLE_TIMEOUT.plus(POLL_INTERVAL), this::requestAdmission);
       return;
     }
     SnapshotPlan plan = SnapshotPlan.createPlan(logs, namespaceId, receiver);
@@ -218,7 +223,14 @@ final class SnapshotTransferSender {
 
     private void failPage(Permit permit, ApiException error) {
       permit.releaseBytes();
-      result.completeExceptionally(error);
+      if (result.completeExceptionally(error)) {
+        LOGGER.warn(
+            "The snapshot transfer of namespace {} of {} to site {} has failed: {}",
+            namespaceId,
+            session.leader().getGroupId(),
+            peer.getSite(),
+            error.getMessage());
+      }
     }
 
     private void sendRows(

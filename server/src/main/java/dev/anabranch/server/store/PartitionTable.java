@@ -58,6 +58,8 @@ public enum PartitionTable {
   SNAPSHOT_PROGRESS(0x25),
   /** One row: how the partition resumed after the last restart of a majority of its replicas. */
   RESTART(0x26),
+  /** (namespace ID, page index): a compressed page of a snapshot that has not been applied. */
+  SNAPSHOT_PAGE(0x27),
   /** Tasks that wait for a poller. The matching package defines the keys. */
   TASK_BACKLOG(0x30),
   /** Messages to other workflows that are not yet confirmed. */

@@ -68,8 +68,9 @@ final class GarbageCollectionFilter {
 
   /** Only the backup of a retired site can bring a tail of a run whose tree is reclaimed. */
   private boolean isLostTail(WorkflowEntry entry, Transition transition) {
-    return !TransitionIds.isAfter(
-        transition.getId(), gcWatermarks.getGcWatermarkId(entry.getKey().namespaceId()));
+    return !Transitions.isIndependentStart(transition)
+        && !TransitionIds.isAfter(
+            transition.getId(), gcWatermarks.getGcWatermarkId(entry.getKey().namespaceId()));
   }
 
   private static SerializedTransition cutPurgedHistory(

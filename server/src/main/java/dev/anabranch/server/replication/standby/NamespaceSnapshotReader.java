@@ -172,6 +172,7 @@ final class NamespaceSnapshotReader {
       Transition.Builder boundary =
           transition.toBuilder()
               .setPurgedHistory(readPurgedHistory(key, rows, transition.getId()).toByteString());
+      byteCount += boundary.getPurgedHistory().size();
       transitions.add(
           (head.hasGcWatermarkId() ? boundary.setGcWatermarkId(head.getGcWatermarkId()) : boundary)
               .build());

@@ -2,15 +2,25 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.RetireSiteRequest;
 import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.environment.VirtualClock;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedBackup;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,6 +153,84 @@ class TombstoneCasesTest extends ThreeSiteFixture {
         .anyMatch(info -> info.getExecution().getRunId().equals(nextRunId));
     assertThat(countRows(west, PartitionTable.WORKFLOW_HEAD)).isEqualTo(2);
     assertThat(listRollbacks(west)).isEmpty();
+  }
+
+  @Test
+  void restoredSiteKeepsTheStartsThatOnlyItsBackupHas(@TempDir Path directory) throws IOException {
+    String runId = startReplicated(AWAIT_RELEASE);
+    deleteRun(east, "reused", east.getClient().startWorkflow("reused", AWAIT_RELEASE));
+    scenario.awaitReplication();
+    NetworkFault cut =
+        scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchSite("east")));
+    List<String> strandedRunIds =
+        List.of(
+            east.getClient().startWorkflow("stranded", AWAIT_RELEASE),
+            east.getClient().startWorkflow("reused", AWAIT_RELEASE));
+    SimulatedBackup backup = new SimulatedBackup(directory);
+    backup.downloadFiles(east.getClient(), SimulatedBackup.openBackup(east.getClient()));
+    east.killNodes();
+    cut.heal();
+    central.getClient().failOverByForce();
+    scenario.runFor(TOMBSTONE_RETENTION);
+    central
+        .getClient()
+        .call(
+            AdminServiceGrpc.getRetireSiteMethod(),
+            RetireSiteRequest.newBuilder().setSite("east").build());
+    deleteRun(central, runId);
+    scenario.runFor(TOMBSTONE_RETENTION.multipliedBy(3));
+    assertThat(countRows(central, PartitionTable.WORKFLOW_HEAD)).isZero();
+
+    backup.restoreSite(east, SHORT_RETENTION, false);
+    scenario.runFor(Duration.ofSeconds(30));
+
+    for (SimulatedSite site : scenario.getSites()) {
+      assertThat(site.getClient().listRuns())
+          .map(info -> info.getExecution().getRunId())
+          .as(site.getName())
+          .containsExactlyInAnyOrderElementsOf(strandedRunIds);
+    }
+  }
+
+  @Test
+  void snapshotPagesOfTombstonesAreBoundedInBytes() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int index = 0; index < 16; index++) {
+      String workflowId = "shipment-" + index;
+      String runId = east.getClient().startWorkflow(workflowId, AWAIT_RELEASE);
+      SignalWorkflowExecutionRequest signal = east.getClient().signalWorkflow(workflowId, "moved");
+      for (int signalIndex = 0; signalIndex < 300; signalIndex++) {
+        byte[] requestId = new byte[700];
+        random.nextBytes(requestId);
+        east.getClient()
+            .sendSignal(
+                signal.toBuilder()
+                    .setRequestId(Base64.getEncoder().encodeToString(requestId))
+                    .build());
+      }
+      deleteRun(east, workflowId, runId);
+    }
+    scenario.waitUntil(
+        "the purges",
+        () ->
+            countRows(east, PartitionTable.TRANSITION) == 16
+                && countRows(central, PartitionTable.TRANSITION) == 16);
+    List<Integer> pageSizes = new ArrayList<>();
+    scenario
+        .getNetwork()
+        .addFrameListener(
+            (route, frame) -> {
+              if (route.trafficClass() == TrafficClass.BULK) {
+                pageSizes.add(frame.size());
+              }
+            });
+
+    west.killNodes();
+    west.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
+    west.startNodes();
+    scenario.waitUntil("the snapshot", () -> countRows(west, PartitionTable.TRANSITION) == 16);
+
+    assertThat(Collections.max(pageSizes)).isBetween(500_000, 1_500_000);
   }
 
   private void reclaimTombstoneOnlyAt(SimulatedSite site) {
