@@ -41,6 +41,7 @@ public record StartedWorkflowTask(
             .setAttempt(task.getAttempt())
             .setStartTransitionId(task.getStartTransitionId())
             .setHasPartialHistory(task.getSticky())
+            .setWorkflowTaskTimeoutMillis(task.getStartToCloseTimeoutMillis())
             .setWorkflowTaskQueue(run.getStart().getTaskQueue().getName())
             .build();
     PollWorkflowTaskQueueResponse response =

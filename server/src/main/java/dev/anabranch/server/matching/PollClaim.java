@@ -17,8 +17,11 @@ public final class PollClaim {
   private final Poll poll;
   private final Poller poller;
   private final long claimNanos;
+  private final long firstClaimNanos;
 
-  PollClaim(PollQueue queue, Poll poll, String claimId, long claimNanos) {
+  /** {@code firstClaimNanos} is the time of the first claim that had {@code claimId}. */
+  PollClaim(PollQueue queue, Poll poll, String claimId, long claimNanos, long firstClaimNanos) {
+    this.firstClaimNanos = firstClaimNanos;
     this.queue = queue;
     this.poll = poll;
     this.claimNanos = claimNanos;
@@ -68,6 +71,10 @@ public final class PollClaim {
 
   Poll getPoll() {
     return poll;
+  }
+
+  long getFirstClaimNanos() {
+    return firstClaimNanos;
   }
 
   long getClaimNanos() {

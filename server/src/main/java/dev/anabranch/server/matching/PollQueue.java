@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A started task goes only to a poll that was open before the leader was asked for it. For a
  * later poll the leader is asked again, because the attempt can have timed out and a retry can have
- * been saved since.
+ * been saved since. So it is if its reply is late and the task's timeout can have passed.
  */
 final class PollQueue {
   /** Polls expire up to this early, so that one scan of a long queue ends many of them. */
@@ -113,7 +113,7 @@ final class PollQueue {
       polls.addPoll(poll);
       undeliveredTask = takeUndeliveredTask(request);
       if (undeliveredTask != null) {
-        claim = claimPoll(poll, undeliveredTask.task().getClaimId());
+        claim = claimPoll(poll, undeliveredTask.task().getClaimId(), undeliveredTask.firstClaimNanos());
       }
       scheduleTimer(poll.getExpiryNanos());
     }
@@ -231,8 +231,10 @@ final class PollQueue {
     boolean isLate =
         context.getNowNanos() - claim.getClaimNanos() > PollSet.CLAIM_TIMEOUT.toNanos();
     boolean canDispatch = !isLate || context.holdsLease(key.namespaceId(), task);
+    Duration maxAge = Duration.ofNanos(context.getNowNanos() - claim.getFirstClaimNanos());
+    boolean needsCheck = isLate && StartedTasks.canHaveTimedOut(task, maxAge);
     Poll poll =
-        canDispatch
+        canDispatch && !needsCheck
             ? endPollOfSameWorker(claim, other -> other.hasStartedBy(claim.getClaimNanos()))
             : null;
     if (poll != null) {
@@ -241,12 +243,15 @@ final class PollQueue {
     }
     PollClaim laterClaim;
     synchronized (this) {
+      if (needsCheck) {
+        polls.releaseClaim(claim);
+      }
       Poll laterPoll = canDispatch ? polls.findIdlePollOfSameWorker(claim.getPoll()) : null;
       if (laterPoll == null) {
-        holdUndeliveredTask(new UndeliveredTask(claim.getPoll().getRequest(), task));
+        holdUndeliveredTask(new UndeliveredTask(claim.getPoll().getRequest(), task, claim.getFirstClaimNanos()));
         return;
       }
-      laterClaim = claimPoll(laterPoll, task.getClaimId());
+      laterClaim = claimPoll(laterPoll, task.getClaimId(), claim.getFirstClaimNanos());
     }
     redeliverTask(laterClaim, task);
   }
@@ -317,12 +322,12 @@ final class PollQueue {
   }
 
   private PollClaim claimPoll(Poll poll) {
-    return claimPoll(poll, leaderClient.createClaimId());
+    return claimPoll(poll, leaderClient.createClaimId(), context.getNowNanos());
   }
 
-  private PollClaim claimPoll(Poll poll, String claimId) {
+  private PollClaim claimPoll(Poll poll, String claimId, long firstClaimNanos) {
     long nowNanos = context.getNowNanos();
-    PollClaim claim = new PollClaim(this, poll, claimId, nowNanos);
+    PollClaim claim = new PollClaim(this, poll, claimId, nowNanos, firstClaimNanos);
     polls.addClaim(claim);
     scheduleTimer(nowNanos + PollSet.CLAIM_TIMEOUT.toNanos());
     return claim;
@@ -500,5 +505,5 @@ final class PollQueue {
     }
   }
 
-  private record UndeliveredTask(PollRequest request, StartedTask task) {}
+  private record UndeliveredTask(PollRequest request, StartedTask task, long firstClaimNanos) {}
 }

@@ -1,7 +1,12 @@
 package dev.anabranch.server.matching;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import dev.anabranch.engine.state.TaskTokens;
+import dev.anabranch.engine.state.Times;
+import java.time.Duration;
+import java.util.stream.Stream;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskKind;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
@@ -30,6 +35,33 @@ public final class StartedTasks {
     return createTask(claimId, TaskKind.TASK_KIND_EVICTION, ByteString.EMPTY, response).toBuilder()
         .setEvictionEpoch(epoch)
         .build();
+  }
+
+  /**
+   * Returns whether a task that started at most {@code maxAge} ago can have timed out. Its retry can
+   * then have been saved, so no worker may get it.
+   */
+  public static boolean canHaveTimedOut(StartedTask task, Duration maxAge) {
+    return switch (task.getKind()) {
+      case TASK_KIND_WORKFLOW ->
+          maxAge.toMillis()
+              >= TaskTokens.parseToken(task.getTaskToken()).getWorkflowTaskTimeoutMillis();
+      case TASK_KIND_ACTIVITY -> {
+        PollActivityTaskQueueResponse activity = parseActivity(task);
+        yield Stream.of(activity.getStartToCloseTimeout(), activity.getHeartbeatTimeout())
+            .mapToLong(Times::toMillis)
+            .anyMatch(timeoutMillis -> timeoutMillis > 0 && maxAge.toMillis() >= timeoutMillis);
+      }
+      default -> false;
+    };
+  }
+
+  private static PollActivityTaskQueueResponse parseActivity(StartedTask task) {
+    try {
+      return PollActivityTaskQueueResponse.parseFrom(task.getResponse());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("cannot parse the task of claim " + task.getClaimId(), e);
+    }
   }
 
   private static StartedTask createTask(

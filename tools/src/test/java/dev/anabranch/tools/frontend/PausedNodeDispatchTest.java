@@ -1,0 +1,104 @@
+package dev.anabranch.tools.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.util.Durations;
+import dev.anabranch.cluster.consensus.GroupKind;
+import dev.anabranch.tools.simulation.client.ApiChannel;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.scenario.SimulatedNode;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A node that leads no partition is paused while the start of an attempt is on its way to it. */
+class PausedNodeDispatchTest {
+  private static final String WORKFLOW_ID = "shipment";
+
+  private final Scenario scenario =
+      Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")).withPartitionCount(1));
+  private final ManualWorker worker = new ManualWorker(scenario, "east", "worker");
+  private final ManualWorker pausedWorker = new ManualWorker(scenario, "east", "paused");
+
+  @Test
+  void pollGetsNoAttemptThatHasTimedOut() {
+    SimulatedNode follower = connectWorkers();
+    worker.scheduleActivities(WORKFLOW_ID, List.of(createActivity().build()));
+    scenario.runFor(Duration.ofMillis(100));
+    scenario.runAfterNextCommit(follower.getMachine()::pauseProcess);
+    var poll = pausedWorker.startActivityPoll();
+
+    completeRetryAndResume(follower);
+
+    assertThat(scenario.getScheduler().awaitResult(poll).getTaskToken()).isEmpty();
+  }
+
+  @Test
+  void completionReturnsNoEagerAttemptThatHasTimedOut() {
+    SimulatedNode follower = connectWorkers();
+    worker.getClient().startWorkflow(WORKFLOW_ID);
+    Command.Builder activity = createActivity();
+    activity.getScheduleActivityTaskCommandAttributesBuilder().setRequestEagerExecution(true);
+    var request =
+        pausedWorker
+            .createCompletion(worker.pollWorkflowTask(RequestFactory.TASK_QUEUE))
+            .addCommands(activity);
+    scenario.runAfterNextCommit(follower.getMachine()::pauseProcess);
+    var completion =
+        pausedWorker
+            .getClient()
+            .getChannel()
+            .call(
+                WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(),
+                request.build(),
+                ApiChannel.CALL_TIMEOUT);
+
+    completeRetryAndResume(follower);
+
+    assertThat(scenario.getScheduler().awaitResult(completion).getActivityTasksList()).isEmpty();
+  }
+
+  private void completeRetryAndResume(SimulatedNode follower) {
+    scenario.runFor(Duration.ofMillis(100));
+    PollActivityTaskQueueResponse retry = worker.pollActivity();
+    assertThat(retry.getAttempt()).isEqualTo(2);
+    worker.completeActivity(retry.getTaskToken());
+    follower.getMachine().resumeProcess();
+  }
+
+  private static Command.Builder createActivity() {
+    Command.Builder command = ManualWorker.createActivity("charge", 0).toBuilder();
+    command
+        .getScheduleActivityTaskCommandAttributesBuilder()
+        .setStartToCloseTimeout(Durations.fromMillis(500))
+        .getRetryPolicyBuilder()
+        .setInitialInterval(Durations.fromMillis(10));
+    return command;
+  }
+
+  /** Connects {@code worker} to the leader, and {@code pausedWorker} to the returned node. */
+  private SimulatedNode connectWorkers() {
+    scenario.runFor(Duration.ofSeconds(10));
+    SimulatedNode follower = null;
+    for (SimulatedNode node : scenario.getNodes()) {
+      boolean isLeader =
+          node.findNode().getReplicaHost().getStatuses().stream()
+              .anyMatch(
+                  status ->
+                      status.group().kind() == GroupKind.PARTITION
+                          && node.getNodeId().equals(status.leader()));
+      if (isLeader) {
+        worker.getClient().getChannel().moveToSite(node.getDirectAddress());
+      } else {
+        follower = node;
+      }
+    }
+    pausedWorker.getClient().getChannel().moveToSite(follower.getDirectAddress());
+    return follower;
+  }
+}
