@@ -13,12 +13,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Learns the members of the other sites, so that nodes added there become reachable from here. All
- * known nodes of a silent site can have been replaced, so the other sites' knowledge of it is added.
+ * known nodes of a silent site can have been replaced, so the other sites' knowledge of it is
+ * added.
  */
 final class RemoteSitePoller {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);

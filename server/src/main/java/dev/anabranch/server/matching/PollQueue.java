@@ -113,7 +113,8 @@ final class PollQueue {
       polls.addPoll(poll);
       undeliveredTask = takeUndeliveredTask(request);
       if (undeliveredTask != null) {
-        claim = claimPoll(poll, undeliveredTask.task().getClaimId(), undeliveredTask.firstClaimNanos());
+        claim =
+            claimPoll(poll, undeliveredTask.task().getClaimId(), undeliveredTask.firstClaimNanos());
       }
       scheduleTimer(poll.getExpiryNanos());
     }
@@ -248,7 +249,8 @@ final class PollQueue {
       }
       Poll laterPoll = canDispatch ? polls.findIdlePollOfSameWorker(claim.getPoll()) : null;
       if (laterPoll == null) {
-        holdUndeliveredTask(new UndeliveredTask(claim.getPoll().getRequest(), task, claim.getFirstClaimNanos()));
+        holdUndeliveredTask(
+            new UndeliveredTask(claim.getPoll().getRequest(), task, claim.getFirstClaimNanos()));
         return;
       }
       laterClaim = claimPoll(laterPoll, task.getClaimId(), claim.getFirstClaimNanos());

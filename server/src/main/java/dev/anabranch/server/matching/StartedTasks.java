@@ -5,12 +5,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import dev.anabranch.engine.state.TaskTokens;
 import dev.anabranch.engine.state.Times;
-import java.time.Duration;
-import java.util.stream.Stream;
 import dev.anabranch.protocol.matching.StartedTask;
 import dev.anabranch.protocol.matching.TaskKind;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import java.time.Duration;
+import java.util.stream.Stream;
 
 /** Wraps poll responses for the way from the partition leader to the worker. */
 public final class StartedTasks {
@@ -38,8 +38,8 @@ public final class StartedTasks {
   }
 
   /**
-   * Returns whether a task that started at most {@code maxAge} ago can have timed out. Its retry can
-   * then have been saved, so no worker may get it.
+   * Returns whether a task that started at most {@code maxAge} ago can have timed out. Its retry
+   * can then have been saved, so no worker may get it.
    */
   public static boolean canHaveTimedOut(StartedTask task, Duration maxAge) {
     return switch (task.getKind()) {

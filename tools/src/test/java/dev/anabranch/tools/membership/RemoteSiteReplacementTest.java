@@ -40,7 +40,9 @@ final class RemoteSiteReplacementTest {
               "the founder has no replica",
               () ->
                   east.getClient()
-                      .call(NodeServiceGrpc.getListNodesMethod(), ListNodesRequest.getDefaultInstance()),
+                      .call(
+                          NodeServiceGrpc.getListNodesMethod(),
+                          ListNodesRequest.getDefaultInstance()),
               status -> status.getMovingGroupCount() == 0);
       scenario.runFor(Duration.ofSeconds(30));
       founder.decommission();
@@ -50,7 +52,8 @@ final class RemoteSiteReplacementTest {
 
     assertThat(
             west.getClient()
-                .pollUntil("west has the workflow", west.getClient()::listRuns, runs -> !runs.isEmpty()))
+                .pollUntil(
+                    "west has the workflow", west.getClient()::listRuns, runs -> !runs.isEmpty()))
         .hasSize(1);
   }
 }
