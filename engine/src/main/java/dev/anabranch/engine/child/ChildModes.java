@@ -58,6 +58,13 @@ public final class ChildModes {
     }
   }
 
+  /** Like {@link #sendCommand}, for an orphan that an earlier command may have adopted. */
+  public static void sendAdoption(Decision decision, String workflowId, String startId) {
+    if (Suspensions.isSupported(decision)) {
+      enqueueCommand(decision, workflowId, startId, CHILD_MODE_RUNNING, /* isAdoption= */ true);
+    }
+  }
+
   /** Returns the command for {@code startId} whose effect no second site is known to store. */
   public static @Nullable ChildMode findUnconfirmedCommand(WorkflowState state, String startId) {
     int index = Outbox.findIndex(state, MessageIds.forModeCommand(startId));
@@ -192,11 +199,16 @@ public final class ChildModes {
   }
 
   static void enqueueCommand(Decision decision, String workflowId, String startId, ChildMode mode) {
+    boolean isAdoption =
+        mode == CHILD_MODE_RUNNING && Orphans.findOrphan(decision.getState(), startId) != null;
+    enqueueCommand(decision, workflowId, startId, mode, isAdoption);
+  }
+
+  private static void enqueueCommand(
+      Decision decision, String workflowId, String startId, ChildMode mode, boolean isAdoption) {
     if (findUnconfirmedCommand(decision.getState(), startId) == CHILD_MODE_TERMINATED) {
       return;
     }
-    boolean isAdoption =
-        mode == CHILD_MODE_RUNNING && Orphans.findOrphan(decision.getState(), startId) != null;
     Outbox.enqueueMessage(
         decision,
         WorkflowMessage.newBuilder()

@@ -66,6 +66,7 @@ final class BatchJobs {
             .setStartTimeMillis(decision.getTimeMillis())
             .build(),
         0);
+    JobRuns.checkSize(decision);
     return StartBatchOperationResponse.getDefaultInstance();
   }
 

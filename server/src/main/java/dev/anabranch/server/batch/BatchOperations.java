@@ -107,7 +107,7 @@ record BatchOperations(ServerCalls calls, StartBatchOperationRequest batch) {
                   .describeRun(batch.getNamespace(), currentRun)
                   .thenCompose(
                       current ->
-                          current.getFirstRunId().equals(firstRunId)
+                          current.getWorkflowExecutionInfo().getFirstRunId().equals(firstRunId)
                               ? call.apply(currentRun).thenApply(_ -> true)
                               : CompletableFuture.failedFuture(error));
             });

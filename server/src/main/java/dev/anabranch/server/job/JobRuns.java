@@ -3,6 +3,7 @@ package dev.anabranch.server.job;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_PROPERTIES_MODIFIED;
 import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_KEYWORD;
+import static java.util.Objects.requireNonNull;
 
 import dev.anabranch.engine.run.RunCloser;
 import dev.anabranch.engine.run.StartHandler;
@@ -30,6 +31,12 @@ public final class JobRuns {
 
   private JobRuns() {}
 
+  /** Call it for a client's request only: the job's own changes must never be refused. */
+  public static void checkSize(Decision decision) {
+    Job job = requireNonNull(Job.findInRun(decision.getRun()));
+    decision.getLimits().checkPayloadSize("The job", job.definition());
+  }
+
   /** Stores {@code job} in the open run, or in a new one. An unchanged job stores nothing. */
   public static void saveJob(
       Decision decision, JobType type, Job job, SearchAttributes searchAttributes) {
@@ -39,7 +46,6 @@ public final class JobRuns {
                 SearchAttributeTypes.DIVISION,
                 SearchAttributeTypes.createPayload(INDEXED_VALUE_TYPE_KEYWORD, type.getDivision()))
             .build();
-    decision.getLimits().checkPayloadSize("The job", job.definition());
     RunState run = decision.getRun();
     Job storedJob = Job.findInOpenRun(run);
     if (!Runs.isOpen(run)) {

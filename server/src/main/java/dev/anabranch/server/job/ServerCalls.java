@@ -12,7 +12,6 @@ import dev.anabranch.server.namespace.NamespaceDirectory;
 import io.grpc.MethodDescriptor;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.errordetails.v1.NamespaceNotActiveFailure;
-import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -65,15 +64,14 @@ public final class ServerCalls {
   }
 
   /** An {@code execution} without a run ID names the current run. */
-  public CompletableFuture<WorkflowExecutionInfo> describeRun(
+  public CompletableFuture<DescribeWorkflowExecutionResponse> describeRun(
       String namespace, WorkflowExecution execution) {
     return callMethod(
-            WorkflowServiceGrpc.getDescribeWorkflowExecutionMethod(),
-            DescribeWorkflowExecutionRequest.newBuilder()
-                .setNamespace(namespace)
-                .setExecution(execution)
-                .build())
-        .thenApply(DescribeWorkflowExecutionResponse::getWorkflowExecutionInfo);
+        WorkflowServiceGrpc.getDescribeWorkflowExecutionMethod(),
+        DescribeWorkflowExecutionRequest.newBuilder()
+            .setNamespace(namespace)
+            .setExecution(execution)
+            .build());
   }
 
   /** The future completes on any thread. */

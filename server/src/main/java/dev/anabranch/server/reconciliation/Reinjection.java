@@ -1,11 +1,15 @@
 package dev.anabranch.server.reconciliation;
 
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.ScheduleEditIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.WorkflowInput;
@@ -17,6 +21,7 @@ import dev.anabranch.server.partition.RunHistory;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.schedule.ScheduleEdits;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.ArrayList;
@@ -184,7 +189,10 @@ final class Reinjection {
         }
         events = history.events();
       }
-      InputDisposition disposition = ReinjectionHandler.reinjectInput(decision, input, events);
+      InputDisposition disposition =
+          ScheduleEditIds.isEditId(getInputId(input))
+              ? ScheduleEdits.reinjectEdit(decision, input)
+              : ReinjectionHandler.reinjectInput(decision, input, events);
       Futures.runOnSuccess(update.getCommit(), () -> countDisposition(disposition));
     }
     return false;

@@ -2,6 +2,7 @@ package dev.anabranch.server.reconciliation;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.ScheduleEditIds;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
@@ -43,7 +44,8 @@ final class ReportIndexer {
   private void indexInput(WorkflowKey key, WorkflowInput input) {
     InputReceipt receipt = input.getReceipt();
     if (receipt.getDisposition() == InputDisposition.INPUT_DISPOSITION_REFUSED
-        && InputIds.isChainRequest(receipt.getInputId())) {
+        && (InputIds.isChainRequest(receipt.getInputId())
+            || ScheduleEditIds.isEditId(receipt.getInputId()))) {
       session.put(WorkflowRows.getLateSignalKey(key, receipt.getInputId()), input.toByteArray());
       if (store.getWriteGate().isWritable(key.namespaceId())) {
         store.getContext().getMetrics().droppedInputs().increment();

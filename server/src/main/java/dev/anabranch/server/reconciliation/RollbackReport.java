@@ -1,5 +1,9 @@
 package dev.anabranch.server.reconciliation;
 
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
+
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
@@ -8,6 +12,7 @@ import dev.anabranch.engine.history.TransitionRange;
 import dev.anabranch.engine.reconciliation.StepInstance;
 import dev.anabranch.engine.reconciliation.TrackedStep;
 import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.ScheduleEditIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.partition.WorkflowHead;
@@ -167,7 +172,7 @@ final class RollbackReport {
               : InputOutcome.INPUT_OUTCOME_ACCEPTED;
       case INPUT_DISPOSITION_LATE -> InputOutcome.INPUT_OUTCOME_LATE;
       case INPUT_DISPOSITION_REFUSED, UNRECOGNIZED ->
-          InputIds.isChainRequest(inputId)
+          InputIds.isChainRequest(inputId) || ScheduleEditIds.isEditId(inputId)
               ? InputOutcome.INPUT_OUTCOME_DROPPED
               : InputOutcome.INPUT_OUTCOME_REFUSED;
     };

@@ -1,5 +1,7 @@
 package dev.anabranch.server.schedule;
 
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_UNSPECIFIED;
+
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
@@ -12,9 +14,22 @@ import org.jspecify.annotations.Nullable;
  * @param execution the first run of the chain
  * @param result present if the chain completed
  * @param failure present if it failed or timed out
+ * @param isRolledBack true if it was terminated because its start had lost
  */
 record ClosedWorkflow(
     WorkflowExecution execution,
     WorkflowExecutionStatus status,
     @Nullable Payloads result,
-    @Nullable Failure failure) {}
+    @Nullable Failure failure,
+    long closeTimeMillis,
+    boolean isRolledBack) {
+  /** Describes a chain that was deleted or is stranded. */
+  static ClosedWorkflow createMissing(WorkflowExecution execution) {
+    return new ClosedWorkflow(
+        execution, WORKFLOW_EXECUTION_STATUS_UNSPECIFIED, null, null, 0, false);
+  }
+
+  boolean isMissing() {
+    return status == WORKFLOW_EXECUTION_STATUS_UNSPECIFIED;
+  }
+}

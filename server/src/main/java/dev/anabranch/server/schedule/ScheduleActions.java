@@ -5,7 +5,11 @@ import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_PO
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_BUFFER_ONE;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_CANCEL_OTHER;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_TERMINATE_OTHER;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
 
+import com.google.common.base.Ascii;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.job.ScheduleProgress;
 import dev.anabranch.protocol.job.ScheduledAction;
@@ -14,7 +18,6 @@ import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.schedule.v1.ScheduleActionResult;
 import io.temporal.api.schedule.v1.ScheduleInfo;
-import io.temporal.api.schedule.v1.ScheduleState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -32,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScheduleActions {
   private static final int RECENT_ACTION_COUNT = 10;
+  private static final int MAX_PAUSE_MESSAGE_LENGTH = 1_000;
 
   private ScheduleActions() {}
 
@@ -69,11 +73,11 @@ final class ScheduleActions {
     starts.forEach(action -> commitToStart(schedule, action));
   }
 
-  /** Records the outcome of a starting action. {@code execution} is null if it was refused. */
+  /** Records the outcome of a starting action. {@code start} is null if it was refused. */
   static void recordStart(
       ScheduleEditor schedule,
       ScheduledAction action,
-      @Nullable WorkflowExecution execution,
+      ScheduledWorkflows.@Nullable Start start,
       long nowMillis) {
     ScheduleProgress.Builder progress = schedule.getProgress();
     int index = progress.getStartingActionsList().indexOf(action);
@@ -81,22 +85,44 @@ final class ScheduleActions {
       return;
     }
     progress.removeStartingActions(index);
-    if (execution == null) {
+    if (start == null) {
       return;
     }
-    ScheduleInfo.Builder info = progress.getInfoBuilder();
+    addResult(schedule, action, start.execution(), WORKFLOW_EXECUTION_STATUS_RUNNING, nowMillis);
+    if (action.getOverlapPolicy() != SCHEDULE_OVERLAP_POLICY_ALLOW_ALL) {
+      progress.getInfoBuilder().addRunningWorkflows(start.execution());
+      progress.setRunningAction(action.toBuilder().setWasClosedAtStart(start.isClosed()));
+    }
+  }
+
+  /** Counts {@code action}, whose workflow a losing branch has run to its end. */
+  static void recordClosedOrphan(
+      Decision decision, ScheduleEditor schedule, ScheduledAction action, ClosedWorkflow closed) {
+    ScheduleProgress.Builder progress = schedule.getProgress();
+    int index = findAction(progress.getBufferedActionsList(), action);
+    if (index >= 0) {
+      progress.removeBufferedActions(index);
+    }
+    schedule.getActionLimit().countAction(action);
+    addResult(schedule, action, closed.execution(), closed.status(), decision.getTimeMillis());
+    pauseOnFailure(decision, schedule, closed);
+  }
+
+  private static void addResult(
+      ScheduleEditor schedule,
+      ScheduledAction action,
+      WorkflowExecution execution,
+      WorkflowExecutionStatus status,
+      long nowMillis) {
+    ScheduleInfo.Builder info = schedule.getProgress().getInfoBuilder();
     info.setActionCount(info.getActionCount() + 1)
         .addRecentActionsBuilder()
         .setScheduleTime(Times.toTimestamp(action.getDueTimeMillis()))
         .setActualTime(Times.toTimestamp(nowMillis))
         .setStartWorkflowResult(execution)
-        .setStartWorkflowStatus(WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING);
+        .setStartWorkflowStatus(status);
     if (info.getRecentActionsCount() > RECENT_ACTION_COUNT) {
       info.removeRecentActions(0);
-    }
-    if (action.getOverlapPolicy() != SCHEDULE_OVERLAP_POLICY_ALLOW_ALL) {
-      info.addRunningWorkflows(execution);
-      progress.setRunningAction(action);
     }
   }
 
@@ -115,11 +141,11 @@ final class ScheduleActions {
     progress.addStartingActions(progress.getRunningAction()).clearRunningAction();
   }
 
-  /** Records that the running workflow has closed, unless that has been recorded already. */
-  static void recordClose(ScheduleEditor schedule, ClosedWorkflow closed) {
+  /** Records that the running workflow has closed. Returns false if that is recorded already. */
+  static boolean recordClose(ScheduleEditor schedule, ClosedWorkflow closed) {
     ScheduleProgress.Builder progress = schedule.getProgress();
     if (!progress.getInfo().getRunningWorkflowsList().contains(closed.execution())) {
-      return;
+      return false;
     }
     progress.clearRunningAction().getInfoBuilder().clearRunningWorkflows();
     for (ScheduleActionResult.Builder action :
@@ -133,14 +159,42 @@ final class ScheduleActions {
     }
     if (closed.failure() != null) {
       progress.setLastFailure(closed.failure());
-      if (schedule.getDefinition().getSchedule().getPolicies().getPauseOnFailure()
-          && !schedule.getDefinition().getSchedule().getState().getPaused()) {
-        schedule.setPaused(
-            true,
-            "paused due to workflow failure: %s: %s"
-                .formatted(closed.execution().getWorkflowId(), closed.failure().getMessage()));
-      }
     }
+    return true;
+  }
+
+  static void pauseOnFailure(Decision decision, ScheduleEditor schedule, ClosedWorkflow closed) {
+    if (closed.failure() != null
+        && schedule.getDefinition().getSchedule().getPolicies().getPauseOnFailure()
+        && !schedule.isPaused()
+        && closed.closeTimeMillis() > schedule.getProgress().getReinjectedUnpauseTimeMillis()) {
+      schedule.setPaused(
+          true,
+          "paused due to workflow failure: %s: %s"
+              .formatted(
+                  closed.execution().getWorkflowId(),
+                  Ascii.truncate(closed.failure().getMessage(), MAX_PAUSE_MESSAGE_LENGTH, "...")),
+          decision.getContext().transitionId());
+    }
+  }
+
+  /**
+   * Returns the policy of a rolled-back request from {@code requestTimeMillis}. It must not stop
+   * the workflow of a later action.
+   */
+  static ScheduleOverlapPolicy getDelayedPolicy(
+      ScheduleEditor schedule, ScheduleOverlapPolicy policy, long requestTimeMillis) {
+    ScheduleProgress.Builder progress = schedule.getProgress();
+    boolean hasLaterAction =
+        Stream.of(
+                progress.getBufferedActionsList(),
+                progress.getStartingActionsList(),
+                List.of(progress.getRunningAction()))
+            .flatMap(List::stream)
+            .anyMatch(action -> action.getDueTimeMillis() > requestTimeMillis);
+    return hasLaterAction && stopsOtherWorkflow(schedule.resolvePolicy(policy))
+        ? ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP
+        : policy;
   }
 
   /** Returns whether a buffered action has {@code policy}. */
@@ -153,13 +207,8 @@ final class ScheduleActions {
   static boolean isPending(ScheduleEditor schedule, ScheduledAction action) {
     ScheduleProgress.Builder progress = schedule.getProgress();
     String manualRequestId = action.getManualRequestId();
-    boolean isQueued =
-        Stream.concat(
-                progress.getBufferedActionsList().stream(),
-                progress.getStartingActionsList().stream())
-            .filter(queued -> queued.getNominalTimeMillis() == action.getNominalTimeMillis())
-            .anyMatch(queued -> queued.getManualRequestId().equals(manualRequestId));
-    if (isQueued) {
+    if (isBuffered(schedule, action)
+        || findAction(progress.getStartingActionsList(), action) >= 0) {
       return true;
     }
     if (manualRequestId.isEmpty()) {
@@ -175,20 +224,27 @@ final class ScheduleActions {
         || policy == SCHEDULE_OVERLAP_POLICY_TERMINATE_OTHER;
   }
 
+  static boolean isBuffered(ScheduleEditor schedule, ScheduledAction action) {
+    return findAction(schedule.getProgress().getBufferedActionsList(), action) >= 0;
+  }
+
+  private static int findAction(List<ScheduledAction> actions, ScheduledAction action) {
+    return Runs.findIndex(
+        actions,
+        each ->
+            each.getNominalTimeMillis() == action.getNominalTimeMillis()
+                && each.getManualRequestId().equals(action.getManualRequestId()));
+  }
+
   private static boolean canStart(ScheduleEditor schedule, ScheduledAction action) {
-    return schedule.isEnabled() || !action.getManualRequestId().isEmpty();
+    return !action.getManualRequestId().isEmpty()
+        || (!schedule.isPaused() && schedule.getActionLimit().permitsAction(action));
   }
 
   private static void commitToStart(ScheduleEditor schedule, ScheduledAction action) {
-    if (!canStart(schedule, action)) {
-      return;
+    if (canStart(schedule, action)) {
+      schedule.getActionLimit().countAction(action);
+      schedule.getProgress().addStartingActions(action);
     }
-    if (action.getManualRequestId().isEmpty()) {
-      ScheduleState.Builder state = schedule.getDefinition().getScheduleBuilder().getStateBuilder();
-      if (state.getLimitedActions()) {
-        state.setRemainingActions(state.getRemainingActions() - 1);
-      }
-    }
-    schedule.getProgress().addStartingActions(action);
   }
 }

@@ -77,23 +77,10 @@ public final class ScheduleCalls {
     this.calls = calls;
     this.clock = clock;
     WorkflowEndpoint endpoint = workflowApi.getEndpoint();
-    endpoint.register(
-        CREATE,
-        (call, request) ->
-            call.makeDecision(decision -> ScheduleHandlers.createSchedule(decision, request)));
-    endpoint.register(
-        UPDATE,
-        (call, request) ->
-            call.makeDecision(decision -> ScheduleHandlers.updateSchedule(decision, request)));
-    endpoint.register(
-        PATCH,
-        (call, request) ->
-            call.makeDecision(decision -> ScheduleHandlers.patchSchedule(decision, request)));
-    endpoint.register(
-        DELETE,
-        (call, _) ->
-            call.makeDecision(
-                decision -> ScheduleHandlers.deleteSchedule(decision, call.isRetry())));
+    endpoint.register(CREATE, ScheduleHandlers::createSchedule);
+    endpoint.register(UPDATE, ScheduleHandlers::updateSchedule);
+    endpoint.register(PATCH, ScheduleHandlers::patchSchedule);
+    endpoint.register(DELETE, ScheduleHandlers::deleteSchedule);
     endpoint.register(DESCRIBE, new ScheduleHandlers(calls, clock)::describeSchedule);
     endpoint.register(LIST_TIMES, ScheduleHandlers::listMatchingTimes);
     endpoint.registerScheduleCheck(ScheduledRunCheck::readMode);

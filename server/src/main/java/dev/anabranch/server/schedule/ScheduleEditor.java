@@ -8,6 +8,7 @@ import com.google.protobuf.util.Timestamps;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Times;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.job.JobProgress;
 import dev.anabranch.protocol.job.PendingBackfill;
 import dev.anabranch.protocol.job.ScheduleDefinition;
@@ -23,7 +24,6 @@ import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
 import io.temporal.api.schedule.v1.BackfillRequest;
 import io.temporal.api.schedule.v1.Schedule;
 import io.temporal.api.schedule.v1.SchedulePatch;
-import io.temporal.api.schedule.v1.ScheduleState;
 import io.temporal.api.schedule.v1.TriggerImmediatelyRequest;
 import java.time.Instant;
 import java.util.List;
@@ -55,6 +55,13 @@ final class ScheduleEditor {
     return new ScheduleEditor(job);
   }
 
+  /** Loads the schedule for a change in {@code decision}. */
+  static ScheduleEditor loadSchedule(Decision decision) {
+    ScheduleEditor schedule = loadSchedule(decision.getRun());
+    schedule.getActionLimit().recordTakeover(decision);
+    return schedule;
+  }
+
   /** Returns the job as it was loaded. */
   Job getJob() {
     return job;
@@ -66,6 +73,14 @@ final class ScheduleEditor {
 
   ScheduleProgress.Builder getProgress() {
     return progress;
+  }
+
+  ActionLimit getActionLimit() {
+    return new ActionLimit(definition, progress);
+  }
+
+  boolean isPaused() {
+    return definition.getSchedule().getState().getPaused();
   }
 
   /** Returns the ID of the request that starts {@code action}, which is equal on all branches. */
@@ -80,32 +95,44 @@ final class ScheduleEditor {
 
   /** Returns whether the spec's times start actions. Triggers and backfills always do. */
   boolean isEnabled() {
-    ScheduleState state = definition.getSchedule().getState();
-    return !state.getPaused() && (!state.getLimitedActions() || state.getRemainingActions() > 0);
+    return !isPaused() && getActionLimit().hasRemainingAction();
   }
 
-  /** Returns false if {@code requestId} has already been applied. */
-  boolean recordRequest(String requestId) {
-    if (progress.getRecentRequestIdsList().contains(requestId)) {
-      return false;
-    }
+  /** Returns whether {@code requestId} is one of the last updates and patches. */
+  boolean hasRequest(String requestId) {
+    return progress.getRecentRequestIdsList().contains(requestId);
+  }
+
+  void recordRequest(String requestId) {
     List<String> olderIds =
         progress.getRecentRequestIdsList().stream().limit(RECENT_REQUEST_COUNT - 1).toList();
     progress
         .clearRecentRequestIds()
         .addRecentRequestIds(requestId)
         .addAllRecentRequestIds(olderIds);
-    return true;
   }
 
-  /** Replaces the schedule. The new spec applies to times after {@code nowMillis}. */
+  /** Replaces the schedule. The new spec applies to actions due after {@code nowMillis}. */
   void replaceSchedule(Schedule schedule, long nowMillis) {
+    SpecTimes oldTimes = getTimes();
+    long delayedMillis = oldTimes.getNextTime(progress.getProcessedThroughMillis());
+    boolean hasDelayedAction =
+        isEnabled() && delayedMillis <= nowMillis && oldTimes.addJitter(delayedMillis) > nowMillis;
     definition.setSchedule(schedule).setRevision(definition.getRevision() + 1);
-    skipTimesThrough(nowMillis);
+    SpecTimes times = getTimes();
+    if (hasDelayedAction
+        && isEnabled()
+        && times.getNextTime(delayedMillis - 1) == delayedMillis
+        && times.addJitter(delayedMillis) <= nowMillis) {
+      // The update has shortened the jitter of an action that was waiting for it.
+      bufferAction(delayedMillis, nowMillis, SCHEDULE_OVERLAP_POLICY_UNSPECIFIED, "");
+    }
+    skipDueTimes(nowMillis);
     progress.getInfoBuilder().setUpdateTime(Times.toTimestamp(nowMillis));
   }
 
-  void applyPatch(SchedulePatch patch, String requestId, long nowMillis) {
+  /** Adds the trigger and the backfills of {@code patch}. */
+  void addManualActions(SchedulePatch patch, String requestId, long nowMillis) {
     if (patch.hasTriggerImmediately()) {
       TriggerImmediatelyRequest trigger = patch.getTriggerImmediately();
       boolean hasTime =
@@ -114,15 +141,10 @@ final class ScheduleEditor {
       bufferAction(millis, millis, trigger.getOverlapPolicy(), requestId);
     }
     patch.getBackfillRequestList().forEach(backfill -> addBackfill(backfill, requestId));
-    if (!patch.getPause().isEmpty()) {
-      setPaused(true, patch.getPause());
-    }
-    if (!patch.getUnpause().isEmpty()) {
-      setPaused(false, patch.getUnpause());
-    }
   }
 
-  void setPaused(boolean paused, String notes) {
+  void setPaused(boolean paused, String notes, TransitionId originId) {
+    progress.setPauseOriginId(originId);
     definition.getScheduleBuilder().getStateBuilder().setPaused(paused).setNotes(notes);
     definition.setRevision(definition.getRevision() + 1);
   }
@@ -133,7 +155,7 @@ final class ScheduleEditor {
       bufferRegularActions(getTimes(), nowMillis);
     } else if (getTimes().getNextTime(progress.getProcessedThroughMillis()) <= nowMillis) {
       // Without the condition, each poll of a waiting schedule would write a transition.
-      skipTimesThrough(nowMillis);
+      skipDueTimes(nowMillis);
     }
     if (canAdvanceBackfill()) {
       // A budget of its own, so that the regular times cannot starve the backfill.
@@ -143,7 +165,6 @@ final class ScheduleEditor {
 
   /** Stores the schedule with the time at which it next has work. */
   void saveSchedule(Decision decision) {
-    boolean paused = definition.getSchedule().getState().getPaused();
     SearchAttributes attributes =
         definition.getSearchAttributes().toBuilder()
             .putIndexedFields(
@@ -152,7 +173,7 @@ final class ScheduleEditor {
                     INDEXED_VALUE_TYPE_KEYWORD, definition.getScheduleId()))
             .putIndexedFields(
                 PAUSED_ATTRIBUTE,
-                SearchAttributeTypes.createPayload(INDEXED_VALUE_TYPE_BOOL, paused))
+                SearchAttributeTypes.createPayload(INDEXED_VALUE_TYPE_BOOL, isPaused()))
             .build();
     Job updated =
         new Job(
@@ -171,7 +192,8 @@ final class ScheduleEditor {
     if (awaitsFailure
         || progress.getBufferedActionsCount() > 0
         || progress.getStartingActionsCount() > 0
-        || progress.getBackfillsCount() > 0) {
+        || progress.getBackfillsCount() > 0
+        || progress.getReservedActionCount() > 0) {
       // A time in the past that changes only with progress, so that a waiting schedule is polled.
       return 1 + progress.getInfo().getActionCount() + progress.getInfo().getOverlapSkipped();
     }
@@ -189,6 +211,9 @@ final class ScheduleEditor {
         return;
       }
       progress.setProcessedThroughMillis(nominalMillis);
+      if (!getActionLimit().tryReserveAction(dueMillis)) {
+        continue;
+      }
       if (nowMillis - dueMillis > catchUpMillis) {
         progress
             .getInfoBuilder()
@@ -199,8 +224,27 @@ final class ScheduleEditor {
     }
   }
 
-  private void skipTimesThrough(long millis) {
-    progress.setProcessedThroughMillis(Math.max(millis, progress.getProcessedThroughMillis()));
+  /** Skips the times up to {@code nowMillis}, except one whose jitter has not elapsed. */
+  private void skipDueTimes(long nowMillis) {
+    SpecTimes times = getTimes();
+    long jitterMillis = Times.toMillis(definition.getSchedule().getSpec().getJitter());
+    // A jitter ends before the next time, so only the last time qualifies. Bisection finds it.
+    long lowMillis = Math.max(progress.getProcessedThroughMillis(), nowMillis - jitterMillis);
+    long highMillis = nowMillis;
+    long lastMillis = nowMillis + 1;
+    while (lowMillis < highMillis && !times.isOverBudget()) {
+      long middleMillis = lowMillis + (highMillis - lowMillis) / 2;
+      long nextMillis = times.getNextTime(middleMillis);
+      if (nextMillis <= nowMillis) {
+        lastMillis = nextMillis;
+        lowMillis = nextMillis;
+      } else {
+        highMillis = middleMillis;
+      }
+    }
+    boolean isDelayed = lastMillis <= nowMillis && times.addJitter(lastMillis) > nowMillis;
+    progress.setProcessedThroughMillis(
+        Math.max(isDelayed ? lastMillis - 1 : nowMillis, progress.getProcessedThroughMillis()));
   }
 
   /** Both ends of a backfill are inclusive. */
@@ -251,15 +295,19 @@ final class ScheduleEditor {
       progress.getInfoBuilder().setBufferDropped(progress.getInfo().getBufferDropped() + 1);
       return;
     }
-    boolean isOverride =
-        policy != SCHEDULE_OVERLAP_POLICY_UNSPECIFIED
-            && policy != ScheduleOverlapPolicy.UNRECOGNIZED;
     progress.addBufferedActions(
         ScheduledAction.newBuilder()
             .setNominalTimeMillis(nominalMillis)
             .setDueTimeMillis(dueMillis)
-            .setOverlapPolicy(
-                isOverride ? policy : definition.getSchedule().getPolicies().getOverlapPolicy())
+            .setOverlapPolicy(resolvePolicy(policy))
             .setManualRequestId(manualRequestId));
+  }
+
+  /** Returns {@code policy}, or the schedule's own if it is unspecified. */
+  ScheduleOverlapPolicy resolvePolicy(ScheduleOverlapPolicy policy) {
+    boolean isOverride =
+        policy != SCHEDULE_OVERLAP_POLICY_UNSPECIFIED
+            && policy != ScheduleOverlapPolicy.UNRECOGNIZED;
+    return isOverride ? policy : definition.getSchedule().getPolicies().getOverlapPolicy();
   }
 }

@@ -3,18 +3,17 @@ package dev.anabranch.server.schedule;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.ScheduleEditIds;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.job.JobDefinition;
-import dev.anabranch.protocol.job.JobProgress;
-import dev.anabranch.protocol.job.ScheduleDefinition;
+import dev.anabranch.protocol.job.ScheduleEdit;
 import dev.anabranch.server.job.Job;
-import dev.anabranch.server.job.JobRuns;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.workflow.LeaderCall;
 import io.temporal.api.errordetails.v1.WorkflowExecutionAlreadyStartedFailure;
 import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
 import io.temporal.api.workflowservice.v1.CreateScheduleResponse;
+import io.temporal.api.workflowservice.v1.DeleteScheduleRequest;
 import io.temporal.api.workflowservice.v1.DeleteScheduleResponse;
 import io.temporal.api.workflowservice.v1.DescribeScheduleRequest;
 import io.temporal.api.workflowservice.v1.DescribeScheduleResponse;
@@ -24,68 +23,82 @@ import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
 import io.temporal.api.workflowservice.v1.PatchScheduleResponse;
 import io.temporal.api.workflowservice.v1.UpdateScheduleRequest;
 import io.temporal.api.workflowservice.v1.UpdateScheduleResponse;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The schedule calls at the leader of the schedule's partition. Requests arrive validated. */
 record ScheduleHandlers(ServerCalls calls, NodeClock clock) {
-  static CreateScheduleResponse createSchedule(Decision decision, CreateScheduleRequest request) {
-    ScheduleEditor schedule;
-    if (decision.hasOpenRun()) {
-      schedule = requireRetriedCreation(decision, request);
-    } else {
-      schedule = new ScheduleEditor(createJob(request, decision.getTimeMillis()));
-      schedule.applyPatch(
-          request.getInitialPatch(), request.getRequestId(), decision.getTimeMillis());
-      schedule.saveSchedule(decision);
-    }
-    return CreateScheduleResponse.newBuilder()
-        .setConflictToken(ScheduleViews.getConflictToken(schedule))
-        .build();
+  static CompletableFuture<CreateScheduleResponse> createSchedule(
+      LeaderCall call, CreateScheduleRequest request) {
+    return call.updateWorkflow(
+        List.of(ScheduleEditIds.forRequest(request.getRequestId())),
+        update -> {
+          Decision decision = update.getDecision();
+          if (decision.hasOpenRun()) {
+            requireRetriedCreation(decision, request);
+          } else {
+            ScheduleEdits.acceptEdit(
+                update, request.getRequestId(), ScheduleEdit.newBuilder().setCreate(request));
+          }
+          return CreateScheduleResponse.newBuilder()
+              .setConflictToken(
+                  ScheduleViews.getConflictToken(ScheduleEditor.loadSchedule(decision.getRun())))
+              .build();
+        });
   }
 
-  static UpdateScheduleResponse updateSchedule(Decision decision, UpdateScheduleRequest request) {
-    ScheduleEditor schedule = ScheduleEditor.loadSchedule(decision.getRun());
-    if (schedule.recordRequest(request.getRequestId())) {
-      if (!request.getConflictToken().isEmpty()
-          && !request.getConflictToken().equals(ScheduleViews.getConflictToken(schedule))) {
-        throw new ApiException(
-            Code.FAILED_PRECONDITION,
-            "The schedule has changed since the conflict token was read.");
-      }
-      schedule.bufferDueActions(decision.getTimeMillis());
-      schedule.replaceSchedule(request.getSchedule(), decision.getTimeMillis());
-      if (request.hasSearchAttributes()) {
-        schedule.getDefinition().setSearchAttributes(request.getSearchAttributes());
-      }
-      if (request.hasMemo()) {
-        schedule.getDefinition().setMemo(request.getMemo());
-      }
-      schedule.saveSchedule(decision);
-    }
-    return UpdateScheduleResponse.getDefaultInstance();
+  static CompletableFuture<UpdateScheduleResponse> updateSchedule(
+      LeaderCall call, UpdateScheduleRequest request) {
+    return call.updateWorkflow(
+        List.of(ScheduleEditIds.forRequest(request.getRequestId())),
+        update -> {
+          ScheduleEditor schedule = ScheduleEditor.loadSchedule(update.getDecision().getRun());
+          if (!schedule.hasRequest(request.getRequestId())) {
+            if (!request.getConflictToken().isEmpty()
+                && !request.getConflictToken().equals(ScheduleViews.getConflictToken(schedule))) {
+              throw new ApiException(
+                  Code.FAILED_PRECONDITION,
+                  "The schedule has changed since the conflict token was read.");
+            }
+            ScheduleEdits.acceptEdit(
+                update, request.getRequestId(), ScheduleEdit.newBuilder().setUpdate(request));
+          }
+          return UpdateScheduleResponse.getDefaultInstance();
+        });
   }
 
-  static PatchScheduleResponse patchSchedule(Decision decision, PatchScheduleRequest request) {
-    ScheduleEditor schedule = ScheduleEditor.loadSchedule(decision.getRun());
-    if (schedule.recordRequest(request.getRequestId())) {
-      // Times up to now fall under the old state, so that unpausing does not start them.
-      schedule.bufferDueActions(decision.getTimeMillis());
-      schedule.applyPatch(request.getPatch(), request.getRequestId(), decision.getTimeMillis());
-      schedule.saveSchedule(decision);
-    }
-    return PatchScheduleResponse.getDefaultInstance();
+  static CompletableFuture<PatchScheduleResponse> patchSchedule(
+      LeaderCall call, PatchScheduleRequest request) {
+    return call.updateWorkflow(
+        List.of(ScheduleEditIds.forRequest(request.getRequestId())),
+        update -> {
+          ScheduleEditor schedule = ScheduleEditor.loadSchedule(update.getDecision().getRun());
+          if (!schedule.hasRequest(request.getRequestId())) {
+            ScheduleEdits.acceptEdit(
+                update, request.getRequestId(), ScheduleEdit.newBuilder().setPatch(request));
+          }
+          return PatchScheduleResponse.getDefaultInstance();
+        });
   }
 
-  /** {@code isRetry} means that an earlier attempt of this call may have deleted the schedule. */
-  static DeleteScheduleResponse deleteSchedule(Decision decision, boolean isRetry) {
-    if (decision.hasOpenRun() || !decision.hasRun() || !isRetry) {
-      ScheduleEditor _ = ScheduleEditor.loadSchedule(decision.getRun());
-      JobRuns.finishJob(decision);
-    }
-    return DeleteScheduleResponse.getDefaultInstance();
+  /** After a retry, an earlier attempt of this call may have deleted the schedule. */
+  static CompletableFuture<DeleteScheduleResponse> deleteSchedule(
+      LeaderCall call, DeleteScheduleRequest request) {
+    return call.updateWorkflow(
+        List.of(),
+        update -> {
+          Decision decision = update.getDecision();
+          if (decision.hasOpenRun() || !decision.hasRun() || !call.isRetry()) {
+            ScheduleEdits.acceptEdit(update, "", ScheduleEdit.newBuilder().setDelete(request));
+          }
+          return DeleteScheduleResponse.getDefaultInstance();
+        });
   }
 
-  /** Shows the running workflow as closed if it is, which a step may not have stored yet. */
+  /**
+   * Shows the running workflow as closed if it is, which a step may not have stored yet. It shows
+   * no pause that is not stored, because that would follow the client's unpause.
+   */
   CompletableFuture<DescribeScheduleResponse> describeSchedule(
       LeaderCall call, DescribeScheduleRequest request) {
     return readSchedule(call)
@@ -121,8 +134,7 @@ record ScheduleHandlers(ServerCalls calls, NodeClock clock) {
         .thenApply(snapshot -> ScheduleEditor.loadSchedule(snapshot.state().getRun()));
   }
 
-  private static ScheduleEditor requireRetriedCreation(
-      Decision decision, CreateScheduleRequest request) {
+  private static void requireRetriedCreation(Decision decision, CreateScheduleRequest request) {
     Job job = Job.findInOpenRun(decision.getRun());
     if (job == null || !job.definition().getCreationRequestId().equals(request.getRequestId())) {
       // SDKs recognize an existing schedule by this detail.
@@ -133,27 +145,5 @@ record ScheduleHandlers(ServerCalls calls, NodeClock clock) {
               .setRunId(decision.getRun().getRunId())
               .build());
     }
-    return new ScheduleEditor(job);
-  }
-
-  private static Job createJob(CreateScheduleRequest request, long nowMillis) {
-    JobProgress.Builder progress = JobProgress.newBuilder();
-    progress
-        .getScheduleBuilder()
-        .setProcessedThroughMillis(nowMillis)
-        .getInfoBuilder()
-        .setCreateTime(Times.toTimestamp(nowMillis));
-    return new Job(
-        JobDefinition.newBuilder()
-            .setCreationRequestId(request.getRequestId())
-            .setSchedule(
-                ScheduleDefinition.newBuilder()
-                    .setScheduleId(request.getScheduleId())
-                    .setSchedule(request.getSchedule())
-                    .setMemo(request.getMemo())
-                    .setSearchAttributes(request.getSearchAttributes())
-                    .setRevision(1))
-            .build(),
-        progress.build());
   }
 }

@@ -4,7 +4,6 @@ import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_RUNNING;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED;
 import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_ALLOW_ALL;
-import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_UNSPECIFIED;
 
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.child.ChildModes;
@@ -21,6 +20,7 @@ import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflow.v1.NewWorkflowExecutionInfo;
 import java.time.Instant;
+import java.util.Optional;
 
 /**
  * Keeps a schedule's overlap policy through forced failovers. A schedule and its workflows are in
@@ -28,47 +28,89 @@ import java.time.Instant;
  *
  * <p>If the schedule's side is lost, the workflow is an orphan, and is suspended until the schedule
  * starts or skips its action. If the workflow's side is missing, the start is repeated, so that the
- * stranded run loses. Actions that allow any overlap need neither.
+ * stranded run loses. Regular actions that allow any overlap need neither.
  */
 record ScheduleRollbacks(Decision decision, ScheduleEditor schedule) {
   /** Starts the running workflow again if it was not found and no second site has stored it. */
   void repeatStrandedStart(ClosedWorkflow closed, WorkflowState stateBeforeLookup) {
     ScheduleProgress.Builder progress = schedule.getProgress();
     String requestId = schedule.getStartRequestId(progress.getRunningAction());
-    if (closed.status() == WORKFLOW_EXECUTION_STATUS_UNSPECIFIED
+    if (closed.isMissing()
+        && !progress.getRunningAction().getWasClosedAtStart()
         && progress.getInfo().getRunningWorkflowsList().contains(closed.execution())
         && ChildModes.findUnconfirmedCommand(stateBeforeLookup, requestId) != null) {
       ScheduleActions.revertStart(schedule, closed.execution());
     }
   }
 
-  /** Buffers the action of each orphan whose trigger or backfill was rolled back. */
+  /**
+   * Buffers the action of each orphan whose trigger or backfill was rolled back under format
+   * version 2, unless its client has repeated the request.
+   */
   void bufferOrphanedActions() {
     for (ChildOrphaned orphan : decision.getState().getOrphanedChildrenList()) {
       ScheduledAction action = parseAction(orphan);
-      if (!action.getManualRequestId().isEmpty()
+      String requestId = action.getManualRequestId();
+      if (!requestId.isEmpty()
+          && !action.getHasEditInput()
+          && !schedule.hasRequest(requestId)
           && matchesDefinition(orphan)
           && !ScheduleActions.isPending(schedule, action)) {
         schedule.bufferAction(
             action.getNominalTimeMillis(),
             action.getDueTimeMillis(),
-            action.getOverlapPolicy(),
-            action.getManualRequestId());
+            ScheduleActions.getDelayedPolicy(
+                schedule, action.getOverlapPolicy(), action.getDueTimeMillis()),
+            requestId);
+      }
+    }
+  }
+
+  /** Counts and adopts each orphan that has run to its end, whatever the overlap policy says. */
+  void adoptFinishedOrphans(OrphanStates orphans) {
+    for (ChildOrphaned orphan : decision.getState().getOrphanedChildrenList()) {
+      ScheduledAction action = parseAction(orphan);
+      Optional<ClosedWorkflow> finished = orphans.findFinished(orphan.getMessageId());
+      if (finished.isPresent()
+          && (ScheduleActions.isBuffered(schedule, action)
+              || !ScheduleActions.isPending(schedule, action))) {
+        ScheduleActions.recordClosedOrphan(decision, schedule, action, finished.get());
+        ChildModes.sendAdoption(decision, orphan.getWorkflowId(), orphan.getMessageId());
+      }
+    }
+  }
+
+  /** Records that the starting actions will start. */
+  void recordInitiations(OrphanStates orphans) {
+    if (!Suspensions.isSupported(decision)) {
+      return;
+    }
+    for (ScheduledAction.Builder action : schedule.getProgress().getStartingActionsBuilderList()) {
+      String requestId = schedule.getStartRequestId(action.build());
+      ChildOrphaned orphan = Orphans.findOrphan(decision.getState(), requestId);
+      if (orphan == null) {
+        recordInitiation(action.build(), requestId);
+      } else if (!orphans.isOpen(requestId) && matchesDefinition(orphan)) {
+        // The start can create a run that is not suspended, so the adoption must precede it.
+        action.setAdoptsOrphan(true);
+        ChildModes.sendAdoption(decision, orphan.getWorkflowId(), requestId);
       }
     }
   }
 
   /**
-   * Records that {@code action} will start. Unless it allows any overlap, the record is an input
-   * that a winning branch learns of.
+   * The record is an input that a winning branch learns of, unless the action allows any overlap
+   * and every branch starts it with the same ID.
    */
-  void recordInitiation(ScheduledAction action) {
-    String requestId = schedule.getStartRequestId(action);
-    if (!Suspensions.isSupported(decision)
-        || Orphans.findOrphan(decision.getState(), requestId) != null) {
-      return;
-    }
-    if (action.getOverlapPolicy() == SCHEDULE_OVERLAP_POLICY_ALLOW_ALL) {
+  private void recordInitiation(ScheduledAction plannedAction, String requestId) {
+    ScheduledAction action =
+        plannedAction.toBuilder()
+            .setHasEditInput(
+                !plannedAction.getManualRequestId().isEmpty()
+                    && ScheduleEdits.isSupported(decision))
+            .build();
+    if (action.getOverlapPolicy() == SCHEDULE_OVERLAP_POLICY_ALLOW_ALL
+        && !action.getHasEditInput()) {
       ScheduleActionStarted.Builder start =
           ScheduleActionStarted.newBuilder()
               .setWorkflowId(getWorkflowId(action))
@@ -102,19 +144,25 @@ record ScheduleRollbacks(Decision decision, ScheduleEditor schedule) {
         orphan ->
             orphan.getMessageId().equals(requestId)
                 && !orphan.getWorkflowId().equals(execution.getWorkflowId()));
-    if (action.getOverlapPolicy() != SCHEDULE_OVERLAP_POLICY_ALLOW_ALL
+    if (action.getAdoptsOrphan()) {
+      ChildModes.sendAdoption(decision, execution.getWorkflowId(), requestId);
+    } else if (action.getOverlapPolicy() != SCHEDULE_OVERLAP_POLICY_ALLOW_ALL
         || Orphans.findOrphan(decision.getState(), requestId) != null) {
       ChildModes.sendCommand(decision, execution.getWorkflowId(), requestId, CHILD_MODE_RUNNING);
     }
   }
 
-  /** Terminates each orphan whose action this branch will not start. */
-  void terminateSkippedOrphans() {
+  /**
+   * Terminates each orphan whose action this branch will not start, once it is known not to have
+   * finished.
+   */
+  void terminateSkippedOrphans(OrphanStates orphans) {
     Orphans.terminateOrphans(
         decision,
         orphan ->
-            !matchesDefinition(orphan)
-                || !ScheduleActions.isPending(schedule, parseAction(orphan)));
+            orphans.isKnown(orphan.getMessageId())
+                && (!matchesDefinition(orphan)
+                    || !ScheduleActions.isPending(schedule, parseAction(orphan))));
   }
 
   private boolean matchesDefinition(ChildOrphaned orphan) {
@@ -130,7 +178,7 @@ record ScheduleRollbacks(Decision decision, ScheduleEditor schedule) {
     return ScheduledWorkflows.createStartRequest(workflow, nominalTime).getWorkflowId();
   }
 
-  private static ScheduledAction parseAction(ChildOrphaned orphan) {
+  static ScheduledAction parseAction(ChildOrphaned orphan) {
     return StoredRows.parseRow(ScheduledAction.parser(), orphan.getScheduledAction().toByteArray());
   }
 }

@@ -19,6 +19,9 @@ import io.temporal.api.common.v1.WorkflowExecution;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One step of a schedule: check the running workflow, commit which actions start, start them, and
@@ -30,6 +33,8 @@ import java.util.concurrent.CompletableFuture;
  * winning branch.
  */
 public final class ScheduleStep implements JobStep {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ScheduleStep.class);
+
   private final ServerCalls calls;
 
   public ScheduleStep(ServerCalls calls) {
@@ -50,14 +55,18 @@ public final class ScheduleStep implements JobStep {
   private CompletableFuture<ScheduleEditor> commitPlan(
       Partition partition, WorkflowKey key, String namespace, WorkflowState state) {
     ScheduleEditor stored = ScheduleEditor.loadSchedule(state.getRun());
-    return new ScheduledWorkflows(calls, namespace, stored)
+    ScheduledWorkflows workflows = new ScheduledWorkflows(calls, namespace, stored);
+    return workflows
         .findClosedWorkflow()
+        .thenCombine(
+            OrphanStates.readStates(partition, key, state, workflows),
+            (closed, orphans) -> new Lookup(state, closed, orphans))
         .thenComposeAsync(
-            closed ->
+            lookup ->
                 partition.updateWorkflow(
                     key,
                     update -> {
-                      ScheduleEditor planned = planActions(update.getDecision(), closed, state);
+                      ScheduleEditor planned = planActions(update.getDecision(), lookup);
                       if (planned.getProgress().getStartingActionsCount() > 0) {
                         requireConfirmedPlan(partition.getWriteGate(), update);
                       }
@@ -79,21 +88,27 @@ public final class ScheduleStep implements JobStep {
     update.getConfirmationWait().requireConfirmation();
   }
 
-  private static ScheduleEditor planActions(
-      Decision decision, Optional<ClosedWorkflow> closed, WorkflowState stateBeforeLookup) {
-    ScheduleEditor schedule = ScheduleEditor.loadSchedule(decision.getRun());
+  private static ScheduleEditor planActions(Decision decision, Lookup lookup) {
+    ScheduleEditor schedule = ScheduleEditor.loadSchedule(decision);
     ScheduleRollbacks rollbacks = new ScheduleRollbacks(decision, schedule);
-    if (closed.isPresent()) {
-      rollbacks.repeatStrandedStart(closed.get(), stateBeforeLookup);
-      ScheduleActions.recordClose(schedule, closed.get());
+    if (lookup.closed().isPresent()) {
+      ClosedWorkflow closed = lookup.closed().get();
+      rollbacks.repeatStrandedStart(closed, lookup.state());
+      if (ScheduleActions.recordClose(schedule, closed)) {
+        ScheduleActions.pauseOnFailure(decision, schedule, closed);
+      }
     }
     rollbacks.bufferOrphanedActions();
+    if (lookup.orphans().isComplete() && decision.getState().getOrphanedChildrenCount() == 0) {
+      schedule.getActionLimit().releaseReservations();
+    }
     schedule.bufferDueActions(decision.getTimeMillis());
+    rollbacks.adoptFinishedOrphans(lookup.orphans());
     if (schedule.getProgress().getStartingActionsCount() == 0) {
       ScheduleActions.selectStarts(schedule);
-      schedule.getProgress().getStartingActionsList().forEach(rollbacks::recordInitiation);
+      rollbacks.recordInitiations(lookup.orphans());
     }
-    rollbacks.terminateSkippedOrphans();
+    rollbacks.terminateSkippedOrphans(lookup.orphans());
     schedule.saveSchedule(decision);
     decision.claimVersion();
     return schedule;
@@ -105,23 +120,43 @@ public final class ScheduleStep implements JobStep {
     if (actions.isEmpty()) {
       return stopRunningWorkflow(workflows);
     }
-    return Futures.collectAll(actions.stream().map(workflows::startWorkflow).toList())
+    return Futures.collectAll(actions.stream().map(action -> tryStart(workflows, action)).toList())
         .thenComposeAsync(
-            runs ->
+            results ->
                 partition.updateWorkflow(
-                    key, update -> recordStarts(update.getDecision(), actions, runs)),
+                    key,
+                    update ->
+                        recordStarts(
+                            update.getDecision(),
+                            results.stream().flatMap(Optional::stream).toList())),
             partition.getSession().getLoop());
   }
 
-  private static ScheduleEditor recordStarts(
-      Decision decision, List<ScheduledAction> actions, List<Optional<WorkflowExecution>> runs) {
-    ScheduleEditor schedule = ScheduleEditor.loadSchedule(decision.getRun());
+  /** Completes with empty if a later step must repeat the start. The others are recorded. */
+  private static CompletableFuture<Optional<ActionResult>> tryStart(
+      ScheduledWorkflows workflows, ScheduledAction action) {
+    return workflows
+        .startWorkflow(action)
+        .thenApply(start -> Optional.of(new ActionResult(action, start.orElse(null))))
+        .exceptionally(
+            failure -> {
+              LOGGER.debug(
+                  "Schedule {} will repeat a start: {}",
+                  workflows.schedule().getDefinition().getScheduleId(),
+                  Futures.requireApiException(failure).getMessage());
+              return Optional.empty();
+            });
+  }
+
+  private static ScheduleEditor recordStarts(Decision decision, List<ActionResult> results) {
+    ScheduleEditor schedule = ScheduleEditor.loadSchedule(decision);
     ScheduleRollbacks rollbacks = new ScheduleRollbacks(decision, schedule);
-    for (int index = 0; index < actions.size(); index++) {
-      ScheduledAction action = actions.get(index);
-      runs.get(index).ifPresent(execution -> rollbacks.confirmStart(action, execution));
+    for (ActionResult result : results) {
+      if (result.start() != null) {
+        rollbacks.confirmStart(result.action(), result.start().execution());
+      }
       ScheduleActions.recordStart(
-          schedule, action, runs.get(index).orElse(null), decision.getTimeMillis());
+          schedule, result.action(), result.start(), decision.getTimeMillis());
     }
     schedule.saveSchedule(decision);
     return schedule;
@@ -139,4 +174,11 @@ public final class ScheduleStep implements JobStep {
     }
     return CompletableFuture.completedFuture(true);
   }
+
+  /** What the step has read about the workflows that {@code state} names. */
+  private record Lookup(
+      WorkflowState state, Optional<ClosedWorkflow> closed, OrphanStates orphans) {}
+
+  /** {@code start} is null if the start was refused for good. */
+  private record ActionResult(ScheduledAction action, ScheduledWorkflows.@Nullable Start start) {}
 }

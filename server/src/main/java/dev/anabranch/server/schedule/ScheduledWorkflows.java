@@ -4,12 +4,15 @@ import static io.temporal.api.enums.v1.HistoryEventFilterType.HISTORY_EVENT_FILT
 import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_DATETIME;
 import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_KEYWORD;
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
-import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_UNSPECIFIED;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.anabranch.engine.child.ChildModes;
+import dev.anabranch.engine.run.CloseEvents;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Fields;
+import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.job.ScheduledAction;
 import dev.anabranch.server.attribute.SearchAttributeTypes;
 import dev.anabranch.server.job.ServerCalls;
@@ -18,7 +21,7 @@ import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflow.v1.NewWorkflowExecutionInfo;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
-import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
@@ -29,6 +32,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +43,9 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
 
   /** A larger result or failure is not passed on, so that the schedule's state stays small. */
   private static final int MAX_OUTCOME_BYTES = 256 * 1024;
+
+  /** Bounds the search for the end of a chain whose workflow ID another chain has taken. */
+  private static final int MAX_FOLLOWED_RUN_COUNT = 100;
 
   /** Returns the request for {@code workflow} at a nominal time, without the schedule's part. */
   static StartWorkflowExecutionRequest.Builder createStartRequest(
@@ -78,7 +85,7 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
    * Starts the action's workflow, and returns its run unless the start is refused. The workflow ID
    * and the request ID depend only on the action, so a repeated start finds the same run.
    */
-  CompletableFuture<Optional<WorkflowExecution>> startWorkflow(ScheduledAction action) {
+  CompletableFuture<Optional<Start>> startWorkflow(ScheduledAction action) {
     Instant nominalTime = Instant.ofEpochMilli(action.getNominalTimeMillis());
     String scheduleId = schedule.getDefinition().getScheduleId();
     StartWorkflowExecutionRequest.Builder request =
@@ -100,7 +107,12 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
     String workflowId = request.getWorkflowId();
     return calls
         .callMethod(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), request.build())
-        .thenApply(response -> Optional.of(Runs.toExecution(workflowId, response.getRunId())))
+        .thenApply(
+            response ->
+                Optional.of(
+                    new Start(
+                        Runs.toExecution(workflowId, response.getRunId()),
+                        response.getStatus() != WORKFLOW_EXECUTION_STATUS_RUNNING)))
         .exceptionally(
             failure -> {
               String cause = ServerCalls.requirePermanentFailure(failure).getMessage();
@@ -116,52 +128,125 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
       return completedFuture(Optional.empty());
     }
     WorkflowExecution firstRun = running.getFirst();
-    // The current run is read, because a rollback or a continue-as-new changes the run ID.
-    DescribeWorkflowExecutionRequest request =
-        DescribeWorkflowExecutionRequest.newBuilder()
-            .setNamespace(namespace)
-            .setExecution(Runs.toExecution(firstRun.getWorkflowId(), ""))
-            .build();
-    return calls
-        .callMethod(WorkflowServiceGrpc.getDescribeWorkflowExecutionMethod(), request)
-        .thenCompose(response -> readOutcome(firstRun, response.getWorkflowExecutionInfo()))
-        .exceptionally(
-            failure -> {
-              ServerCalls.requirePermanentFailure(failure);
-              return Optional.of(
-                  new ClosedWorkflow(firstRun, WORKFLOW_EXECUTION_STATUS_UNSPECIFIED, null, null));
-            });
+    return findCurrentRun(firstRun, schedule.getProgress().getRunningAction())
+        .thenCompose(
+            current ->
+                current.isPresent()
+                    ? readOutcome(firstRun, current.get())
+                    : followChain(firstRun, firstRun, MAX_FOLLOWED_RUN_COUNT))
+        .exceptionally(failure -> describeMissing(firstRun, failure));
   }
 
+  /** Returns how the workflow of {@code action} has ended, or empty if it is open. */
+  CompletableFuture<Optional<ClosedWorkflow>> findClosedOrphan(
+      String workflowId, ScheduledAction action) {
+    WorkflowExecution unknownRun = Runs.toExecution(workflowId, "");
+    return findCurrentRun(unknownRun, action)
+        .thenCompose(
+            current ->
+                current.isPresent()
+                    ? readOutcome(
+                        Runs.toExecution(workflowId, current.get().getFirstRunId()), current.get())
+                    : completedFuture(Optional.of(ClosedWorkflow.createMissing(unknownRun))))
+        .exceptionally(failure -> describeMissing(unknownRun, failure));
+  }
+
+  /** Each run of the chain gets a request of its own, because a run can ignore it and continue. */
   CompletableFuture<?> cancelWorkflow(WorkflowExecution firstRun) {
-    return ignoreRefusal(
-        calls.callMethod(
-            WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
-            RequestCancelWorkflowExecutionRequest.newBuilder()
-                .setNamespace(namespace)
-                .setWorkflowExecution(Runs.toExecution(firstRun.getWorkflowId(), ""))
-                .setRequestId(schedule.getJob().deriveRequestId("cancel/" + firstRun.getRunId()))
-                .setIdentity(ServerCalls.IDENTITY)
-                .setReason(STOP_REASON)
-                .build()));
+    return stopCurrentRun(
+        firstRun,
+        run ->
+            calls.callMethod(
+                WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
+                RequestCancelWorkflowExecutionRequest.newBuilder()
+                    .setNamespace(namespace)
+                    .setWorkflowExecution(run.getExecution())
+                    .setRequestId(
+                        schedule
+                            .getJob()
+                            .deriveRequestId("cancel/" + run.getExecution().getRunId()))
+                    .setIdentity(ServerCalls.IDENTITY)
+                    .setReason(STOP_REASON)
+                    .build()));
   }
 
   CompletableFuture<?> terminateWorkflow(WorkflowExecution firstRun) {
-    return ignoreRefusal(
-        calls.callMethod(
-            WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(),
-            TerminateWorkflowExecutionRequest.newBuilder()
-                .setNamespace(namespace)
-                .setWorkflowExecution(Runs.toExecution(firstRun.getWorkflowId(), ""))
-                .setIdentity(ServerCalls.IDENTITY)
-                .setReason(STOP_REASON)
-                .build()));
+    return stopCurrentRun(
+        firstRun,
+        run ->
+            calls.callMethod(
+                WorkflowServiceGrpc.getTerminateWorkflowExecutionMethod(),
+                TerminateWorkflowExecutionRequest.newBuilder()
+                    .setNamespace(namespace)
+                    .setWorkflowExecution(run.getExecution())
+                    .setFirstExecutionRunId(run.getFirstRunId())
+                    .setIdentity(ServerCalls.IDENTITY)
+                    .setReason(STOP_REASON)
+                    .build()));
   }
 
-  private static CompletableFuture<?> ignoreRefusal(CompletableFuture<?> call) {
-    return call.handle(
-        (response, failure) ->
-            failure == null ? response : ServerCalls.requirePermanentFailure(failure));
+  private CompletableFuture<?> stopCurrentRun(
+      WorkflowExecution firstRun, Function<WorkflowExecutionInfo, CompletableFuture<?>> stop) {
+    return findCurrentRun(firstRun, schedule.getProgress().getRunningAction())
+        .thenCompose(
+            run ->
+                run.isPresent()
+                    ? stop.apply(run.get()).thenApply(_ -> true)
+                    : completedFuture(false))
+        .handle(
+            (response, failure) ->
+                failure == null ? response : ServerCalls.requirePermanentFailure(failure));
+  }
+
+  /**
+   * Returns the current run of the workflow ID, unless another chain has taken the ID. A rollback
+   * changes the chain's first run ID, and a reset changes its request ID, so either one suffices.
+   */
+  private CompletableFuture<Optional<WorkflowExecutionInfo>> findCurrentRun(
+      WorkflowExecution firstRun, ScheduledAction action) {
+    return calls
+        .describeRun(namespace, Runs.toExecution(firstRun.getWorkflowId(), ""))
+        .thenApply(
+            response -> {
+              WorkflowExecutionInfo run = response.getWorkflowExecutionInfo();
+              // Release 0.1.0 did not store the running action.
+              boolean isStartedByAction =
+                  action.equals(ScheduledAction.getDefaultInstance())
+                      ? ChildModes.namesSchedule(run.getSearchAttributes())
+                      : response
+                          .getWorkflowExtendedInfo()
+                          .containsRequestIdInfos(schedule.getStartRequestId(action));
+              return isStartedByAction || run.getFirstRunId().equals(firstRun.getRunId())
+                  ? Optional.of(run)
+                  : Optional.empty();
+            });
+  }
+
+  private CompletableFuture<Optional<ClosedWorkflow>> followChain(
+      WorkflowExecution firstRun, WorkflowExecution run, int remainingRunCount) {
+    return calls
+        .describeRun(namespace, run)
+        .thenApply(DescribeWorkflowExecutionResponse::getWorkflowExecutionInfo)
+        .thenCompose(
+            info ->
+                readCloseEvent(run)
+                    .thenCompose(
+                        event -> {
+                          String nextRunId = event.map(CloseEvents::getNextRunId).orElse("");
+                          return nextRunId.isEmpty() || remainingRunCount == 1
+                              ? completedFuture(
+                                  event.map(close -> describeClose(firstRun, info, close)))
+                              : followChain(
+                                  firstRun,
+                                  Runs.toExecution(run.getWorkflowId(), nextRunId),
+                                  remainingRunCount - 1);
+                        }));
+  }
+
+  private static Optional<ClosedWorkflow> describeMissing(
+      WorkflowExecution firstRun, Throwable failure) {
+    ServerCalls.requirePermanentFailure(failure);
+    return Optional.of(ClosedWorkflow.createMissing(firstRun));
   }
 
   private CompletableFuture<Optional<ClosedWorkflow>> readOutcome(
@@ -169,19 +254,20 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
     if (lastRun.getStatus() == WORKFLOW_EXECUTION_STATUS_RUNNING) {
       return completedFuture(Optional.empty());
     }
+    return readCloseEvent(lastRun.getExecution())
+        .thenApply(event -> event.map(close -> describeClose(firstRun, lastRun, close)));
+  }
+
+  private CompletableFuture<Optional<HistoryEvent>> readCloseEvent(WorkflowExecution run) {
     GetWorkflowExecutionHistoryRequest request =
         GetWorkflowExecutionHistoryRequest.newBuilder()
             .setNamespace(namespace)
-            .setExecution(lastRun.getExecution())
+            .setExecution(run)
             .setHistoryEventFilterType(HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT)
             .build();
     return calls
         .callMethod(WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), request)
-        .thenApply(
-            response ->
-                response.getHistory().getEventsList().stream()
-                    .findFirst()
-                    .map(closeEvent -> describeClose(firstRun, lastRun, closeEvent)));
+        .thenApply(response -> response.getHistory().getEventsList().stream().findFirst());
   }
 
   private static ClosedWorkflow describeClose(
@@ -201,6 +287,11 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
         firstRun,
         lastRun.getStatus(),
         hasResult ? event.getWorkflowExecutionCompletedEventAttributes().getResult() : null,
-        failure);
+        failure,
+        Times.toMillis(event.getEventTime()),
+        RollbackTermination.isRollbackEvent(event));
   }
+
+  /** The run that a start has resolved to. A repeated start can find it closed or deleted. */
+  record Start(WorkflowExecution execution, boolean isClosed) {}
 }

@@ -1,6 +1,18 @@
 package dev.anabranch.tools.simulation.scenario;
 
 import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.INTERVAL_SECONDS;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.SCHEDULE_ID;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createDefinition;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createPausedSchedule;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createSchedule;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createTrigger;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.deleteSchedule;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.describeSchedule;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.limitActions;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.listRuns;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.patchSchedule;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.updateSchedule;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_ALLOW_ALL;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_BUFFER_ALL;
@@ -16,20 +28,13 @@ import com.google.protobuf.Timestamp;
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
-import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
 import io.temporal.api.schedule.v1.Schedule;
 import io.temporal.api.schedule.v1.SchedulePatch;
-import io.temporal.api.schedule.v1.TriggerImmediatelyRequest;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
-import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
-import io.temporal.api.workflowservice.v1.DeleteScheduleRequest;
-import io.temporal.api.workflowservice.v1.DescribeScheduleRequest;
 import io.temporal.api.workflowservice.v1.DescribeScheduleResponse;
 import io.temporal.api.workflowservice.v1.ListSchedulesRequest;
-import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
 import io.temporal.api.workflowservice.v1.UpdateScheduleRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
@@ -39,9 +44,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class ScheduleScenarioTest {
-  private static final String SCHEDULE_ID = "nightly";
   private static final String SCHEDULE_WORKFLOW_ID = "temporal-sys-scheduler:" + SCHEDULE_ID;
-  private static final int INTERVAL_SECONDS = 2;
   private static final int PARTITION_COUNT = 3;
   private static final ScenarioOptions ONE_SITE = SMALL.withSites(List.of("east"));
 
@@ -130,7 +133,8 @@ final class ScheduleScenarioTest {
     east.awaitEvents("shipment-" + time, EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED, 1);
     scenario.runFor(Duration.ofSeconds(2));
     west.failOverByForce();
-    patchSchedule(west, SchedulePatch.newBuilder().setPause("rival"));
+    // A later update keeps the stranded deletion from being re-injected.
+    updateSchedule(west, schedule -> schedule.getStateBuilder().setNotes("rival"));
     hold.heal();
 
     scenario.getSite("west").startWorker();
@@ -358,26 +362,6 @@ final class ScheduleScenarioTest {
     return west;
   }
 
-  private static void createPausedSchedule(Scenario scenario, ScheduleOverlapPolicy policy) {
-    Schedule.Builder schedule = createDefinition(scenario, policy);
-    schedule.getStateBuilder().setPaused(true);
-    createSchedule(scenario, schedule);
-    scenario.awaitReplication();
-  }
-
-  private static SchedulePatch.Builder createTrigger() {
-    return SchedulePatch.newBuilder()
-        .setTriggerImmediately(TriggerImmediatelyRequest.getDefaultInstance());
-  }
-
-  private static SchedulePatch.Builder createTrigger(Instant time) {
-    SchedulePatch.Builder trigger = createTrigger();
-    trigger
-        .getTriggerImmediatelyBuilder()
-        .setScheduledTime(Timestamps.fromMillis(time.toEpochMilli()));
-    return trigger;
-  }
-
   /** Returns a nominal time whose workflow has another partition leader than the schedule. */
   private static Instant chooseTimeOfAnotherLeader(PartitionLeaders leaders) {
     NodeId scheduleLeader = leaders.findLeader(SCHEDULE_WORKFLOW_ID);
@@ -386,78 +370,5 @@ final class ScheduleScenarioTest {
         .filter(each -> !leaders.findLeader("shipment-" + each).equals(scheduleLeader))
         .findFirst()
         .orElseThrow();
-  }
-
-  private static void deleteSchedule(ScenarioClient client) {
-    client.call(
-        WorkflowServiceGrpc.getDeleteScheduleMethod(),
-        DeleteScheduleRequest.newBuilder()
-            .setNamespace(Scenario.NAMESPACE)
-            .setScheduleId(SCHEDULE_ID)
-            .build());
-  }
-
-  private static Schedule.Builder createDefinition(
-      Scenario scenario, ScheduleOverlapPolicy policy) {
-    Schedule.Builder schedule = Schedule.newBuilder();
-    schedule
-        .getSpecBuilder()
-        .addIntervalBuilder()
-        .setInterval(Durations.fromSeconds(INTERVAL_SECONDS));
-    schedule.getPoliciesBuilder().setOverlapPolicy(policy);
-    schedule
-        .getActionBuilder()
-        .getStartWorkflowBuilder()
-        .setWorkflowId("shipment")
-        .setWorkflowType(RequestFactory.WORKFLOW_TYPE)
-        .setTaskQueue(RequestFactory.TASK_QUEUE)
-        .setInput(
-            scenario.getScripts().registerScript(List.of(new Step.Sleep(Duration.ofSeconds(3)))));
-    return schedule;
-  }
-
-  private static Schedule.Builder limitActions(Schedule.Builder schedule, int actionCount) {
-    schedule.getStateBuilder().setLimitedActions(true).setRemainingActions(actionCount);
-    return schedule;
-  }
-
-  private static void createSchedule(Scenario scenario, Schedule.Builder schedule) {
-    scenario
-        .getSite("east")
-        .getClient()
-        .call(
-            WorkflowServiceGrpc.getCreateScheduleMethod(),
-            CreateScheduleRequest.newBuilder()
-                .setNamespace(Scenario.NAMESPACE)
-                .setScheduleId(SCHEDULE_ID)
-                .setSchedule(schedule)
-                .build());
-  }
-
-  private static void patchSchedule(ScenarioClient client, SchedulePatch.Builder patch) {
-    client.call(
-        WorkflowServiceGrpc.getPatchScheduleMethod(),
-        PatchScheduleRequest.newBuilder()
-            .setNamespace(Scenario.NAMESPACE)
-            .setScheduleId(SCHEDULE_ID)
-            .setPatch(patch)
-            .build());
-  }
-
-  private static DescribeScheduleResponse describeSchedule(ScenarioClient client) {
-    return client.call(
-        WorkflowServiceGrpc.getDescribeScheduleMethod(),
-        DescribeScheduleRequest.newBuilder()
-            .setNamespace(Scenario.NAMESPACE)
-            .setScheduleId(SCHEDULE_ID)
-            .build());
-  }
-
-  private static List<WorkflowExecutionInfo> listRuns(Scenario scenario, ScenarioClient client) {
-    return client
-        .call(
-            WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
-            scenario.getRequests().createList())
-        .getExecutionsList();
   }
 }

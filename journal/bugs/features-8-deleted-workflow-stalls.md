@@ -1,0 +1,8 @@
+# A schedule stopped after its unconfirmed workflow was deleted
+
+- **Found by:** an independent tester (a model), features
+- **Symptom:** No action started while replication lagged.
+- **Cause:** The missing run was taken for a stranded one. The repeated start resolved to the deleted run, and so on in every step.
+- **Fix:** A start that resolves to a closed run is not repeated again.
+- **Test:** `ScheduleRollbackScenarioTest.scheduleContinuesAfterItsUnconfirmedWorkflowIsDeleted`
+- **Cost:** None.

@@ -1,0 +1,262 @@
+package dev.anabranch.server.schedule;
+
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_PROPERTIES_MODIFIED;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.ScheduleEditIds;
+import dev.anabranch.engine.state.Times;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.job.JobDefinition;
+import dev.anabranch.protocol.job.JobProgress;
+import dev.anabranch.protocol.job.ScheduleEdit;
+import dev.anabranch.protocol.job.ScheduleProgress;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import dev.anabranch.server.job.Job;
+import dev.anabranch.server.job.JobRuns;
+import dev.anabranch.server.partition.WorkflowTransaction;
+import io.temporal.api.common.v1.Payload;
+import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.schedule.v1.Schedule;
+import io.temporal.api.schedule.v1.SchedulePatch;
+import io.temporal.api.schedule.v1.ScheduleState;
+import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
+import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
+import io.temporal.api.workflowservice.v1.UpdateScheduleRequest;
+import java.util.function.UnaryOperator;
+
+/**
+ * Applies clients' changes to a schedule. Each is an input, so it survives a rollback (R7).
+ *
+ * <p>The later of two edits wins, separately for the definition and for the paused state. An edit
+ * that loses, or whose schedule has been deleted or replaced, is recorded as refused.
+ */
+public final class ScheduleEdits {
+  private static final String EDIT_FIELD = "AnabranchScheduleEdit";
+
+  private final Decision decision;
+  private final ScheduleEdit edit;
+  private final TransitionId originId;
+
+  private ScheduleEdits(Decision decision, ScheduleEdit edit, TransitionId originId) {
+    this.decision = decision;
+    this.edit = edit;
+    this.originId = originId;
+  }
+
+  /** Applies an edit that only losing branches have, and appends its receipt. */
+  public static InputDisposition reinjectEdit(Decision decision, WorkflowInput input) {
+    Payload payload =
+        input
+            .getEvent()
+            .getWorkflowPropertiesModifiedEventAttributes()
+            .getUpsertedMemo()
+            .getFieldsOrThrow(EDIT_FIELD);
+    ScheduleEdit edit = StoredRows.parseRow(ScheduleEdit.parser(), payload.getData().toByteArray());
+    int recordCount = decision.getRecordCount();
+    boolean isApplied;
+    try {
+      isApplied = new ScheduleEdits(decision, edit, input.getReceipt().getOriginId()).applyEdit();
+    } catch (ApiException refusal) {
+      decision.truncateRecords(recordCount);
+      isApplied = false;
+    }
+    InputDisposition disposition =
+        isApplied ? INPUT_DISPOSITION_DELIVERED : INPUT_DISPOSITION_REFUSED;
+    decision.appendRecord(
+        TransitionRecord.newBuilder()
+            .setUndeliveredEvent(input.getEvent())
+            .setInput(input.getReceipt().toBuilder().setDisposition(disposition)));
+    return disposition;
+  }
+
+  /** Returns whether every site can re-inject an edit. */
+  static boolean isSupported(Decision decision) {
+    return decision.getContext().formatVersion() >= FormatVersions.VERSION_3;
+  }
+
+  /**
+   * Applies a client's request. Unless {@code requestId} is empty, {@code update} must have looked
+   * up its {@link ScheduleEditIds#forRequest}.
+   */
+  static void acceptEdit(WorkflowTransaction update, String requestId, ScheduleEdit.Builder edit) {
+    Decision decision = update.getDecision();
+    edit.setTimeMillis(decision.getTimeMillis());
+    if (!edit.hasCreate()) {
+      ScheduleEditor schedule = ScheduleEditor.loadSchedule(decision.getRun());
+      ScheduleState stored = schedule.getDefinition().getSchedule().getState();
+      ScheduleState requested = edit.getUpdate().getSchedule().getState();
+      edit.setCreationRequestId(schedule.getJob().definition().getCreationRequestId())
+          .setKeepsPaused(requested.getPaused() == stored.getPaused())
+          .setKeepsActionLimit(
+              requested.getLimitedActions() == stored.getLimitedActions()
+                  && requested.getRemainingActions() == stored.getRemainingActions());
+    }
+    new ScheduleEdits(decision, edit.build(), decision.getContext().transitionId()).applyEdit();
+    if (!edit.hasDelete()) {
+      JobRuns.checkSize(decision);
+    }
+    if (isSupported(decision)) {
+      boolean isUnused =
+          !requestId.isEmpty() && !update.hasInput(ScheduleEditIds.forRequest(requestId));
+      appendInput(decision, isUnused ? requestId : decision.generateUuid(), edit.build());
+    }
+  }
+
+  private static void appendInput(Decision decision, String requestId, ScheduleEdit edit) {
+    HistoryEvent.Builder event = decision.createEvent(EVENT_TYPE_WORKFLOW_PROPERTIES_MODIFIED);
+    event
+        .getWorkflowPropertiesModifiedEventAttributesBuilder()
+        .getUpsertedMemoBuilder()
+        .putFields(EDIT_FIELD, Payload.newBuilder().setData(edit.toByteString()).build());
+    decision.appendRecord(
+        TransitionRecord.newBuilder()
+            .setUndeliveredEvent(event)
+            .setInput(InputReceipt.newBuilder().setInputId(ScheduleEditIds.forRequest(requestId))));
+  }
+
+  /** Returns false if a later edit has superseded this one. */
+  private boolean applyEdit() {
+    Job lastJob = Job.findInRun(decision.getRun());
+    boolean isLatestUpdate =
+        lastJob == null || isLatest(lastJob.progress().getSchedule().getUpdateOriginId());
+    if (edit.hasCreate()) {
+      return !decision.hasOpenRun() && isLatestUpdate && createSchedule(edit.getCreate());
+    }
+    if (lastJob == null
+        || !lastJob.definition().getCreationRequestId().equals(edit.getCreationRequestId())) {
+      return false;
+    }
+    if (!decision.hasOpenRun()) {
+      return edit.hasDelete();
+    }
+    ScheduleEditor schedule = ScheduleEditor.loadSchedule(decision);
+    return switch (edit.getRequestCase()) {
+      case UPDATE -> isLatestUpdate && updateSchedule(schedule, edit.getUpdate());
+      case PATCH -> patchSchedule(schedule, edit.getPatch());
+      case DELETE -> isLatestUpdate && deleteSchedule(schedule);
+      case CREATE, REQUEST_NOT_SET -> false;
+    };
+  }
+
+  private boolean createSchedule(CreateScheduleRequest request) {
+    JobProgress.Builder progress = JobProgress.newBuilder();
+    progress
+        .getScheduleBuilder()
+        .setProcessedThroughMillis(edit.getTimeMillis())
+        .setUpdateOriginId(originId)
+        .getInfoBuilder()
+        .setCreateTime(Times.toTimestamp(edit.getTimeMillis()));
+    JobDefinition.Builder definition =
+        JobDefinition.newBuilder().setCreationRequestId(request.getRequestId());
+    definition
+        .getScheduleBuilder()
+        .setScheduleId(request.getScheduleId())
+        .setSchedule(request.getSchedule())
+        .setMemo(request.getMemo())
+        .setSearchAttributes(request.getSearchAttributes())
+        .setRevision(1);
+    ScheduleEditor schedule = new ScheduleEditor(new Job(definition.build(), progress.build()));
+    schedule.getActionLimit().recordTakeover(decision);
+    return applyPatch(schedule, request.getInitialPatch(), request.getRequestId());
+  }
+
+  private boolean updateSchedule(ScheduleEditor schedule, UpdateScheduleRequest request) {
+    ScheduleProgress.Builder progress = schedule.getProgress();
+    schedule.recordRequest(request.getRequestId());
+    schedule.bufferDueActions(decision.getTimeMillis());
+    ScheduleState stored = schedule.getDefinition().getSchedule().getState();
+    Schedule.Builder updated = request.getSchedule().toBuilder();
+    ScheduleState.Builder state = updated.getStateBuilder();
+    if (!isLatest(progress.getPauseOriginId())) {
+      state.setPaused(stored.getPaused()).setNotes(stored.getNotes());
+    } else if (edit.getKeepsPaused()) {
+      state.setPaused(stored.getPaused());
+    } else {
+      progress.setPauseOriginId(originId);
+    }
+    if (edit.getKeepsActionLimit()) {
+      state
+          .setLimitedActions(stored.getLimitedActions())
+          .setRemainingActions(stored.getRemainingActions());
+    } else {
+      progress.clearReservedActionCount();
+    }
+    progress.setUpdateOriginId(originId);
+    schedule.replaceSchedule(updated.build(), decision.getTimeMillis());
+    schedule.getActionLimit().recordTakeover(decision);
+    if (request.hasSearchAttributes()) {
+      schedule.getDefinition().setSearchAttributes(request.getSearchAttributes());
+    }
+    if (request.hasMemo()) {
+      schedule.getDefinition().setMemo(request.getMemo());
+    }
+    schedule.saveSchedule(decision);
+    return edit.getKeepsPaused()
+        || schedule.isPaused() == request.getSchedule().getState().getPaused();
+  }
+
+  private boolean patchSchedule(ScheduleEditor schedule, PatchScheduleRequest request) {
+    schedule.recordRequest(request.getRequestId());
+    // Times up to now fall under the old state, so that unpausing does not start them.
+    schedule.bufferDueActions(decision.getTimeMillis());
+    return applyPatch(schedule, request.getPatch(), request.getRequestId());
+  }
+
+  private boolean applyPatch(ScheduleEditor schedule, SchedulePatch patch, String requestId) {
+    schedule.addManualActions(
+        isReinjected() ? limitOverlapPolicies(schedule, patch) : patch,
+        requestId,
+        edit.getTimeMillis());
+    boolean pauses = patch.getUnpause().isEmpty();
+    String notes = pauses ? patch.getPause() : patch.getUnpause();
+    if (!notes.isEmpty() && isLatest(schedule.getProgress().getPauseOriginId())) {
+      schedule.setPaused(pauses, notes, originId);
+      if (!pauses && isReinjected()) {
+        schedule.getProgress().setReinjectedUnpauseTimeMillis(edit.getTimeMillis());
+      }
+    }
+    schedule.saveSchedule(decision);
+    return notes.isEmpty() || schedule.isPaused() == pauses;
+  }
+
+  private SchedulePatch limitOverlapPolicies(ScheduleEditor schedule, SchedulePatch patch) {
+    UnaryOperator<ScheduleOverlapPolicy> limit =
+        policy -> ScheduleActions.getDelayedPolicy(schedule, policy, edit.getTimeMillis());
+    SchedulePatch.Builder limited = patch.toBuilder();
+    if (patch.hasTriggerImmediately()) {
+      var trigger = limited.getTriggerImmediatelyBuilder();
+      trigger.setOverlapPolicy(schedule.resolvePolicy(limit.apply(trigger.getOverlapPolicy())));
+    }
+    for (var backfill : limited.getBackfillRequestBuilderList()) {
+      backfill.setOverlapPolicy(schedule.resolvePolicy(limit.apply(backfill.getOverlapPolicy())));
+    }
+    return limited.build();
+  }
+
+  private boolean deleteSchedule(ScheduleEditor schedule) {
+    schedule.getProgress().setUpdateOriginId(originId);
+    schedule.saveSchedule(decision);
+    JobRuns.finishJob(decision);
+    return true;
+  }
+
+  /** A client's new request is later than everything on its branch. */
+  private boolean isLatest(TransitionId otherOriginId) {
+    return !isReinjected() || TransitionIds.isAfter(originId, otherOriginId);
+  }
+
+  private boolean isReinjected() {
+    return !originId.equals(decision.getContext().transitionId());
+  }
+}

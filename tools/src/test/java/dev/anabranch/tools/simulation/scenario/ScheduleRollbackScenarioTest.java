@@ -1,0 +1,255 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import static dev.anabranch.protocol.reconciliation.InputOutcome.INPUT_OUTCOME_DROPPED;
+import static dev.anabranch.protocol.reconciliation.InputOutcome.INPUT_OUTCOME_REINJECTED;
+import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.SCHEDULE_ID;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createDefinition;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createPausedSchedule;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createSchedule;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createTrigger;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.deleteSchedule;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.describeSchedule;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.limitActions;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.patchSchedule;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.setScript;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.updateSchedule;
+import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_BUFFER_ALL;
+import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP;
+import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_TERMINATE_OTHER;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.util.Durations;
+import dev.anabranch.protocol.reconciliation.InputOutcome;
+import dev.anabranch.protocol.reconciliation.RolledBackInput;
+import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
+import io.temporal.api.schedule.v1.Schedule;
+import io.temporal.api.schedule.v1.SchedulePatch;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
+import io.temporal.api.workflowservice.v1.PatchScheduleRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The actions and edits of a schedule that lie in east's lag window. */
+final class ScheduleRollbackScenarioTest {
+  private final Scenario scenario = Scenario.start(SMALL);
+  private final SimulatedSite eastSite = scenario.getSite("east");
+  private final ScenarioClient east = eastSite.getClient();
+  private final ScenarioClient west = scenario.getSite("west").getClient();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BUFFER_ALL", "ALLOW_ALL"})
+  void triggerThatIsRetriedAtTheNewSiteRunsOnce(String policy) {
+    createPausedSchedule(
+        scenario, ScheduleOverlapPolicy.valueOf("SCHEDULE_OVERLAP_POLICY_" + policy));
+    PatchScheduleRequest trigger =
+        PatchScheduleRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setScheduleId(SCHEDULE_ID)
+            .setRequestId("trigger")
+            .setPatch(createTrigger())
+            .build();
+    eastSite.holdReplication();
+    east.call(WorkflowServiceGrpc.getPatchScheduleMethod(), trigger);
+    scenario.runFor(Duration.ofSeconds(2));
+
+    west.failOverByForce();
+    west.call(WorkflowServiceGrpc.getPatchScheduleMethod(), trigger);
+    scenario.getSite("west").startWorker();
+    reconcileSites();
+
+    assertThat(west.listRuns())
+        .extracting(WorkflowExecutionInfo::getStatus)
+        .containsExactly(WORKFLOW_EXECUTION_STATUS_COMPLETED, WORKFLOW_EXECUTION_STATUS_TERMINATED);
+    assertThat(describeSchedule(west).getInfo().getActionCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void strandedTriggerDoesNotTerminateALaterWorkflow(boolean hasCompleted) {
+    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_TERMINATE_OTHER);
+    eastSite.holdReplication();
+    if (hasCompleted) {
+      eastSite.startWorker();
+    }
+    patchSchedule(east, createTrigger());
+    scenario.runFor(Duration.ofSeconds(5));
+
+    west.failOverByForce();
+    patchSchedule(west, createTrigger());
+    reconcileSites();
+
+    assertThat(west.listRuns())
+        .extracting(WorkflowExecutionInfo::getStatus)
+        .containsExactly(
+            WORKFLOW_EXECUTION_STATUS_RUNNING,
+            hasCompleted
+                ? WORKFLOW_EXECUTION_STATUS_COMPLETED
+                : WORKFLOW_EXECUTION_STATUS_TERMINATED);
+    assertThat(describeSchedule(west).getInfo().getActionCount()).isEqualTo(hasCompleted ? 2 : 1);
+  }
+
+  @Test
+  void scheduleContinuesAfterItsUnconfirmedWorkflowIsDeleted() {
+    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    eastSite.holdReplication();
+    patchSchedule(east, createTrigger(Instant.EPOCH));
+    scenario.runFor(Duration.ofSeconds(1));
+    east.call(
+        WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
+        scenario.getRequests().createDelete(east.listRuns().getFirst().getExecution()));
+
+    patchSchedule(east, createTrigger());
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(east.listRuns()).hasSize(1);
+    assertThat(describeSchedule(east).getInfo().getActionCount()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void actionLimitHoldsThroughAForcedFailover(boolean hasWorkerAtEast) {
+    Schedule.Builder schedule = createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    setScript(scenario, schedule);
+    createSchedule(scenario, limitActions(schedule, 4));
+    scenario.awaitReplication();
+    eastSite.holdReplication();
+    if (hasWorkerAtEast) {
+      eastSite.startWorker();
+    }
+    scenario.runFor(Duration.ofSeconds(10));
+
+    west.failOverByForce();
+    scenario.getSite("west").startWorker();
+    scenario.runFor(Duration.ofSeconds(15));
+    reconcileSites();
+
+    assertThat(west.listRuns())
+        .extracting(WorkflowExecutionInfo::getStatus)
+        .containsOnly(WORKFLOW_EXECUTION_STATUS_COMPLETED)
+        .hasSize(4);
+    assertThat(describeSchedule(west).getInfo().getActionCount()).isEqualTo(4);
+  }
+
+  @Test
+  void orphanThatWasNeverStartedIsAdoptedBeforeItDispatches() {
+    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_BUFFER_ALL);
+    RateLimits.setLimit(scenario, "anabranch.max-starts-per-second-per-node", "0");
+    eastSite.holdReplication();
+    patchSchedule(east, createTrigger());
+    scenario.runFor(Duration.ofSeconds(2));
+    west.failOverByForce();
+    RateLimits.setLimit(scenario, "anabranch.max-starts-per-second-per-node", "");
+    patchSchedule(west, createTrigger());
+    reconcileSites();
+
+    scenario.getSite("west").startWorker();
+    scenario.runFor(Duration.ofSeconds(15));
+
+    assertThat(west.listRuns())
+        .extracting(WorkflowExecutionInfo::getStatus)
+        .containsExactly(WORKFLOW_EXECUTION_STATUS_COMPLETED, WORKFLOW_EXECUTION_STATUS_COMPLETED);
+    scenario.finish();
+  }
+
+  @Test
+  void strandedPauseAndUpdateAreReinjected() {
+    strandEdits(
+        () -> {
+          updateSchedule(east, each -> each.getPoliciesBuilder().setPauseOnFailure(true));
+          patchSchedule(east, SchedulePatch.newBuilder().setPause("incident"));
+        });
+    reconcileSites();
+
+    Schedule schedule = describeSchedule(west).getSchedule();
+    assertThat(schedule.getState().getPaused()).isTrue();
+    assertThat(schedule.getPolicies().getPauseOnFailure()).isTrue();
+    assertThat(listOutcomes()).containsExactly(INPUT_OUTCOME_REINJECTED, INPUT_OUTCOME_REINJECTED);
+  }
+
+  @Test
+  void strandedUpdateIsDroppedAfterALaterOneAndItsPauseIsNot() {
+    strandEdits(
+        () -> {
+          updateSchedule(east, each -> each.getPoliciesBuilder().setPauseOnFailure(true));
+          patchSchedule(east, SchedulePatch.newBuilder().setPause("incident"));
+        });
+    updateSchedule(west, each -> each.getSpecBuilder().setJitter(Durations.fromSeconds(1)));
+    reconcileSites();
+
+    Schedule schedule = describeSchedule(west).getSchedule();
+    assertThat(schedule.getState().getPaused()).isTrue();
+    assertThat(schedule.getPolicies().getPauseOnFailure()).isFalse();
+    assertThat(schedule.getSpec().hasJitter()).isTrue();
+    assertThat(listOutcomes()).containsExactly(INPUT_OUTCOME_DROPPED, INPUT_OUTCOME_REINJECTED);
+  }
+
+  @Test
+  void strandedUpdateKeepsALaterPause() {
+    strandEdits(
+        () -> updateSchedule(east, each -> each.getPoliciesBuilder().setPauseOnFailure(true)));
+    patchSchedule(west, SchedulePatch.newBuilder().setPause("incident"));
+    reconcileSites();
+
+    Schedule schedule = describeSchedule(west).getSchedule();
+    assertThat(schedule.getState().getNotes()).isEqualTo("incident");
+    assertThat(schedule.getState().getPaused()).isTrue();
+    assertThat(schedule.getPolicies().getPauseOnFailure()).isTrue();
+  }
+
+  @Test
+  void strandedDeletionIsReinjected() {
+    strandEdits(() -> deleteSchedule(east));
+    reconcileSites();
+
+    assertThatThrownBy(() -> describeSchedule(west)).hasMessage("schedule not found");
+  }
+
+  @Test
+  void strandedReplacementIsReinjected() {
+    strandEdits(
+        () -> {
+          deleteSchedule(east);
+          Schedule.Builder schedule = createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+          schedule.getStateBuilder().setPaused(true).setNotes("replacement");
+          createSchedule(scenario, schedule);
+        });
+    reconcileSites();
+
+    assertThat(describeSchedule(west).getSchedule().getState().getNotes()).isEqualTo("replacement");
+  }
+
+  /** Returns when west has taken over and has written to the schedule, so that the edits lose. */
+  private void strandEdits(Runnable edits) {
+    createSchedule(
+        scenario, limitActions(createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_SKIP), 1_000));
+    scenario.awaitReplication();
+    eastSite.holdReplication();
+    edits.run();
+    west.failOverByForce();
+    scenario.runFor(Duration.ofSeconds(5));
+  }
+
+  private void reconcileSites() {
+    scenario.runFor(Duration.ofSeconds(5));
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(20));
+  }
+
+  private List<InputOutcome> listOutcomes() {
+    return west.listRollbacks().stream()
+        .flatMap(rollback -> rollback.getInputsList().stream())
+        .filter(input -> input.getInputId().startsWith("schedule/"))
+        .map(RolledBackInput::getOutcome)
+        .toList();
+  }
+}
