@@ -14,7 +14,7 @@ import dev.anabranch.protocol.transition.WorkflowMessage;
  * The messages that a workflow has sent to others.
  *
  * <p>An entry is enqueued with the event that causes it, delivered at least once, and removed when
- * two sites store its effect. A site that takes over therefore holds either the effect or the
+ * its effect is confirmed (R9). A site that takes over therefore holds either the effect or the
  * entry, unless it also lacks the cause.
  */
 public final class Outbox {

@@ -28,7 +28,10 @@ public final class OutboxModule {
             dispatcher
                 .getPartition()
                 .getWriteGate()
-                .awaitSecondSite(request.getNamespaceId(), request.getTransitionId())
+                .awaitConfirmed(
+                    request.getNamespaceId(),
+                    request.getTransitionId(),
+                    OutboxSender.CONFIRMATION_TIMEOUT)
                 .thenApply(_ -> AwaitReplicationResponse.getDefaultInstance()));
   }
 }

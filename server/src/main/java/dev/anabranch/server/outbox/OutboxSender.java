@@ -35,9 +35,10 @@ import org.slf4j.event.Level;
  *
  * <ol>
  *   <li>A message leaves only after the sender's branch has committed at the current version (R4).
- *   <li>With multi-site steps, a start or signal leaves only after that branch is confirmed (R9).
+ *   <li>A child's result or a parent-close policy leaves only after that branch is confirmed (R9).
+ *       With multi-site steps, so does a start, a signal or a cancellation.
  *   <li>Messages to one workflow ID are delivered in the order in which they were enqueued.
- *   <li>A message leaves the outbox only after a second site stores its effect.
+ *   <li>A message leaves the outbox only after its effect is confirmed.
  * </ol>
  *
  * <p>The sender's progress is not stored. Its successor delivers every remaining message again,
@@ -47,7 +48,7 @@ final class OutboxSender {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutboxSender.class);
   private static final Backoff RETRY_BACKOFF =
       new Backoff(Duration.ofMillis(50), Duration.ofSeconds(2));
-  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
+  static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
 
   /**
    * How long a workflow waits for the target of its signal or cancel to arrive from another site.
@@ -143,8 +144,8 @@ final class OutboxSender {
   }
 
   /**
-   * Delays a message that can cause a multi-site step until {@code tipId} cannot lose. The target's
-   * partition confirms its transitions independently of this one.
+   * Delays a message whose effect no rollback can undo until {@code tipId} cannot lose. The
+   * target's partition confirms its transitions independently of this one.
    */
   private CompletableFuture<Void> awaitConfirmedSender(
       WorkflowMessage message, TransitionId tipId) {
@@ -164,9 +165,13 @@ final class OutboxSender {
   }
 
   private boolean requiresConfirmation(WorkflowMessage message) {
-    boolean isSignal = message.getRequestEvent().hasWorkflowExecutionSignaledEventAttributes();
-    return (message.hasChildStart() || isSignal)
-        && partition.getWriteGate().hasMultiSiteSteps(key.namespaceId());
+    WriteGate gate = partition.getWriteGate();
+    if (message.hasChildModeCommand() || message.hasChildModeReport()) {
+      return false;
+    }
+    boolean followsClose = !message.getChildMessageId().isEmpty();
+    return gate.hasMultiSiteSteps(key.namespaceId())
+        || (followsClose && gate.hasConfirmationQuorum(key.namespaceId()));
   }
 
   private CompletableFuture<DeliverMessageResponse> deliverMessage(

@@ -54,6 +54,12 @@ public interface WriteGate {
   boolean canConfirmWrites(String namespaceId);
 
   /**
+   * Returns false if only an operator or the return of a lost site can confirm a write: a
+   * declaration is pending, or the attached sites are no confirmation quorum.
+   */
+  boolean hasConfirmationQuorum(String namespaceId);
+
+  /**
    * Returns whether clients may read the namespace here. After a restart or the loss of its disks,
    * a partition can lack events that it has shown, until it has caught up.
    */
@@ -79,12 +85,6 @@ public interface WriteGate {
 
   /** Throws {@code UNAVAILABLE} unless the site still has the lease for {@code failoverVersion}. */
   void requireLease(String namespaceId, long failoverVersion);
-
-  /**
-   * Completes when the committed transition {@code id} is stored at a second site, and at once if
-   * the namespace has one site. Fails with {@code UNAVAILABLE} after a few seconds.
-   */
-  CompletableFuture<Void> awaitSecondSite(String namespaceId, TransitionId id);
 
   /**
    * Returns whether this site knows that the transition {@code id} is confirmed, so that neither it

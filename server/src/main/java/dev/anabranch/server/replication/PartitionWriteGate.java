@@ -15,6 +15,7 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.LogEntry;
 import dev.anabranch.protocol.replication.Watermark;
 import dev.anabranch.server.namespace.Authority;
+import dev.anabranch.server.namespace.NamespaceSites;
 import dev.anabranch.server.partition.GarbageCollectionWatermarks;
 import dev.anabranch.server.partition.SerializedTransition;
 import dev.anabranch.server.partition.WriteGate;
@@ -142,11 +143,6 @@ final class PartitionWriteGate implements WriteGate {
   }
 
   @Override
-  public CompletableFuture<Void> awaitSecondSite(String namespaceId, TransitionId id) {
-    return peers.awaitSecondSite(namespaceId, id);
-  }
-
-  @Override
   public boolean isConfirmed(String namespaceId, TransitionId id) {
     return confirmations.isConfirmed(namespaceId, id);
   }
@@ -168,6 +164,15 @@ final class PartitionWriteGate implements WriteGate {
   public boolean hasMultiSiteSteps(String namespaceId) {
     NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
     return namespace != null && MultiSiteSteps.isEnabled(namespace.getSettings());
+  }
+
+  @Override
+  public boolean hasConfirmationQuorum(String namespaceId) {
+    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
+    return namespace != null
+        && !namespace.getDeclarationPending()
+        && SiteQuorums.isConfirmationQuorum(
+            namespace, NamespaceSites.listAttachedSites(namespace)::contains);
   }
 
   @Override

@@ -85,13 +85,6 @@ final class PeerSites {
         () -> createTimeoutError("Site " + site + " has not received all entries"));
   }
 
-  CompletableFuture<Void> awaitSecondSite(String namespaceId, TransitionId id) {
-    return waiters.await(
-        () -> isStoredAtSecondSite(namespaceId, id),
-        WAIT_TIMEOUT,
-        () -> createTimeoutError("No second site has received the transition"));
-  }
-
   /** Ships the entries up to {@code id} as soon as they commit, and not with the next batch. */
   void expediteShipping(String namespaceId, TransitionId id) {
     OriginLog log = logs.findLog(namespaceId, id.getFailoverVersion());

@@ -186,19 +186,23 @@ class BetweenWorkflowsScenarioTest {
   }
 
   @Test
-  void parentWhoseCloseRollsBackLearnsThatItsChildWasTerminated() {
+  void parentClosePolicyWaitsUntilTheCloseIsOnTheWinningBranch() {
     startParent(new Step.RunChild(List.of(AWAIT_ARRIVAL)));
     startChild();
     scenario.awaitReplication();
     NetworkFault hold = leaders.holdReplicationOf(parentId);
     east.terminateWorkflow(parentId);
-    east.awaitEvents(childId, EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED, 1);
     failOver();
+    west.signalWorkflow(parentId, "rival");
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(countEvents(childId, EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED)).isZero();
 
-    west.awaitEvents(parentId, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_TERMINATED, 1);
     hold.heal();
+    west.awaitEvents(childId, EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED, 1);
     scenario.finish();
-    assertThat(countEvents(parentId, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_TERMINATED)).isOne();
+
+    assertThat(countEvents(parentId, EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED)).isOne();
+    assertThat(countEvents(parentId, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_TERMINATED)).isZero();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.protocol.reconciliation.ExecutionStatus;
@@ -23,7 +22,7 @@ class LostWorkReportTest extends PaymentFixture {
         new Step.RunChild(List.of(Step.runActivity(), Step.runActivity())), AWAIT_RELEASE);
     east.holdReplication();
     east.startWorker();
-    awaitEvents(east, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED, 1);
+    east.getClient().awaitResult(WORKFLOW_ID + "/0");
     central.getClient().failOverByForce();
     central.getClient().terminateWorkflow(WORKFLOW_ID);
     finishScenario();

@@ -1,6 +1,5 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.rpc.Code;
@@ -176,7 +175,7 @@ class PurgeCasesTest extends ThreeSiteFixture {
 
   private static String runChild(SimulatedSite site) {
     sendSignal(site, "release");
-    awaitEvents(site, EVENT_TYPE_WORKFLOW_EXECUTION_COMPLETED, 1);
+    site.getClient().awaitResult(CHILD_ID);
     return site.getClient()
         .describeRun(CHILD_ID, "")
         .getWorkflowExecutionInfo()

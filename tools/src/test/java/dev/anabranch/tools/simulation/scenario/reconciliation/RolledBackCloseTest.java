@@ -1,0 +1,117 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.enums.v1.WorkflowExecutionStatus;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A close that can still roll back has no effect on a parent or a child. */
+class RolledBackCloseTest extends ThreeSiteFixture {
+  private static final String CHILD_ID = WORKFLOW_ID + "/0";
+  private static final Duration DELIVERY_TIME = Duration.ofSeconds(5);
+
+  @Test
+  void rolledBackCloseOfTheParentLeavesItsChildOpen() {
+    startReplicatedChild();
+    east.holdReplication();
+    deleteRun(east, "");
+    scenario.runFor(DELIVERY_TIME);
+
+    central.getClient().failOverByForce();
+    sendSignal(central, "rival");
+    finishScenario();
+
+    assertThat(central.getClient().describeRun(CHILD_ID, "").getWorkflowExecutionInfo().getStatus())
+        .isEqualTo(WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING);
+  }
+
+  @Test
+  void rolledBackResultOfAChildDoesNotReachItsParent() {
+    startReplicatedChild();
+    east.holdReplication();
+    east.getClient().signalWorkflow(CHILD_ID, "release");
+    east.getClient().awaitResult(CHILD_ID);
+    scenario.runFor(DELIVERY_TIME);
+
+    central.getClient().failOverByForce();
+    central.getClient().signalWorkflow(CHILD_ID, "rival");
+    finishScenario();
+
+    assertThat(getEvents(central, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED))
+        .isEmpty();
+    central.startWorker();
+    central.getClient().awaitResult(WORKFLOW_ID);
+  }
+
+  @Test
+  void repeatedStartDoesNotReturnAnUnconfirmedResult() {
+    east.holdReplication();
+    east.startWorker();
+    east.getClient().startWorkflow(WORKFLOW_ID, new Step.RunChild(List.of()), AWAIT_RELEASE);
+    east.getClient().awaitResult(CHILD_ID);
+
+    // The reset run starts the child again, and would get its result in the reply.
+    long taskEventId =
+        awaitEvents(east, EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 2).getLast().getEventId();
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+            scenario
+                .getRequests()
+                .createReset(RequestFactory.createExecution(WORKFLOW_ID, ""), taskEventId));
+    scenario.runFor(DELIVERY_TIME);
+
+    assertThat(getEvents(east, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED)).isEmpty();
+    scenario.healFaults();
+    awaitEvents(east, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED, 1);
+  }
+
+  @Test
+  void resultReachesTheParentWhileOneStandbyIsDown() {
+    startReplicatedChild();
+    west.killNodes();
+
+    east.getClient().signalWorkflow(CHILD_ID, "release");
+
+    awaitEvents(east, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED, 1);
+  }
+
+  @Test
+  void resultReachesTheParentWhileTheOnlyStandbyIsDown() {
+    startReplicatedChild();
+    east.getClient()
+        .call(
+            AdminServiceGrpc.getUpdateNamespaceMethod(),
+            UpdateNamespaceRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .addSites("east")
+                .addSites("west")
+                .build());
+    east.getClient()
+        .pollUntil(
+            "the removal of central",
+            east.getClient()::describeNamespace,
+            status -> status.getNamespace().getSitesCount() == 2);
+    west.killNodes();
+
+    east.getClient().signalWorkflow(CHILD_ID, "release");
+
+    awaitEvents(east, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED, 1);
+  }
+
+  private void startReplicatedChild() {
+    startReplicatedWithWorker(new Step.RunChild(List.of(AWAIT_RELEASE)));
+    awaitEvents(east, EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 2);
+    scenario.runFor(DELIVERY_TIME);
+    scenario.awaitReplication();
+  }
+}
