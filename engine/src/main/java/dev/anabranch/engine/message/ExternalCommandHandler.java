@@ -14,6 +14,7 @@ import dev.anabranch.engine.state.ReservedIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.CommandContext;
 import dev.anabranch.engine.task.CommandException;
+import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.state.PendingExternalRequest;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.WorkflowMessage;
@@ -134,6 +135,13 @@ public final class ExternalCommandHandler {
           .setIdentity(Runs.SERVER_IDENTITY)
           .setExternalInitiatedEventId(initiated.getEventId())
           .setExternalWorkflowExecution(decision.getExecution());
+    }
+    String targetId = message.getTarget().getWorkflowId();
+    PendingChild child =
+        Runs.findFirst(
+            decision.getRun().getChildrenList(), each -> each.getWorkflowId().equals(targetId));
+    if (child != null) {
+      message.setPendingChildMessageId(child.getMessageId());
     }
     Outbox.enqueueMessage(decision, message);
   }

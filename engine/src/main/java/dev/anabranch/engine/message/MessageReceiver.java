@@ -1,18 +1,22 @@
 package dev.anabranch.engine.message;
 
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 
 import dev.anabranch.engine.child.ChildModes;
 import dev.anabranch.engine.child.ChildResults;
 import dev.anabranch.engine.child.ChildStartHandler;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.run.CancelHandler;
 import dev.anabranch.engine.run.TerminateHandler;
 import dev.anabranch.engine.signal.SignalHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.EventBuffer;
+import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.MessageReply;
@@ -21,7 +25,7 @@ import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Processes a message at its target. Processing a message again has no further effect. */
 public final class MessageReceiver {
@@ -29,23 +33,28 @@ public final class MessageReceiver {
 
   /** Returns the IDs that the caller of {@link #receiveMessage} looks up in the input index. */
   public static List<String> listInputIds(WorkflowMessage message) {
-    return message.hasChildModeCommand()
-        ? ChildModes.listInputIds(message.getChildMessageId())
-        : List.of(InputIds.forMessage(message.getId()));
+    if (message.hasChildModeCommand()) {
+      return ChildModes.listInputIds(message.getChildMessageId());
+    }
+    return Stream.of(message.getId(), message.getPendingChildMessageId())
+        .filter(id -> !id.isEmpty())
+        .map(InputIds::forMessage)
+        .toList();
   }
 
   /**
    * Applies {@code message} to the workflow of {@code decision}.
    *
-   * @param hasInput whether the branch has one of the IDs that {@link #listInputIds} returns
+   * @param inputs has the IDs that {@link #listInputIds} returns
    */
   public static MessageReply receiveMessage(
-      Decision decision, WorkflowMessage message, Predicate<String> hasInput) {
+      Decision decision, WorkflowMessage message, InputIndex inputs) {
     InputReceipt.Builder receipt = createReceipt(message);
     String inputId = receipt.getInputId();
     return switch (message.getBodyCase()) {
       case CHILD_START ->
-          ChildStartHandler.startChild(decision, message, receipt.build(), hasInput.test(inputId));
+          ChildStartHandler.startChild(
+              decision, message, receipt.build(), inputs.hasInput(inputId));
       case CHILD_RESULT_EVENT -> {
         boolean isAwaited =
             ChildResults.deliverResult(
@@ -53,16 +62,21 @@ public final class MessageReceiver {
                 message.getChildResultEvent(),
                 receipt.build(),
                 message.getHasDetachedChildren());
-        boolean isAccepted = isAwaited || hasInput.test(inputId);
+        boolean isAccepted = isAwaited || inputs.hasInput(inputId);
         yield toReply(isAccepted ? Outcome.OUTCOME_ACCEPTED : Outcome.OUTCOME_NOT_FOUND);
       }
-      case REQUEST_EVENT ->
-          toReply(
-              hasInput.test(inputId)
-                  ? Outcome.OUTCOME_ACCEPTED
-                  : receiveRequest(decision, message, receipt));
+      case REQUEST_EVENT -> {
+        InputOccurrence earlier = inputs.findInput(inputId);
+        if (earlier == null) {
+          yield toReply(receiveRequest(decision, message, receipt));
+        }
+        yield toReply(
+            requiresRedelivery(decision, message, earlier, inputs)
+                ? receiveRequest(decision, message, receipt.setOriginId(earlier.getTransitionId()))
+                : Outcome.OUTCOME_ACCEPTED);
+      }
       case CHILD_MODE_COMMAND -> {
-        boolean isFound = ChildModes.receiveCommand(decision, message, hasInput);
+        boolean isFound = ChildModes.receiveCommand(decision, message, inputs::hasInput);
         yield toReply(isFound ? Outcome.OUTCOME_ACCEPTED : Outcome.OUTCOME_NOT_FOUND);
       }
       case CHILD_MODE_REPORT -> receiveModeReport(decision, message);
@@ -104,6 +118,35 @@ public final class MessageReceiver {
             .setInput(receipt.setDisposition(INPUT_DISPOSITION_REFUSED)));
   }
 
+  /**
+   * Returns whether the open run can take a request whose record {@code earlier} did not reach its
+   * chain: re-injection found no run for it, or it went to a child that this chain has replaced.
+   */
+  private static boolean requiresRedelivery(
+      Decision decision, WorkflowMessage message, InputOccurrence earlier, InputIndex inputs) {
+    RunState run = decision.getRun();
+    if (!Runs.isOpen(run)
+        || !isTarget(decision, message)
+        || (message.getRequestEvent().hasWorkflowExecutionCancelRequestedEventAttributes()
+            && !CancelHandler.isCancelable(run))) {
+      return false;
+    }
+    if (message.getPendingChildMessageId().isEmpty()) {
+      return earlier.getReinjected() && earlier.getDisposition() != INPUT_DISPOSITION_DELIVERED;
+    }
+    InputOccurrence start =
+        inputs.findInput(InputIds.forMessage(message.getPendingChildMessageId()));
+    return isFromParent(run, message)
+        && (earlier.getDisposition() != INPUT_DISPOSITION_DELIVERED
+            || (start != null
+                && TransitionIds.isAfter(start.getTransitionId(), earlier.getTransitionId())));
+  }
+
+  private static boolean isFromParent(RunState run, WorkflowMessage message) {
+    String startId = message.getPendingChildMessageId();
+    return !startId.isEmpty() && startId.equals(run.getOrigin().getParentMessageId());
+  }
+
   private static Outcome receiveRequest(
       Decision decision, WorkflowMessage message, InputReceipt.Builder receipt) {
     RunState run = decision.getRun();
@@ -112,7 +155,8 @@ public final class MessageReceiver {
     }
     HistoryEvent.Builder event = decision.stampEvent(message.getRequestEvent().toBuilder());
     if (event.hasWorkflowExecutionSignaledEventAttributes()) {
-      return receiveSignal(decision, event, receipt.build());
+      return receiveSignal(
+          decision, event, receipt.setIsFromParent(isFromParent(run, message)).build());
     }
     receipt.setFirstRunId(Runs.getFirstRunId(run));
     if (event.hasWorkflowExecutionTerminatedEventAttributes() && Runs.isOpen(run)) {

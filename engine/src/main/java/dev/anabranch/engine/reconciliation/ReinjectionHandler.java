@@ -142,6 +142,6 @@ public final class ReinjectionHandler {
   }
 
   private static InputReceipt copyReceipt(WorkflowInput input) {
-    return input.getReceipt().toBuilder().clearDisposition().build();
+    return input.getReceipt().toBuilder().clearDisposition().clearOrphanStartId().build();
   }
 }

@@ -16,7 +16,9 @@ import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
+import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.history.v1.WorkflowExecutionSignaledEventAttributes;
@@ -24,6 +26,7 @@ import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionReques
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Handles signals from clients. The caller looks up {@link InputIds#forSignal} of the request ID on
@@ -77,6 +80,11 @@ public final class SignalHandler {
       WorkflowTaskScheduler.skipFirstTaskBackoff(decision);
     }
     return StartResult.fromRun(decision.getRun(), startsRun);
+  }
+
+  public static boolean isLate(@Nullable InputOccurrence occurrence) {
+    return occurrence != null
+        && occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE;
   }
 
   /** Returns whether {@code run} has received as many signals as the limit allows. */

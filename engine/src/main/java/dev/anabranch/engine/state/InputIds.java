@@ -6,6 +6,8 @@ import java.util.stream.Stream;
 
 /** The permanent IDs of inputs (R7). A prefix keeps the kinds of input apart. */
 public final class InputIds {
+  private static final String SIGNAL_PREFIX = "signal/";
+  private static final String MESSAGE_PREFIX = "message/";
   private static final String CANCEL_PREFIX = "cancel/";
   private static final String TERMINATION_PREFIX = "terminate/";
   private static final String UPDATE_PREFIX = "update/";
@@ -22,8 +24,12 @@ public final class InputIds {
         .anyMatch(inputId::startsWith);
   }
 
+  public static boolean isSignalOrMessage(String inputId) {
+    return inputId.startsWith(SIGNAL_PREFIX) || inputId.startsWith(MESSAGE_PREFIX);
+  }
+
   public static String forSignal(String requestId) {
-    return "signal/" + requestId;
+    return SIGNAL_PREFIX + requestId;
   }
 
   public static String forCancel(String requestId) {
@@ -51,7 +57,7 @@ public final class InputIds {
 
   /** The ID of a message between workflows, at its target. */
   public static String forMessage(String messageId) {
-    return "message/" + messageId;
+    return MESSAGE_PREFIX + messageId;
   }
 
   /** The ID under which a parent records that it initiated a child. */

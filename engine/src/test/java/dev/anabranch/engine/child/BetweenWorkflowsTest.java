@@ -246,7 +246,7 @@ class BetweenWorkflowsTest {
     child.completeTask(continueAsNew());
     child.execute(decision -> DeletionHandler.deleteRun(decision, ""));
     child.deliverMessagesTo(parent);
-    child.execute(decision -> MessageReceiver.receiveMessage(decision, start, _ -> false));
+    child.execute(decision -> MessageReceiver.receiveMessage(decision, start, _ -> null));
 
     assertThat(parent.getState().getOutboxList()).isEmpty();
     assertThat(child.getState().hasRun()).isFalse();

@@ -31,7 +31,7 @@ class UnknownKindTest {
           Code.UNIMPLEMENTED,
           () ->
               branch.execute(
-                  decision -> MessageReceiver.receiveMessage(decision, message, _ -> false)));
+                  decision -> MessageReceiver.receiveMessage(decision, message, _ -> null)));
     }
   }
 

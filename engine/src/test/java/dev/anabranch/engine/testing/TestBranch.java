@@ -38,6 +38,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
+import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.TaskToken;
 import dev.anabranch.protocol.state.WorkflowState;
@@ -70,6 +71,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One branch of one workflow ID, with a manual clock. After each decision it checks that the live
@@ -316,10 +318,10 @@ public final class TestBranch {
   public void deliverMessagesTo(TestBranch target) {
     for (WorkflowMessage message : state.getOutboxList()) {
       if (message.getTarget().getWorkflowId().equals(target.workflowId)) {
-        var inputIds = target.getInputIds();
+
         MessageReply reply =
             target.decide(
-                decision -> MessageReceiver.receiveMessage(decision, message, inputIds::contains));
+                decision -> MessageReceiver.receiveMessage(decision, message, target::findInput));
         execute(decision -> Outbox.recordReply(decision, message, reply));
       }
     }
@@ -362,6 +364,21 @@ public final class TestBranch {
 
   public List<WorkflowInput> getInputs() {
     return transitions.stream().flatMap(each -> Transitions.getInputs(each).stream()).toList();
+  }
+
+  public @Nullable InputOccurrence findInput(String inputId) {
+    for (Transition transition : transitions.reversed()) {
+      for (WorkflowInput input : Transitions.getInputs(transition).reversed()) {
+        if (input.getReceipt().getInputId().equals(inputId)) {
+          return InputOccurrence.newBuilder()
+              .setTransitionId(transition.getId())
+              .setDisposition(input.getReceipt().getDisposition())
+              .setReinjected(!input.getReceipt().getOriginId().equals(transition.getId()))
+              .build();
+        }
+      }
+    }
+    return null;
   }
 
   public List<String> getInputIds() {

@@ -5,10 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Lists;
 import com.google.rpc.Code;
 import dev.anabranch.engine.child.ChildStartHandler;
+import dev.anabranch.engine.child.OrphanInputs;
 import dev.anabranch.engine.child.TrimmedChildren;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.message.MessageReceiver;
 import dev.anabranch.engine.run.CloseEvents;
+import dev.anabranch.engine.signal.SignalHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
@@ -19,19 +21,22 @@ import dev.anabranch.protocol.outbox.DeliverMessageRequest;
 import dev.anabranch.protocol.outbox.DeliverMessageResponse;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.ChildDetached;
+import dev.anabranch.protocol.transition.ChildMode;
 import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.MessageReply.Outcome;
+import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowTransaction;
+import dev.anabranch.server.partition.WriteGate;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * Applies one message at the leader of its target's partition.
@@ -86,20 +91,53 @@ final class MessageDelivery {
     return findAddressedRun()
         .thenCompose(
             run ->
-                partition.updateWorkflow(
-                    key,
-                    MessageReceiver.listInputIds(message),
-                    update ->
-                        applyMessage(
-                            update.getDecision(),
-                            update::hasInput,
-                            run.filter(each -> !Runs.isOpen(each)))))
+                readLateSignals()
+                    .thenCompose(
+                        signals -> updateTarget(run.filter(each -> !Runs.isOpen(each)), signals)))
+        .thenCompose(this::recoverOrphanInputs)
         .thenCompose(
             response ->
                 requiresRestoration
                     ? commandTrimmedChildren().thenApply(response::setUnreplicatedId)
                     : completedFuture(response))
         .thenApply(this::omitReplicatedId);
+  }
+
+  private CompletableFuture<List<WorkflowInput>> readLateSignals() {
+    return message.hasChildStart()
+        ? OrphanRecovery.readLateSignals(partition, key)
+        : completedFuture(List.of());
+  }
+
+  private CompletableFuture<DeliverMessageResponse.Builder> updateTarget(
+      Optional<RunState> closedRun, List<WorkflowInput> lateSignals) {
+    List<String> inputIds = new ArrayList<>(MessageReceiver.listInputIds(message));
+    lateSignals.forEach(signal -> inputIds.add(signal.getReceipt().getInputId()));
+    return partition.updateWorkflow(
+        key,
+        inputIds,
+        update -> {
+          DeliverMessageResponse.Builder response = applyMessage(update, closedRun);
+          OrphanInputs.deliverToReplacement(
+              update.getDecision(),
+              lateSignals.stream()
+                  .filter(
+                      signal ->
+                          SignalHandler.isLate(update.findInput(signal.getReceipt().getInputId())))
+                  .toList());
+          return response;
+        });
+  }
+
+  private CompletableFuture<DeliverMessageResponse.Builder> recoverOrphanInputs(
+      DeliverMessageResponse.Builder response) {
+    if (message.getChildModeCommand().getMode() != ChildMode.CHILD_MODE_TERMINATED
+        || !response.hasUnreplicatedId()) {
+      return completedFuture(response);
+    }
+    return new OrphanRecovery(partition, key, message, request.getFailoverVersion())
+        .recoverInputs(response.getUnreplicatedId())
+        .thenApply(response::setUnreplicatedId);
   }
 
   /** Returns the tip at which the command has been enqueued for every child of its chain. */
@@ -162,7 +200,9 @@ final class MessageDelivery {
 
   /** {@code closedRun} is the result of {@link #findAddressedRun}, if that run is closed. */
   private DeliverMessageResponse.Builder applyMessage(
-      Decision decision, Predicate<String> hasInput, Optional<RunState> closedRun) {
+      WorkflowTransaction update, Optional<RunState> closedRun) {
+    Decision decision = update.getDecision();
+
     OutboxSender.requireVersion(decision, request.getFailoverVersion());
     // A child that has closed can have given its ID to another chain of runs.
     boolean isEarlierChild =
@@ -173,14 +213,20 @@ final class MessageDelivery {
     MessageReply reply =
         isEarlierChild
             ? ChildStartHandler.adoptChild(key.workflowId(), closedRun.orElseThrow())
-            : MessageReceiver.receiveMessage(decision, message, hasInput);
+            : MessageReceiver.receiveMessage(decision, message, update::findInput);
     // A resumption or termination is how the state of a suspended chain shrinks.
     if (!message.hasChildModeCommand()) {
       StateSizeLimit.checkGrowth(decision);
     }
     requiresRestoration =
         TrimmedChildren.requiresRestoration(decision.getState(), message)
-            && hasInput.test(getDetachedChildrenId());
+            && update.hasInput(getDetachedChildrenId());
+    WriteGate gate = partition.getWriteGate();
+    if (reportsClose(reply)
+        && (gate.hasConfirmationQuorum(key.namespaceId())
+            || gate.hasMultiSiteSteps(key.namespaceId()))) {
+      update.getConfirmationWait().requireConfirmation();
+    }
     var response = DeliverMessageResponse.newBuilder().setReply(reply);
     if (reply.getOutcome() == Outcome.OUTCOME_ACCEPTED) {
       decision.claimVersion();
@@ -198,6 +244,13 @@ final class MessageDelivery {
     return response;
   }
 
+  /** Returns whether {@code reply} tells a parent that its child has closed. */
+  private boolean reportsClose(MessageReply reply) {
+    return reply.hasChildResultEvent()
+        || reply.getOutcome() == Outcome.OUTCOME_CHILD_DELETED
+        || (message.getChildOnly() && reply.getOutcome() == Outcome.OUTCOME_NOT_FOUND);
+  }
+
   /** Returns whether transitions of an earlier version can still extend the target's branch. */
   private boolean canReceiveTail(Decision decision) {
     return decision.getState().getTipId().getFailoverVersion() < decision.getFailoverVersion()
@@ -207,11 +260,7 @@ final class MessageDelivery {
   /** Saves the sender a call and a transition if the namespace has one site. */
   private DeliverMessageResponse omitReplicatedId(DeliverMessageResponse.Builder response) {
     if (response.hasUnreplicatedId()
-        && partition
-                .getWriteGate()
-                .awaitSecondSite(key.namespaceId(), response.getUnreplicatedId())
-                .state()
-            == Future.State.SUCCESS) {
+        && partition.getWriteGate().isConfirmed(key.namespaceId(), response.getUnreplicatedId())) {
       response.clearUnreplicatedId();
     }
     return response.build();

@@ -2,6 +2,8 @@ package dev.anabranch.tools.simulation.invariant;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
@@ -76,8 +78,12 @@ final class SignalDeliveryInvariant implements Invariant {
     }
   }
 
-  /** A reset repeats signals of its base run. */
+  /** A reset repeats signals of its base run, and a replacement those of a terminated orphan. */
   private static void checkSignals(WorkflowTree tree, List<TransitionRecord> winningRecords) {
+    Multiset<String> recoveredPayloads = HashMultiset.create();
+    winningRecords.stream()
+        .filter(record -> !record.getInput().getOrphanStartId().isEmpty())
+        .forEach(record -> recoveredPayloads.add(getSignalPayload(record)));
     Map<String, String> runIdsByPayload = new HashMap<>();
     for (RunEvent run : tree.getWinningTip().getRuns().values()) {
       Set<String> runPayloads = new HashSet<>();
@@ -87,7 +93,10 @@ final class SignalDeliveryInvariant implements Invariant {
         String earlierRunId = runIdsByPayload.put(payload, run.getRunId());
         verify(
             payload.isEmpty()
-                || (isFirstInRun && (earlierRunId == null || event.getTransition().isReset())),
+                || (isFirstInRun
+                    && (earlierRunId == null
+                        || event.getTransition().isReset()
+                        || recoveredPayloads.remove(payload))),
             "%s delivers the signal %s twice",
             event,
             payload);

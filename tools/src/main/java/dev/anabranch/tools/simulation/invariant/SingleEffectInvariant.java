@@ -69,6 +69,10 @@ final class SingleEffectInvariant implements Invariant {
           String runId = record.getRunStarted().getRunId();
           verify(runId.isEmpty() || runIds.add(runId), "%s starts run %s again", transition, runId);
           InputReceipt input = record.getInput();
+          if (!input.getOrphanStartId().isEmpty()) {
+            // The termination of an orphan takes the signal back.
+            inputIds.remove(input.getInputId());
+          }
           verify(
               !record.hasInput()
                   || input.getDisposition() != InputDisposition.INPUT_DISPOSITION_DELIVERED

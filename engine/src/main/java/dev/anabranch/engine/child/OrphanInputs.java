@@ -1,0 +1,81 @@
+package dev.anabranch.engine.child;
+
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
+
+import dev.anabranch.engine.reconciliation.ReinjectionHandler;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.protocol.transition.WorkflowInput;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.util.List;
+
+/**
+ * Takes back the inputs that a terminated orphan has received. They are on the winning branch of
+ * its workflow ID, but the rollback has ended their chain, so they count as inputs of a losing
+ * branch.
+ */
+public final class OrphanInputs {
+  private OrphanInputs() {}
+
+  /** Returns false if no input with {@code inputId} satisfies {@link #isRecoverable}. */
+  public static boolean mayBeRecoverable(String inputId) {
+    return InputIds.isSignalOrMessage(inputId) || InputIds.isChainRequest(inputId);
+  }
+
+  /** The parent's own signals are not recovered: its winning branch sends what its child needs. */
+  public static boolean isRecoverable(WorkflowInput input) {
+    HistoryEvent event = input.getEvent();
+    if (event.hasWorkflowExecutionSignaledEventAttributes()) {
+      return !input.getReceipt().getIsFromParent();
+    }
+    return InputIds.isChainRequest(input.getReceipt().getInputId())
+        && !event.hasWorkflowExecutionTerminatedEventAttributes();
+  }
+
+  /**
+   * Passes a signal of the closed chain {@code startId} to the open run, or records it as late.
+   * Records any other input as dropped.
+   */
+  public static void recoverInput(Decision decision, String startId, WorkflowInput input) {
+    boolean isSignal = input.getEvent().hasWorkflowExecutionSignaledEventAttributes();
+    if (isSignal && decision.hasOpenRun()) {
+      ReinjectionHandler.deliverLateSignal(decision, input, List.of());
+      return;
+    }
+    InputReceipt.Builder receipt = input.getReceipt().toBuilder();
+    if (isSignal) {
+      receipt.setDisposition(INPUT_DISPOSITION_LATE).setOrphanStartId(startId);
+    } else {
+      receipt.setDisposition(INPUT_DISPOSITION_REFUSED);
+    }
+    decision.appendRecord(
+        TransitionRecord.newBuilder().setUndeliveredEvent(input.getEvent()).setInput(receipt));
+  }
+
+  /** Returns whether the late {@code signal} was sent to the last chain of {@code state}. */
+  public static boolean wasSentToLastChain(WorkflowState state, WorkflowInput signal) {
+    String startId = signal.getReceipt().getOrphanStartId();
+    return !startId.isEmpty()
+        && startId.equals(
+            Suspensions.getStartId(state.hasRun() ? state.getRun() : state.getDeletedRun()));
+  }
+
+  /**
+   * Delivers the late {@code signals} of an orphan if {@code decision} has started its replacement.
+   */
+  public static void deliverToReplacement(Decision decision, List<WorkflowInput> signals) {
+    WorkflowState before = decision.getParentState();
+    if (!decision.hasOpenRun() || decision.getRun().getRunId().equals(before.getRun().getRunId())) {
+      return;
+    }
+    for (WorkflowInput signal : signals) {
+      if (wasSentToLastChain(before, signal)) {
+        ReinjectionHandler.deliverLateSignal(decision, signal, List.of());
+      }
+    }
+  }
+}

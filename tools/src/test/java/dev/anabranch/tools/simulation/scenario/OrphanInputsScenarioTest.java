@@ -1,0 +1,93 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.ListLateSignalsRequest;
+import dev.anabranch.protocol.reconciliation.ListLateSignalsResponse;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What clients have sent to an orphan reaches its replacement, or is reported. */
+final class OrphanInputsScenarioTest {
+  private static final String PARENT_ID = "shipment";
+  private static final String CHILD_ID = "leg";
+
+  private final Scenario scenario =
+      Scenario.start(ScenarioOptions.DEFAULT.withNodesPerSite(1).withPartitionCount(1));
+  private final ScenarioClient east = scenario.getSite("east").getClient();
+  private final ScenarioClient west = scenario.getSite("west").getClient();
+  private final List<String> signalIds = new ArrayList<>();
+
+  @BeforeEach
+  void signalOrphanAtBothSites() {
+    ManualTasks.startWorkflow(scenario, PARENT_ID, "parent");
+    scenario.awaitReplication();
+    NetworkFault hold = scenario.getSite("east").holdReplication();
+    ManualTasks.completeTask(
+        east, "parent", List.of(ManualTasks.createChildStart(CHILD_ID, "orphan")));
+    east.awaitEvents(CHILD_ID, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_STARTED, 1);
+    signalChild(east);
+    ManualTasks.completeTask(east, "orphan", List.of(ManualTasks.createContinueAsNew()));
+    // More than one page of the recovery.
+    IntStream.range(0, 150).forEach(_ -> signalChild(east));
+    west.failOverByForce();
+    west.signalWorkflow(PARENT_ID, "rival");
+    hold.heal();
+    scenario.runFor(Duration.ofSeconds(15));
+    signalChild(west);
+    west.call(
+        WorkflowServiceGrpc.getRequestCancelWorkflowExecutionMethod(),
+        scenario.getRequests().createCancel(CHILD_ID));
+  }
+
+  @Test
+  void replacementGetsTheSignalsInOrder() {
+    ManualTasks.completeTask(
+        west, "parent", List.of(ManualTasks.createChildStart(CHILD_ID, "replacement")));
+    west.awaitEvents(PARENT_ID, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED, 1);
+    scenario.finish();
+
+    assertThat(west.getHistory(CHILD_ID, ""))
+        .filteredOn(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
+        .map(event -> event.getWorkflowExecutionSignaledEventAttributes().getRequestId())
+        .isEqualTo(signalIds);
+    assertThat(listUndeliveredInputs().getSignalsList()).isEmpty();
+    assertThat(listUndeliveredInputs().getDroppedInputsList()).hasSize(1);
+  }
+
+  @Test
+  void signalsAreLateIfTheParentClosesWithoutAReplacement() {
+    west.terminateWorkflow(PARENT_ID);
+    scenario.runFor(Duration.ofSeconds(5));
+    scenario.finish();
+
+    assertThat(listUndeliveredInputs().getSignalsList())
+        .map(
+            signal ->
+                signal
+                    .getInput()
+                    .getEvent()
+                    .getWorkflowExecutionSignaledEventAttributes()
+                    .getRequestId())
+        .containsExactlyInAnyOrderElementsOf(signalIds);
+  }
+
+  private void signalChild(ScenarioClient client) {
+    signalIds.add(client.signalWorkflow(CHILD_ID, "scan").getRequestId());
+  }
+
+  private ListLateSignalsResponse listUndeliveredInputs() {
+    return west.call(
+        AdminServiceGrpc.getListLateSignalsMethod(),
+        ListLateSignalsRequest.newBuilder().setNamespace(Scenario.NAMESPACE).build());
+  }
+}
