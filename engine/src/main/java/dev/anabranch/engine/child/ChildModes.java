@@ -13,7 +13,6 @@ import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
-import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.protocol.UnknownKinds;
 import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.state.RunState;
@@ -130,8 +129,7 @@ public final class ChildModes {
     }
     if (isOpen && isSuspended && decision.hasStartedTask()) {
       // The task's commands would otherwise start children and send signals.
-      WorkflowTaskFailures.failTask(decision, WORKFLOW_TASK_FAILED_CAUSE_FAILOVER_CLOSE_COMMAND);
-      WorkflowTaskScheduler.scheduleTask(decision);
+      WorkflowTaskFailures.restartTask(decision, WORKFLOW_TASK_FAILED_CAUSE_FAILOVER_CLOSE_COMMAND);
     }
     return true;
   }

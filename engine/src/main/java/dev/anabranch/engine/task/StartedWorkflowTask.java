@@ -32,6 +32,19 @@ public record StartedWorkflowTask(
 
   /** Describes the started task of {@code state}. A sticky task gets a partial history. */
   public static StartedWorkflowTask fromState(String namespaceId, WorkflowState state) {
+    return fromState(namespaceId, state, state.getRun().getWorkflowTask().getSticky());
+  }
+
+  /**
+   * Describes the task that answers a heartbeat. Its worker holds the run even without a sticky
+   * queue, and a full history would make it replay the run and repeat its local activities.
+   */
+  public static StartedWorkflowTask forHeartbeat(String namespaceId, WorkflowState state) {
+    return fromState(namespaceId, state, /* hasPartialHistory= */ true);
+  }
+
+  private static StartedWorkflowTask fromState(
+      String namespaceId, WorkflowState state, boolean hasPartialHistory) {
     RunState run = state.getRun();
     checkArgument(Runs.hasStartedTask(run), "Run %s has no started task", run.getRunId());
     PendingWorkflowTask task = run.getWorkflowTask();
@@ -40,7 +53,7 @@ public record StartedWorkflowTask(
             .setScheduledEventId(task.getScheduledEventId())
             .setAttempt(task.getAttempt())
             .setStartTransitionId(task.getStartTransitionId())
-            .setHasPartialHistory(task.getSticky())
+            .setHasPartialHistory(hasPartialHistory)
             .setWorkflowTaskTimeoutMillis(task.getStartToCloseTimeoutMillis())
             .setWorkflowTaskQueue(run.getStart().getTaskQueue().getName())
             .build();
@@ -60,7 +73,7 @@ public record StartedWorkflowTask(
     return new StartedWorkflowTask(
         response,
         run.getRunId(),
-        task.getSticky() ? run.getPreviousStartedEventId() + 1 : 1,
+        hasPartialHistory ? run.getPreviousStartedEventId() + 1 : 1,
         run.getNextEventId() - 1,
         task.getTransientEventsList());
   }

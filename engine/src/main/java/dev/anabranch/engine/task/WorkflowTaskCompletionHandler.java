@@ -86,14 +86,16 @@ public final class WorkflowTaskCompletionHandler {
     return new WorkflowTaskCompletion(null, dispatcher.getEagerActivityEventIds(), 0);
   }
 
-  /** A speculative task that only rejected updates leaves nothing in the history. */
+  /**
+   * A speculative task that only answered queries or rejected updates leaves nothing in the
+   * history.
+   */
   private static boolean isDiscardable(RunState run, RespondWorkflowTaskCompletedRequest request) {
     PendingWorkflowTask task = run.getWorkflowTask();
     if (!WorkflowTaskScheduler.isTransient(task)
         || task.getAttempt() > 1
         || request.getCommandsCount() > 0
         || request.getForceCreateNewWorkflowTask()
-        || run.getBufferedEventsCount() > 0
         || !UpdateMessageHandler.areAllRejections(request.getMessagesList())) {
       return false;
     }
@@ -109,6 +111,9 @@ public final class WorkflowTaskCompletionHandler {
     WorkflowTaskScheduler.discardTransientTask(decision, /* failed= */ false);
     WorkflowTaskScheduler.setStickyQueue(decision, toStickyQueue(request.getStickyAttributes()));
     new UpdateMessageHandler(decision, request, deliveredUpdateIds).handleRemainingMessages();
+    if (EventBuffer.flushEvents(decision)) {
+      WorkflowTaskScheduler.scheduleTask(decision);
+    }
     scheduleTaskForUpdates(decision);
     return new WorkflowTaskCompletion(
         null, List.of(), decision.getRun().getPreviousStartedEventId());
@@ -165,6 +170,9 @@ public final class WorkflowTaskCompletionHandler {
             .setBinaryChecksum(request.getBinaryChecksum());
     if (request.hasWorkerVersionStamp()) {
       attributes.setWorkerVersion(request.getWorkerVersionStamp());
+    } else if (!request.getBinaryChecksum().isEmpty()) {
+      // SDKs send an unversioned build ID as the checksum, and read it from here in a replay.
+      attributes.getWorkerVersionBuilder().setBuildId(request.getBinaryChecksum());
     }
     VersioningDescriptions.describeWorker(decision, request, attributes);
     if (request.hasSdkMetadata()) {

@@ -7,6 +7,7 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.state.PendingWorkflowTask;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.StickyQueue;
 import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.history.v1.WorkflowTaskFailedEventAttributes;
@@ -32,7 +33,15 @@ public final class WorkflowTaskFailures {
     RunState run = decision.getRun();
     long startVersion = run.getWorkflowTask().getStartTransitionId().getFailoverVersion();
     if (Runs.hasStartedTask(run) && startVersion < decision.getFailoverVersion()) {
-      failTask(decision, WORKFLOW_TASK_FAILED_CAUSE_FAILOVER_CLOSE_COMMAND);
+      restartTask(decision, WORKFLOW_TASK_FAILED_CAUSE_FAILOVER_CLOSE_COMMAND);
+    }
+  }
+
+  /** Fails the started task, and schedules a first attempt unless it only carried queries. */
+  public static void restartTask(Decision decision, WorkflowTaskFailedCause cause) {
+    boolean isQueryTask = WorkflowTaskScheduler.isQueryTask(decision.getRun());
+    if (endTask(decision, createFailedEvent(decision, createServerAttributes(cause)))
+        || !isQueryTask) {
       WorkflowTaskScheduler.scheduleTask(decision);
     }
   }
@@ -59,14 +68,21 @@ public final class WorkflowTaskFailures {
 
   /** Ends the task with {@code outcome}, a Failed or TimedOut event, and schedules a retry. */
   static void retryTask(Decision decision, HistoryEvent.Builder outcome) {
+    boolean isQueryTask = WorkflowTaskScheduler.isQueryTask(decision.getRun());
     boolean hasNewEvents = endTask(decision, outcome);
-    WorkflowTaskScheduler.scheduleRetry(decision, hasNewEvents);
+    // A query that still waits asks for another task itself.
+    if (hasNewEvents || !isQueryTask) {
+      WorkflowTaskScheduler.scheduleRetry(decision, hasNewEvents);
+    }
   }
 
   /** Only the first failure in a row enters the history. Returns whether events were flushed. */
   private static boolean endTask(Decision decision, HistoryEvent.Builder outcome) {
     PendingWorkflowTask task = decision.getRun().getWorkflowTask();
-    if (WorkflowTaskScheduler.isTransient(task) && task.getAttempt() > 1) {
+    if (WorkflowTaskScheduler.isQueryTask(decision.getRun())) {
+      WorkflowTaskScheduler.discardTransientTask(decision, /* failed= */ false);
+      WorkflowTaskScheduler.setStickyQueue(decision, StickyQueue.getDefaultInstance());
+    } else if (WorkflowTaskScheduler.isTransient(task) && task.getAttempt() > 1) {
       WorkflowTaskScheduler.discardTransientTask(decision, /* failed= */ true);
     } else {
       WorkflowTaskScheduler.storeTransientEvents(decision);

@@ -8,6 +8,7 @@ import dev.anabranch.engine.activity.StandaloneActivityHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
+import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.state.PendingWorkflowTask;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.StickyQueue;
@@ -20,8 +21,9 @@ import io.temporal.api.taskqueue.v1.TaskQueue;
 /**
  * Schedules workflow tasks.
  *
- * <p>A task is transient if it retries a failed task, or if it only carries updates that the worker
- * may reject. Its events are in the state, and enter the history only if its outcome does.
+ * <p>A task is transient if it retries a failed task, or if it only carries queries, or updates
+ * that the worker may reject. Its events are in the state, and enter the history only if its
+ * outcome does.
  */
 public final class WorkflowTaskScheduler {
   private static final int ATTEMPTS_WITHOUT_BACKOFF = 3;
@@ -80,6 +82,16 @@ public final class WorkflowTaskScheduler {
 
   static boolean isTransient(PendingWorkflowTask task) {
     return task.getTransientEventsCount() > 0;
+  }
+
+  /**
+   * Returns whether the pending task only carries queries. It must not enter the history: SDKs
+   * replay a Scheduled event that directly follows a Completed event as a heartbeat, which moves
+   * the earlier task to the time of the later one.
+   */
+  static boolean isQueryTask(RunState run) {
+    PendingWorkflowTask task = run.getWorkflowTask();
+    return isTransient(task) && task.getAttempt() == 1 && !Updates.hasUnacceptedUpdate(run);
   }
 
   /** Moves the events of a transient task into the history. */

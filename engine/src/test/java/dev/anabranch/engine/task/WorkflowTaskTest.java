@@ -110,6 +110,16 @@ class WorkflowTaskTest {
   }
 
   @Test
+  @SuppressWarnings("deprecation") // SDKs still use both fields.
+  void recordsAnUnversionedBuildIdWhereAReplayReadsIt() {
+    branch.completeTask(request -> request.setBinaryChecksum("1.0"));
+
+    var completed = branch.getEvent(4).getWorkflowTaskCompletedEventAttributes();
+    assertThat(completed.getWorkerVersion().getBuildId()).isEqualTo("1.0");
+    assertThat(completed.getWorkerVersion().getUseVersioning()).isFalse();
+  }
+
+  @Test
   void sendsAPartialHistoryToTheStickyQueue() {
     completeTaskWithStickyQueue();
     branch.signal("hold");

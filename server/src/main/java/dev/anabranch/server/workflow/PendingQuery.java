@@ -136,7 +136,18 @@ final class PendingQuery {
 
   /** Returns whether a workflow task of {@code runId} that starts now must carry this query. */
   boolean awaitsWorkflowTask(String runId) {
-    return phase == Phase.AWAITING_WORKFLOW_TASK && run.getRunId().equals(runId);
+    return phase == Phase.AWAITING_WORKFLOW_TASK
+        ? run.getRunId().equals(runId)
+        : phase == Phase.OFFERED && isSupersededBy(runId);
+  }
+
+  private boolean namesCurrentRun() {
+    return request.getExecution().getRunId().isEmpty();
+  }
+
+  /** Returns whether the query is for the current run, which is no longer the one that it read. */
+  private boolean isSupersededBy(String currentRunId) {
+    return namesCurrentRun() && !run.getRunId().equals(currentRunId);
   }
 
   /** Answers with {@code queryResult} if the workflow task completion that holds it commits. */
@@ -209,7 +220,8 @@ final class PendingQuery {
     if (phase != Phase.OFFERED) {
       return completedFuture(StartedTasks.NONE);
     }
-    if (!QueryTasks.isRunUnchanged(update, run)) {
+    if (!QueryTasks.isRunUnchanged(update, run)
+        || isSupersededBy(update.getDecision().getRun().getRunId())) {
       phase = Phase.READING;
       continueAfter(update.getCommit(), committed -> readRun());
       return completedFuture(StartedTasks.NONE);
@@ -325,7 +337,8 @@ final class PendingQuery {
 
   private boolean isWaitOver(WorkflowSnapshot snapshot) {
     RunState currentRun = snapshot.state().getRun();
-    return !awaitsWorkflowTask(currentRun.getRunId())
+    return phase != Phase.AWAITING_WORKFLOW_TASK
+        || !run.getRunId().equals(currentRun.getRunId())
         || !QueryChecks.needsWorkflowTask(currentRun)
         || QueryChecks.isTaskFailing(currentRun);
   }

@@ -202,6 +202,33 @@ final class TaskStarter {
         : queries.listWaitingQueries(key, task.runId());
   }
 
+  /** Starts the task that answers a heartbeat of its worker's previous task. */
+  CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> startHeartbeatTask(
+      WorkflowTransaction update, String identity, String requestId) {
+    return WorkflowTaskHandler.startTask(
+            update.getDecision(), identity, requestId, /* fromStickyQueue= */ true)
+        .map(
+            task ->
+                buildWorkflowTask(
+                    update,
+                    describeHeartbeatTask(update),
+                    queries.listWaitingQueries(update.getKey(), task.runId())))
+        .orElseGet(() -> completedFuture(Optional.empty()));
+  }
+
+  /** Like {@link #findWorkflowTask}, for a task of {@link #startHeartbeatTask}. */
+  CompletableFuture<Optional<PollWorkflowTaskQueueResponse>> findHeartbeatTask(
+      WorkflowTransaction update, String requestId) {
+    return hasWorkflowTask(update.getDecision(), requestId)
+        ? buildWorkflowTask(update, describeHeartbeatTask(update), Map.of())
+        : completedFuture(Optional.empty());
+  }
+
+  private static StartedWorkflowTask describeHeartbeatTask(WorkflowTransaction update) {
+    return StartedWorkflowTask.forHeartbeat(
+        update.getKey().namespaceId(), update.getDecision().getState());
+  }
+
   /**
    * Returns the running workflow task again if it was started under {@code requestId}. It carries
    * no queries, because it lacks the signals that were acknowledged since its start.

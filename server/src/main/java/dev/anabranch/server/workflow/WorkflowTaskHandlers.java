@@ -49,7 +49,7 @@ final class WorkflowTaskHandlers {
     return call.updateWorkflowAndAwait(
         update ->
             call.isRetry() && hasTasksOfCall(call, update.getDecision())
-                ? repeatResponse(call, update)
+                ? repeatResponse(call, update, token, request)
                 : decideCompletion(call, update, token, request));
   }
 
@@ -103,13 +103,14 @@ final class WorkflowTaskHandlers {
         || !isNextTaskRoutedTo(update.getDecision(), request, versionId)) {
       return completedFuture(response.build());
     }
+    TaskStarter starter = call.getTaskStarter();
+    boolean isSticky = !starter.getCachePolicy().requiresFullHistory(update);
     // A worker that is running a local activity has the run, and fetches nothing.
-    boolean isSticky =
+    var nextTask =
         request.getForceCreateNewWorkflowTask()
-            || !call.getTaskStarter().getCachePolicy().requiresFullHistory(update);
-    return call.getTaskStarter()
-        .startWorkflowTask(update, request.getIdentity(), call.getCallId(), isSticky)
-        .thenApply(task -> addWorkflowTask(response, task));
+            ? starter.startHeartbeatTask(update, request.getIdentity(), call.getCallId())
+            : starter.startWorkflowTask(update, request.getIdentity(), call.getCallId(), isSticky);
+    return nextTask.thenApply(task -> addWorkflowTask(response, task));
   }
 
   private static boolean canStartEagerly(
@@ -158,14 +159,26 @@ final class WorkflowTaskHandlers {
 
   /** Rebuilds the lost response of an earlier attempt, whose tasks would otherwise time out. */
   private static CompletableFuture<RespondWorkflowTaskCompletedResponse> repeatResponse(
-      LeaderCall call, WorkflowTransaction update) {
+      LeaderCall call,
+      WorkflowTransaction update,
+      TaskToken token,
+      RespondWorkflowTaskCompletedRequest request) {
     var response =
         RespondWorkflowTaskCompletedResponse.newBuilder()
             .addAllActivityTasks(
                 TaskStarter.findActivities(update.getDecision(), call.getCallId()));
-    return call.getTaskStarter()
-        .findWorkflowTask(update, call.getCallId())
-        .thenApply(task -> addWorkflowTask(response, task));
+    TaskStarter starter = call.getTaskStarter();
+    RunState run = update.getDecision().getRun();
+    // The completed task was discarded unless it is now the last one in the history.
+    if (run.getRunId().equals(token.getRunId())
+        && run.getPreviousStartedEventId() < token.getScheduledEventId()) {
+      response.setResetHistoryEventId(run.getPreviousStartedEventId());
+    }
+    var nextTask =
+        request.getForceCreateNewWorkflowTask()
+            ? starter.findHeartbeatTask(update, call.getCallId())
+            : starter.findWorkflowTask(update, call.getCallId());
+    return nextTask.thenApply(task -> addWorkflowTask(response, task));
   }
 
   private static RespondWorkflowTaskCompletedResponse addWorkflowTask(

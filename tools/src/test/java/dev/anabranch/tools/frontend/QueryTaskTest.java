@@ -23,6 +23,7 @@ import io.temporal.api.enums.v1.QueryResultType;
 import io.temporal.api.enums.v1.TaskQueueKind;
 import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
 import io.temporal.api.enums.v1.WorkflowTaskFailedCause;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.taskqueue.v1.StickyExecutionAttributes;
 import io.temporal.api.taskqueue.v1.TaskQueue;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
@@ -38,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No worker answers or decides from a history or a cache that is outdated. */
 class QueryTaskTest {
@@ -117,8 +119,9 @@ class QueryTaskTest {
     assertThat(task.hasQuery()).isFalse();
   }
 
-  @Test
-  void waitingQueryMovesToTheRunThatIsCurrentAfterASwitch() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void waitingQueryMovesToTheRunThatIsCurrentAfterASwitch(boolean isAtomic) {
     worker.scheduleActivities(WORKFLOW_ID, List.of());
     client.signalWorkflow(WORKFLOW_ID, "tracking");
     scenario.awaitReplication();
@@ -127,14 +130,7 @@ class QueryTaskTest {
     client.signalWorkflow(WORKFLOW_ID, "tracking");
     ScenarioClient central = scenario.getSite("central").getClient();
     central.failOverByForce();
-    // One transition replaces the run. Between two, the query could select the terminated run.
-    var start =
-        scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance()).toBuilder()
-            .setWorkflowIdConflictPolicy(
-                WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING)
-            .build();
-    String laterRunId =
-        central.call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start).getRunId();
+    String laterRunId = replaceRun(central, isAtomic);
     ManualWorker westWorker = new ManualWorker(scenario, "west", "west-worker");
     westWorker.getClient().failOverByForce();
     eastHold.heal();
@@ -151,6 +147,37 @@ class QueryTaskTest {
 
     assertThat(task.getWorkflowExecution().getRunId()).isEqualTo(laterRunId);
     assertThat(task.getQueriesCount()).isOne();
+  }
+
+  @Test
+  void waitingQueryMovesFromATerminatedRunToTheNextOne() {
+    worker.scheduleActivities(WORKFLOW_ID, List.of());
+    client.signalWorkflow(WORKFLOW_ID, "tracking");
+    Futures.logUnexpectedFailure(startQuery(client));
+    scenario.runFor(Duration.ofMillis(100));
+
+    String laterRunId = replaceRun(client, /* isAtomic= */ false);
+
+    PollWorkflowTaskQueueResponse task = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+    assertThat(task.getWorkflowExecution().getRunId()).isEqualTo(laterRunId);
+    assertThat(task.getQueriesCount()).isOne();
+  }
+
+  @Test
+  void heartbeatOfAWorkerWithoutAStickyQueueIsAnsweredWithOnlyTheNewEvents() {
+    client.startWorkflow(WORKFLOW_ID);
+    var heartbeat =
+        worker
+            .createCompletion(worker.pollWorkflowTask(RequestFactory.TASK_QUEUE))
+            .setForceCreateNewWorkflowTask(true)
+            .setReturnNewWorkflowTask(true);
+
+    var response =
+        client.call(WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod(), heartbeat.build());
+
+    assertThat(response.getWorkflowTask().getHistory().getEventsList())
+        .extracting(HistoryEvent::getEventId)
+        .containsExactly(4L, 5L, 6L);
   }
 
   @Test
@@ -255,6 +282,19 @@ class QueryTaskTest {
                 .getEvents(0)
                 .getEventId())
         .isOne();
+  }
+
+  /** Terminates the run and starts another, in one transition if {@code isAtomic}. */
+  private String replaceRun(ScenarioClient sender, boolean isAtomic) {
+    if (!isAtomic) {
+      sender.terminateWorkflow(WORKFLOW_ID);
+    }
+    var start =
+        scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance()).toBuilder()
+            .setWorkflowIdConflictPolicy(
+                WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING)
+            .build();
+    return sender.call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start).getRunId();
   }
 
   private NetworkFault holdReplicationOfCentral() {

@@ -1,0 +1,56 @@
+package dev.anabranch.engine.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.engine.testing.TestBranch;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A speculative task that only carries a query never enters the history. */
+class QueryOnlyTaskTest {
+  private final TestBranch branch = TestBranch.createStarted();
+
+  @BeforeEach
+  void startQueryTask() {
+    branch.completeTask();
+    branch.execute(WorkflowTaskScheduler::scheduleSpeculativeTask);
+    branch.startTask();
+  }
+
+  @Test
+  void isDiscardedBeforeABufferedSignal() {
+    branch.signal("scan");
+
+    assertThat(branch.completeTask().resetHistoryEventId()).isEqualTo(3);
+    assertThat(branch.getEventTypes(5))
+        .containsExactly("WorkflowExecutionSignaled", "WorkflowTaskScheduled");
+  }
+
+  @Test
+  void isDiscardedWhenItTimesOut() {
+    branch.advanceTime(10_000);
+
+    assertThat(branch.getEventTypes(5)).isEmpty();
+    assertThat(branch.getTasks()).isEmpty();
+  }
+
+  @Test
+  void isDiscardedWhenItFailsWithABufferedSignal() {
+    branch.signal("scan");
+    branch.failTask();
+
+    assertThat(branch.getEventTypes(5))
+        .containsExactly("WorkflowExecutionSignaled", "WorkflowTaskScheduled");
+  }
+
+  @Test
+  void isDiscardedBeforeAReinjectedSignal() {
+    TestBranch winner = branch.fork();
+    branch.signal("scan");
+
+    winner.reinjectFrom(branch);
+
+    assertThat(winner.getEventTypes(5))
+        .containsExactly("WorkflowExecutionSignaled", "WorkflowTaskScheduled");
+  }
+}
