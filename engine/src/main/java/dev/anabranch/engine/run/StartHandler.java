@@ -165,6 +165,7 @@ public final class StartHandler {
         WorkflowExecutionAlreadyStartedFailure.newBuilder()
             .setStartRequestId(run.getOrigin().getRequestId())
             .setRunId(run.getRunId())
+            .setFirstExecutionRunId(Runs.getFirstRunId(run))
             .build());
   }
 

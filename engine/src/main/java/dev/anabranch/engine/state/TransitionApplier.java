@@ -146,7 +146,8 @@ public final class TransitionApplier {
       case ACTIVITY_MODIFIED ->
           ActivityApplier.applyModified(getRunBuilder(), record.getActivityModified(), timeMillis);
       case UPDATE_ADMITTED ->
-          UpdateApplier.applyAdmitted(getRunBuilder(), record.getUpdateAdmitted());
+          UpdateApplier.applyAdmitted(
+              getRunBuilder(), record.getUpdateAdmitted(), state.getTipId().getFailoverVersion());
       case UPDATE_REJECTED ->
           UpdateApplier.applyRejected(getRunBuilder(), record.getUpdateRejected());
       case MESSAGE_ENQUEUED -> MessageApplier.applyEnqueued(state, record.getMessageEnqueued());

@@ -11,6 +11,7 @@ import dev.anabranch.engine.run.TerminateHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.update.UpdateHandler;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.state.PendingWorkflowTask;
@@ -48,6 +49,7 @@ public final class WorkflowTaskHandler {
     if (!fromStickyQueue) {
       WorkflowTaskScheduler.setStickyQueue(decision, StickyQueue.getDefaultInstance());
     }
+    UpdateHandler.withdrawOutdatedUpdates(decision);
     WorkflowTaskScheduler.replaceOutdatedTask(decision);
     HistoryEvent.Builder event = createStartedEvent(decision, identity, requestId);
     PendingWorkflowTask task = decision.getRun().getWorkflowTask();

@@ -16,7 +16,8 @@ import java.util.function.UnaryOperator;
 public final class UpdateApplier {
   private UpdateApplier() {}
 
-  public static void applyAdmitted(RunState.Builder run, UpdateAdmitted admitted) {
+  public static void applyAdmitted(
+      RunState.Builder run, UpdateAdmitted admitted, long failoverVersion) {
     String updateId = admitted.getRequest().getMeta().getUpdateId();
     int rejectionIndex =
         Runs.findIndex(
@@ -27,10 +28,12 @@ public final class UpdateApplier {
     putUpdate(
         run,
         updateId,
-        update ->
-            admitted.hasReinjection()
-                ? update.setRequest(admitted.getRequest()).setReinjection(admitted.getReinjection())
-                : update.setRequest(admitted.getRequest()));
+        update -> {
+          update.setRequest(admitted.getRequest()).setAdmissionVersion(failoverVersion);
+          return admitted.hasReinjection()
+              ? update.setReinjection(admitted.getReinjection())
+              : update;
+        });
   }
 
   public static void applyAdmittedEvent(RunState.Builder run, HistoryEvent event) {
@@ -49,6 +52,7 @@ public final class UpdateApplier {
             update
                 .clearRequest()
                 .clearDelivered()
+                .clearAdmissionVersion()
                 .clearReinjection()
                 .setAcceptedEventId(event.getEventId()));
   }
@@ -65,8 +69,12 @@ public final class UpdateApplier {
                 .setTransitionId(transitionId));
   }
 
+  /** A record without a failure withdraws the update, and leaves no outcome. */
   public static void applyRejected(RunState.Builder run, UpdateRejected rejected) {
-    run.removeUpdates(findIndex(run, rejected.getUpdateId())).addRejectedUpdates(rejected);
+    run.removeUpdates(findIndex(run, rejected.getUpdateId()));
+    if (rejected.hasFailure()) {
+      run.addRejectedUpdates(rejected);
+    }
   }
 
   /** A workflow task that starts carries every update that awaits the worker. */

@@ -12,11 +12,13 @@ import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.UpdateAdmitted;
+import dev.anabranch.protocol.transition.UpdateRejected;
 import io.temporal.api.errordetails.v1.WorkflowNotReadyFailure;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.update.v1.Request;
@@ -48,7 +50,9 @@ public final class UpdateHandler {
     String runId = request.getWorkflowExecution().getRunId();
     decision.requireRun(runId);
     RunState run = decision.requireRunOfChain(runId, request.getFirstExecutionRunId());
-    if (Updates.hasUpdate(run, request.getRequest().getMeta().getUpdateId())) {
+    String updateId = request.getRequest().getMeta().getUpdateId();
+    if (Updates.hasUpdate(run, updateId)) {
+      renewAdmission(decision, updateId);
       return;
     }
     if (!Runs.isOpen(run)) {
@@ -60,6 +64,37 @@ public final class UpdateHandler {
         decision,
         TransitionRecord.newBuilder()
             .setUpdateAdmitted(UpdateAdmitted.newBuilder().setRequest(request.getRequest())));
+  }
+
+  /** Records that a client still awaits an update that an earlier failover version admitted. */
+  public static void renewAdmission(Decision decision, String updateId) {
+    PendingUpdate pending = Updates.findPendingUpdate(decision.getRun(), updateId);
+    if (pending != null && decision.hasOpenRun() && isAdmissionOutdated(decision, pending)) {
+      readmitUpdate(decision, pending);
+    }
+  }
+
+  /**
+   * Withdraws each update that no client has repeated since the failover. The earlier site can have
+   * rejected it on a branch that lost, and a rejection is final. If that site accepted it, it is
+   * re-injected.
+   */
+  public static void withdrawOutdatedUpdates(Decision decision) {
+    for (PendingUpdate update : decision.getRun().getUpdatesList()) {
+      if (isAdmissionOutdated(decision, update)) {
+        decision.appendRecord(
+            TransitionRecord.newBuilder()
+                .setUpdateRejected(UpdateRejected.newBuilder().setUpdateId(update.getUpdateId())));
+      }
+    }
+  }
+
+  private static boolean isAdmissionOutdated(Decision decision, PendingUpdate update) {
+    return update.getAdmissionVersion() != 0
+        && update.getAdmissionVersion() != decision.getFailoverVersion()
+        && !update.hasReinjection()
+        && !update.getInHistory()
+        && decision.getContext().formatVersion() >= FormatVersions.VERSION_3;
   }
 
   /** Admits an update that a losing branch accepted. Returns false if the run has accepted it. */
@@ -86,7 +121,9 @@ public final class UpdateHandler {
    */
   public static void carryOverUpdates(Decision decision, RunState previous) {
     for (PendingUpdate update : previous.getUpdatesList()) {
-      if (!Updates.isAccepted(update) && (!update.getDelivered() || update.hasReinjection())) {
+      if (!Updates.isAccepted(update)
+          && !isAdmissionOutdated(decision, update)
+          && (!update.getDelivered() || update.hasReinjection())) {
         readmitUpdate(decision, update);
       }
     }

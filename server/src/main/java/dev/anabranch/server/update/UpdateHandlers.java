@@ -2,17 +2,23 @@ package dev.anabranch.server.update;
 
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.Iterables;
+import com.google.rpc.Code;
+import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StartResult;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.update.UpdateHandler;
 import dev.anabranch.engine.update.Updates;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.workflow.LeaderCall;
 import io.temporal.api.update.v1.UpdateRef;
 import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
@@ -43,7 +49,7 @@ final class UpdateHandlers {
       LeaderCall call, UpdateWorkflowExecutionRequest request) {
     return admitOnce(
             call,
-            getUpdateId(request),
+            request,
             List.of(),
             decision -> {
               UpdateHandler.admitUpdate(decision, request);
@@ -60,6 +66,7 @@ final class UpdateHandlers {
             call, reference.getUpdateId(), request.getWaitPolicy().getLifecycleStage());
     return waiter
         .findUpdate(reference.getWorkflowExecution().getRunId())
+        .exceptionallyCompose(failure -> findReinjectedUpdate(call, waiter, reference, failure))
         .thenApply(
             response -> {
               var poll =
@@ -71,15 +78,65 @@ final class UpdateHandlers {
             });
   }
 
+  /** An update that a losing branch accepted awaits its re-injection, or went to a later run. */
+  private static CompletableFuture<UpdateWorkflowExecutionResponse> findReinjectedUpdate(
+      LeaderCall call, UpdateWaiter waiter, UpdateRef reference, Throwable failure) {
+    if (ApiException.fromFailure(failure).getCode() != Code.NOT_FOUND) {
+      return failedFuture(failure);
+    }
+    Partition partition = call.getPartition();
+    return partition
+        .readWorkflow(call.getKey())
+        .thenCompose(
+            snapshot -> {
+              RunState run = snapshot.state().getRun();
+              if (!snapshot.state().hasRun()) {
+                return failedFuture(failure);
+              }
+              String inputId = Updates.getInputId(run, reference.getUpdateId());
+              String firstRunId = Runs.getFirstRunId(run);
+              Branch branch = snapshot.getBranch();
+              return partition
+                  .readRows(call.getKey(), rows -> rows.readInputOccurrences(inputId))
+                  .thenCompose(
+                      occurrences -> {
+                        InputOccurrence last =
+                            Iterables.getLast(
+                                Iterables.filter(
+                                    occurrences, each -> branch.contains(each.getTransitionId())),
+                                null);
+                        if (last == null && !occurrences.isEmpty()) {
+                          throw new ApiException(
+                              Code.UNAVAILABLE,
+                              "Update %s awaits its re-injection."
+                                  .formatted(reference.getUpdateId()));
+                        }
+                        return last != null && last.getDisposition() == INPUT_DISPOSITION_DELIVERED
+                            ? waiter.findUpdateOfChain(
+                                last.getTransitionId(),
+                                firstRunId,
+                                reference.getWorkflowExecution().getRunId())
+                            : failedFuture(failure);
+                      });
+            });
+  }
+
   static CompletableFuture<ExecuteMultiOperationResponse> updateWithStart(
+      LeaderCall call, ExecuteMultiOperationRequest request) {
+    // The request can join a run during the workflow task that closes it.
+    return attemptUpdateWithStart(call, request)
+        .exceptionallyCompose(
+            failure ->
+                UpdateWaiter.isAbortedByClose(failure)
+                    ? attemptUpdateWithStart(call, request)
+                    : failedFuture(failure));
+  }
+
+  private static CompletableFuture<ExecuteMultiOperationResponse> attemptUpdateWithStart(
       LeaderCall call, ExecuteMultiOperationRequest request) {
     StartWorkflowExecutionRequest start = request.getOperations(0).getStartWorkflow();
     UpdateWorkflowExecutionRequest update = request.getOperations(1).getUpdateWorkflow();
-    return admitOnce(
-            call,
-            getUpdateId(update),
-            List.of(),
-            decision -> startAndAdmit(decision, start, update))
+    return admitOnce(call, update, List.of(), decision -> startAndAdmit(decision, start, update))
         .thenCompose(
             admission ->
                 awaitStage(call, update, admission)
@@ -92,14 +149,17 @@ final class UpdateHandlers {
    */
   private static CompletableFuture<Admission> admitOnce(
       LeaderCall call,
-      String updateId,
+      UpdateWorkflowExecutionRequest request,
       List<String> loadedInputIds,
       Function<Decision, StartResult> handler) {
+    String updateId = getUpdateId(request);
     return call.<AdmissionAttempt>updateWorkflow(
             loadedInputIds,
             update -> {
               RunState run = update.getDecision().getRun();
+              String firstRunId = request.getFirstExecutionRunId();
               if (run.getOrigin().getLineage().getRunIndex() > 0
+                  && (firstRunId.isEmpty() || firstRunId.equals(Runs.getFirstRunId(run)))
                   && !Updates.hasUpdate(run, updateId)) {
                 String inputId = Updates.getInputId(run, updateId);
                 if (!loadedInputIds.contains(inputId)) {
@@ -118,7 +178,7 @@ final class UpdateHandlers {
                 switch (attempt) {
                   case Admission admission -> completedFuture(admission);
                   case InputLookupRequired lookup ->
-                      admitOnce(call, updateId, List.of(lookup.inputId()), handler);
+                      admitOnce(call, request, List.of(lookup.inputId()), handler);
                 });
   }
 
@@ -132,6 +192,7 @@ final class UpdateHandlers {
         && (isRepeatedStart || !StartHandler.terminatesOpenRun(start))) {
       PendingUpdate pending = Updates.findPendingUpdate(run, getUpdateId(update));
       if (Runs.isOpen(run) || pending == null || isRepeatedStart) {
+        UpdateHandler.renewAdmission(decision, getUpdateId(update));
         return StartResult.fromRun(run, isRepeatedStart);
       }
     }
@@ -154,10 +215,8 @@ final class UpdateHandlers {
     if (originalId == null) {
       return waiter.awaitAdmittedUpdate(admission.run().runId());
     }
-    return call.getPartition()
-        .getHistoryReader()
-        .readTransition(call.getKey(), originalId)
-        .thenCompose(transition -> waiter.findUpdate(transition.getRunId()));
+    return waiter.findUpdateOfChain(
+        originalId, admission.run().firstRunId(), request.getWorkflowExecution().getRunId());
   }
 
   private static ExecuteMultiOperationResponse buildMultiOperationResponse(

@@ -13,6 +13,7 @@ import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.CompletedUpdate;
 import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
@@ -35,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
  * continue-as-new moves to the next run.
  */
 final class UpdateWaiter {
+  private static final String ABORTED_MESSAGE = "workflow update was aborted by closing workflow";
   private static final Failure RUN_CLOSED_FAILURE =
       Failure.newBuilder()
           .setMessage(
@@ -60,6 +62,49 @@ final class UpdateWaiter {
     this.call = call;
     this.updateId = updateId;
     this.awaitedStage = awaitedStage;
+  }
+
+  /** Returns whether {@code failure} says that the chain closed before it accepted the update. */
+  static boolean isAbortedByClose(Throwable failure) {
+    return ApiException.fromFailure(failure).getStatus().getMessage().equals(ABORTED_MESSAGE);
+  }
+
+  /**
+   * Waits for the update that the transition {@code originalId} took, in the chain {@code
+   * firstRunId}. A {@code requestedRunId} of another chain gets the update of that run instead.
+   */
+  CompletableFuture<UpdateWorkflowExecutionResponse> findUpdateOfChain(
+      TransitionId originalId, String firstRunId, String requestedRunId) {
+    Partition partition = call.getPartition();
+    CompletableFuture<Boolean> isSameChain =
+        requestedRunId.isEmpty()
+            ? completedFuture(true)
+            : partition
+                .readRun(call.getKey(), requestedRunId)
+                .thenApply(run -> Runs.getFirstRunId(run).equals(firstRunId));
+    return isSameChain.thenCompose(
+        isSame ->
+            isSame
+                ? findOriginalRunId(originalId).thenCompose(this::findUpdate)
+                : findUpdate(requestedRunId));
+  }
+
+  private CompletableFuture<String> findOriginalRunId(TransitionId originalId) {
+    Partition partition = call.getPartition();
+    return partition
+        .getHistoryReader()
+        .readTransition(call.getKey(), originalId)
+        .thenCompose(transition -> partition.readRun(call.getKey(), transition.getRunId()))
+        .thenApply(RunState::getRunId)
+        .exceptionallyCompose(
+            failure ->
+                failedFuture(
+                    ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
+                        ? new ApiException(
+                            Code.FAILED_PRECONDITION,
+                            "Update %s was sent to an earlier run of this workflow. That run and the update's result have been deleted."
+                                .formatted(updateId))
+                        : failure));
   }
 
   /** Waits for an update that the same call admitted to the run {@code runId}. */
@@ -140,8 +185,7 @@ final class UpdateWaiter {
     }
     String nextRunId = CloseEvents.getNextRunId(run.getCloseEvent());
     return nextRunId.isEmpty()
-        ? () ->
-            failedFuture(Errors.createNotFound("workflow update was aborted by closing workflow"))
+        ? () -> failedFuture(Errors.createNotFound(ABORTED_MESSAGE))
         : () -> awaitUpdate(nextRunId, missingError);
   }
 

@@ -15,6 +15,7 @@ import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.versioning.VersionIds;
 import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.server.partition.HistoryPage;
 import dev.anabranch.server.partition.Partition;
@@ -43,6 +44,7 @@ import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionResponse;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the client calls that start, change and read one workflow. */
 final class ExecutionHandlers {
@@ -80,6 +82,7 @@ final class ExecutionHandlers {
     var response =
         StartWorkflowExecutionResponse.newBuilder()
             .setRunId(result.runId())
+            .setFirstExecutionRunId(result.firstRunId())
             .setStarted(result.started())
             .setStatus(result.status());
     if (!request.getRequestEagerExecution() || !result.started() || call.isRelayed()) {
@@ -109,17 +112,46 @@ final class ExecutionHandlers {
   private static CompletableFuture<SignalWithStartWorkflowExecutionResponse> signalWithStart(
       LeaderCall call, SignalWithStartWorkflowExecutionRequest request) {
     String inputId = InputIds.forSignal(request.getRequestId());
+    record Attempt(StartResult result, @Nullable InputOccurrence earlierSignal) {}
     return call.updateWorkflow(
-        List.of(inputId),
-        update -> {
-          StartResult result =
-              SignalHandler.signalWithStart(
-                  update.getDecision(), request, update.hasInput(inputId));
-          return SignalWithStartWorkflowExecutionResponse.newBuilder()
-              .setRunId(result.runId())
-              .setStarted(result.started())
-              .build();
-        });
+            List.of(inputId),
+            update ->
+                new Attempt(
+                    SignalHandler.signalWithStart(
+                        update.getDecision(), request, update.hasInput(inputId)),
+                    update.findInput(inputId)))
+        .thenCompose(
+            attempt ->
+                attempt.earlierSignal() == null
+                    ? completedFuture(attempt.result())
+                    : findSignaledRun(call, request, attempt.earlierSignal(), attempt.result()))
+        .thenApply(
+            result ->
+                SignalWithStartWorkflowExecutionResponse.newBuilder()
+                    .setRunId(result.runId())
+                    .setFirstExecutionRunId(result.firstRunId())
+                    .setStarted(result.started())
+                    .build());
+  }
+
+  /** Returns the run that received {@code signal}, or {@code lastResult} if that run is deleted. */
+  private static CompletableFuture<StartResult> findSignaledRun(
+      LeaderCall call,
+      SignalWithStartWorkflowExecutionRequest request,
+      InputOccurrence signal,
+      StartResult lastResult) {
+    return call.getPartition()
+        .getHistoryReader()
+        .readTransition(call.getKey(), signal.getTransitionId())
+        .thenCompose(
+            transition -> call.getPartition().readRun(call.getKey(), transition.getRunId()))
+        .thenApply(
+            run -> StartResult.fromRun(run, StartHandler.isStartedBy(run, request.getRequestId())))
+        .exceptionallyCompose(
+            failure ->
+                ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
+                    ? completedFuture(lastResult)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private static CompletableFuture<RequestCancelWorkflowExecutionResponse> requestCancel(

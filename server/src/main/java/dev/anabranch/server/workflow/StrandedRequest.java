@@ -15,6 +15,7 @@ import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import dev.anabranch.server.store.WorkflowRows;
+import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
 import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.SignalWithStartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
@@ -69,7 +70,8 @@ record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors)
       case SignalWorkflowExecutionRequest _, SignalWithStartWorkflowExecutionRequest _ -> true;
       case RequestCancelWorkflowExecutionRequest _,
           TerminateWorkflowExecutionRequest _,
-          UpdateWorkflowExecutionRequest _ ->
+          UpdateWorkflowExecutionRequest _,
+          PollWorkflowExecutionUpdateRequest _ ->
           Runs.isOpen(currentRun) || currentRun.getReopenable();
       default -> false;
     };

@@ -14,6 +14,7 @@ import dev.anabranch.server.matching.Matcher;
 import dev.anabranch.server.matching.MatchingMethods;
 import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.WriteGate;
+import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -157,6 +158,11 @@ public final class WorkflowEndpoint {
                     failure ->
                         new StrandedRequest(call, request, lagWindowErrors).checkRefusal(failure))
             : operation.get();
+    if (request instanceof PollWorkflowExecutionUpdateRequest) {
+      response =
+          response.exceptionallyCompose(
+              failure -> new StrandedRequest(call, request, lagWindowErrors).checkRefusal(failure));
+    }
     return response.thenCompose(result -> branchVerifier.verifyResponse(call, result));
   }
 }

@@ -1,0 +1,8 @@
+# clients-10: the retry of a signal-with-start named a run that lacked the signal
+
+- **Found by** an independent tester (a model), clients.
+- **Symptom.** Another caller had started the workflow ID in between, and the retry returned that caller's run.
+- **Cause.** For a duplicate, `SignalHandler.signalWithStart` returned the current run.
+- **Fix.** The leader reads the run from the transition that holds the signal.
+- **Remains.** If that run is deleted and the retry did not start the last deleted run, the reply still names the current run.
+- **Test.** `RepeatedUpdateTest.retryOfASignalWithStartNamesTheRunThatReceivedTheSignal`.

@@ -1,0 +1,235 @@
+package dev.anabranch.tools.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioClient;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.common.v1.Payloads;
+import io.temporal.api.enums.v1.CommandType;
+import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage;
+import io.temporal.api.enums.v1.WorkflowIdConflictPolicy;
+import io.temporal.api.errordetails.v1.WorkflowExecutionAlreadyStartedFailure;
+import io.temporal.api.workflowservice.v1.ExecuteMultiOperationRequest;
+import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Updates and starts that meet a later run, another chain of runs or another site. */
+class RepeatedUpdateTest {
+  private static final String WORKFLOW_ID = "shipment";
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withNodesPerSite(1));
+  private final RequestFactory requests = scenario.getRequests();
+  private final ScenarioClient east = scenario.getSite("east").getClient();
+  private final ScenarioClient west = scenario.getSite("west").getClient();
+  private final UpdateWorkflowExecutionRequest update = requests.createUpdate(WORKFLOW_ID, "hold");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newSiteDeliversAnAdmittedUpdateOnlyIfItsClientRepeatsIt(boolean isRepeated) {
+    new ManualWorker(scenario, "east", "worker").scheduleActivities(WORKFLOW_ID, List.of());
+    startUpdate(east);
+    scenario.awaitReplication();
+    west.failOverByForce();
+    if (isRepeated) {
+      startUpdate(west);
+    }
+
+    PollWorkflowTaskQueueResponse task =
+        new ManualWorker(scenario, "west", "worker").pollWorkflowTask(RequestFactory.TASK_QUEUE);
+
+    assertThat(task.getTaskToken()).isNotEmpty();
+    assertThat(task.getMessagesCount()).isEqualTo(isRepeated ? 1 : 0);
+  }
+
+  @Test
+  void updateWithStartDuringTheLastWorkflowTaskStartsANewRun() {
+    ManualWorker worker = new ManualWorker(scenario, "east", "worker");
+    String firstRunId = east.startWorkflow(WORKFLOW_ID);
+    PollWorkflowTaskQueueResponse lastTask = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+    var request = ExecuteMultiOperationRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
+    request.addOperationsBuilder().setStartWorkflow(createStartOfExistingRun());
+    request.addOperationsBuilder().setUpdateWorkflow(update);
+    Futures.logUnexpectedFailure(
+        east.getChannel()
+            .call(
+                WorkflowServiceGrpc.getExecuteMultiOperationMethod(),
+                request.build(),
+                CALL_TIMEOUT));
+    scenario.runFor(Duration.ofMillis(100));
+
+    Command.Builder completion =
+        Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION);
+    completion.getCompleteWorkflowExecutionCommandAttributesBuilder();
+    worker.completeTask(worker.createCompletion(lastTask).addCommands(completion));
+
+    PollWorkflowTaskQueueResponse task = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+    assertThat(task.getWorkflowExecution().getRunId()).isNotIn("", firstRunId);
+    assertThat(task.getMessagesCount()).isOne();
+  }
+
+  @Test
+  void waitForAStrandedUpdateIsUnavailableUntilItHasItsResult() {
+    scenario.getSite("west").startWorker();
+    String runId = startChain();
+    scenario.awaitReplication();
+    NetworkFault hold = scenario.getSite("east").holdReplication();
+    var outcome = sendUpdate(update).getOutcome();
+    west.failOverByForce();
+    west.signalWorkflow(WORKFLOW_ID, "scanned");
+    var poll = PollWorkflowExecutionUpdateRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
+    poll.getUpdateRefBuilder()
+        .setUpdateId(update.getRequest().getMeta().getUpdateId())
+        .setWorkflowExecution(RequestFactory.createExecution(WORKFLOW_ID, runId));
+    poll.getWaitPolicyBuilder()
+        .setLifecycleStage(
+            UpdateWorkflowExecutionLifecycleStage
+                .UPDATE_WORKFLOW_EXECUTION_LIFECYCLE_STAGE_COMPLETED);
+    var method = WorkflowServiceGrpc.getPollWorkflowExecutionUpdateMethod();
+
+    assertFailsWith(Code.UNAVAILABLE, () -> west.callOnce(method, poll.build()));
+    continueAsNew(west, runId);
+    hold.heal();
+    assertThat(west.call(method, poll.build()).getOutcome()).isEqualTo(outcome);
+  }
+
+  @Test
+  void updateOfAnEarlierChainIsNotAnsweredByTheCurrentChain() {
+    String earlierRunId = startChain();
+    sendUpdate(update);
+    east.terminateWorkflow(WORKFLOW_ID);
+    String laterRunId = startChain();
+    sendUpdate(update);
+    continueAsNew(east, laterRunId);
+
+    var byRunId =
+        update.toBuilder()
+            .setWorkflowExecution(RequestFactory.createExecution(WORKFLOW_ID, earlierRunId));
+    assertThat(sendUpdate(byRunId.build()).getUpdateRef().getWorkflowExecution().getRunId())
+        .isEqualTo(earlierRunId);
+    assertFailsWith(
+        Code.NOT_FOUND,
+        () -> sendUpdate(update.toBuilder().setFirstExecutionRunId(earlierRunId).build()));
+  }
+
+  @Test
+  void updateOfADeletedRunDoesNotDenyTheOpenWorkflow() {
+    String runId = startChain();
+    sendUpdate(update);
+    continueAsNew(east, runId);
+    east.call(
+        WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
+        requests.createDelete(RequestFactory.createExecution(WORKFLOW_ID, runId)));
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertFailsWith(Code.FAILED_PRECONDITION, () -> sendUpdate(update));
+  }
+
+  @Test
+  void retryOfASignalWithStartNamesTheRunThatReceivedTheSignal() {
+    var method = WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod();
+    var request =
+        requests.createSignalWithStart(WORKFLOW_ID, Payloads.getDefaultInstance(), "quote");
+    var response = east.call(method, request);
+    east.terminateWorkflow(WORKFLOW_ID);
+    east.startWorkflow(WORKFLOW_ID);
+
+    assertThat(east.call(method, request)).isEqualTo(response);
+  }
+
+  @Test
+  void startOfAContinuedChainNamesItsFirstRun() throws IOException {
+    String firstRunId = startChain();
+    continueAsNew(east, firstRunId);
+    var method = WorkflowServiceGrpc.getStartWorkflowExecutionMethod();
+
+    assertThat(east.call(method, createStartOfExistingRun()).getFirstExecutionRunId())
+        .isEqualTo(firstRunId);
+    assertThat(
+            east.call(
+                    WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod(),
+                    requests.createSignalWithStart(
+                        WORKFLOW_ID, Payloads.getDefaultInstance(), "quote"))
+                .getFirstExecutionRunId())
+        .isEqualTo(firstRunId);
+    ApiException error =
+        catchThrowableOfType(
+            ApiException.class,
+            () ->
+                east.call(
+                    method, requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance())));
+    assertThat(
+            error
+                .getStatus()
+                .getDetails(0)
+                .unpack(WorkflowExecutionAlreadyStartedFailure.class)
+                .getFirstExecutionRunId())
+        .isEqualTo(firstRunId);
+  }
+
+  private StartWorkflowExecutionRequest createStartOfExistingRun() {
+    return requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance()).toBuilder()
+        .setWorkflowIdConflictPolicy(
+            WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_USE_EXISTING)
+        .build();
+  }
+
+  private String startChain() {
+    scenario.getSite("east").startWorker();
+    String runId =
+        east.startWorkflow(
+            WORKFLOW_ID,
+            new Step.AwaitSignal("departed"),
+            new Step.ContinueAsNew(),
+            new Step.AwaitSignal("arrived"));
+    east.awaitEvents(WORKFLOW_ID, EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 1);
+    return runId;
+  }
+
+  private static void continueAsNew(ScenarioClient client, String runId) {
+    client.signalWorkflow(WORKFLOW_ID, "departed");
+    client.pollUntil(
+        "continue-as-new",
+        () -> client.getHistory(WORKFLOW_ID, runId).getLast(),
+        event -> event.hasWorkflowExecutionContinuedAsNewEventAttributes());
+  }
+
+  private void startUpdate(ScenarioClient client) {
+    Futures.logUnexpectedFailure(
+        client
+            .getChannel()
+            .call(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), update, CALL_TIMEOUT));
+    scenario.runFor(Duration.ofMillis(100));
+  }
+
+  private UpdateWorkflowExecutionResponse sendUpdate(UpdateWorkflowExecutionRequest request) {
+    return east.call(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), request);
+  }
+
+  private static void assertFailsWith(Code expectedCode, Runnable call) {
+    assertThatThrownBy(call::run)
+        .isInstanceOfSatisfying(
+            ApiException.class, error -> assertThat(error.getCode()).isEqualTo(expectedCode));
+  }
+}
