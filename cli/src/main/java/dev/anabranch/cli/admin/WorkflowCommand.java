@@ -96,6 +96,7 @@ public final class WorkflowCommand {
       name = "retry-steps",
       description = {
         "Retry the running activities that a former active site started, before they time out.",
+        "One that cannot be retried times out at once.",
         "Use it only when that site's workers are gone. Call the active site."
       },
       footer = {"", "Example:", "  anabranch workflow retry-steps --started-at east --dry-run"})

@@ -11,6 +11,7 @@ import static io.temporal.api.enums.v1.TimeoutType.TIMEOUT_TYPE_START_TO_CLOSE;
 import dev.anabranch.engine.state.Deadlines;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.RetryPolicies;
+import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.transition.ActivityRetryDue;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -58,25 +59,23 @@ public final class ActivityTimeouts {
 
   /**
    * Times out, ahead of its deadline, each attempt that started under an earlier failover version
-   * and that its retry policy allows to run again. Returns how many there were.
+   * and matches {@code filter}. An activity that cannot be retried closes. Returns how many
+   * attempts there were.
    */
-  public static int retryAttemptsOfEarlierVersions(Decision decision) {
-    return retryAttemptsOfEarlierVersions(decision, _ -> true);
-  }
-
-  /** Like the other overload, for the activities that match {@code filter}. */
   public static int retryAttemptsOfEarlierVersions(
       Decision decision, Predicate<PendingActivity> filter) {
     int retryCount = 0;
+    boolean hasClosedActivity = false;
     for (PendingActivity activity : decision.getRun().getActivitiesList()) {
       if (Activities.isRunning(activity)
           && activity.getStartTransitionId().getFailoverVersion() < decision.getFailoverVersion()
-          && filter.test(activity)
-          && ActivityRetries.retryAttempt(
-                  decision, activity, createFailure(TIMEOUT_TYPE_START_TO_CLOSE).build())
-              == RETRY_STATE_IN_PROGRESS) {
+          && filter.test(activity)) {
+        hasClosedActivity |= timeOutAttempt(decision, activity, TIMEOUT_TYPE_START_TO_CLOSE);
         retryCount++;
       }
+    }
+    if (hasClosedActivity) {
+      WorkflowTaskScheduler.notifyWorkflow(decision);
     }
     return retryCount;
   }

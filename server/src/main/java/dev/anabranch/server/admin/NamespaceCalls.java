@@ -119,7 +119,7 @@ final class NamespaceCalls {
   private CompletableFuture<UpdateNamespaceResponse> updateNamespace(
       UpdateNamespaceRequest request, CallContext context) {
     return operations
-        .resolveNamespace(request.getNamespace())
+        .readLatestNamespace(request.getNamespace(), context)
         .thenCompose(namespace -> applyUpdate(namespace, request, context))
         .thenApply(NamespaceTranslator::createUpdateResponse);
   }

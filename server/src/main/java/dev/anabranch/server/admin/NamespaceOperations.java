@@ -55,6 +55,13 @@ final class NamespaceOperations {
         .handle((_, _) -> directory.getByName(name));
   }
 
+  /** Returns the record after a linearizable read, for a change that depends on it. */
+  CompletableFuture<NamespaceRecord> readLatestNamespace(String name, CallContext context) {
+    return client
+        .executeOrRelayCommand(DirectoryCommand.newBuilder(), context::getReplyTime)
+        .thenApply(_ -> directory.getByName(name));
+  }
+
   NamespaceRecord getById(String namespaceId) {
     NamespaceRecord namespace = directory.findById(namespaceId);
     if (namespace == null) {

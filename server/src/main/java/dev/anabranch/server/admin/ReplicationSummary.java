@@ -25,6 +25,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Sums the statuses of the partitions that answered into the lag and windows of a namespace. */
 record ReplicationSummary(
@@ -53,7 +54,7 @@ record ReplicationSummary(
     for (FailoverRecord failover : failovers) {
       List<PartitionWindow> parts =
           windowsByPartition.stream()
-              .flatMap(byVersion -> findWindow(byVersion, failover.getTargetVersion()).stream())
+              .flatMap(byVersion -> findWindow(byVersion, failover).stream())
               .toList();
       windows.add(createWindow(failover, parts));
     }
@@ -79,13 +80,28 @@ record ReplicationSummary(
     return gaps;
   }
 
-  /** A partition skips a version that its site renews first, and then has the next one's window. */
+  /**
+   * Repeated declarations share one record, so several activations can belong to it. A partition
+   * skips a version that its site renews first, and then has the next one's window.
+   */
   private static Optional<PartitionWindow> findWindow(
-      NavigableMap<Long, PartitionWindow> windowsByVersion, long version) {
-    int siteIndex = FailoverVersions.getSiteIndex(version);
-    return Optional.ofNullable(windowsByVersion.ceilingEntry(version))
-        .filter(entry -> FailoverVersions.getSiteIndex(entry.getKey()) == siteIndex)
-        .map(Map.Entry::getValue);
+      NavigableMap<Long, PartitionWindow> windowsByVersion, FailoverRecord failover) {
+    long version = failover.getTargetVersion();
+    Predicate<Map.Entry<Long, PartitionWindow>> isAtTargetSite =
+        entry ->
+            FailoverVersions.getSiteIndex(entry.getKey()) == FailoverVersions.getSiteIndex(version);
+    return windowsByVersion
+        .subMap(failover.getSourceVersion(), false, version, true)
+        .entrySet()
+        .stream()
+        .filter(isAtTargetSite)
+        .map(Map.Entry::getValue)
+        .reduce(PartitionWindow::mergeWindow)
+        .or(
+            () ->
+                Optional.ofNullable(windowsByVersion.ceilingEntry(version))
+                    .filter(isAtTargetSite)
+                    .map(Map.Entry::getValue));
   }
 
   private Optional<ReportGap> findReplicationGap(SiteRole role, long nowMillis) {

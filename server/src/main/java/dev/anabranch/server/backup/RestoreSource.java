@@ -5,10 +5,14 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.InitialState;
+import dev.anabranch.cluster.consensus.WriteBatch;
+import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.protocol.backup.BackupManifest;
 import dev.anabranch.protocol.backup.SnapshotInfo;
 import dev.anabranch.protocol.consensus.StateChunk;
 import dev.anabranch.server.config.NodeConfig;
+import dev.anabranch.server.namespace.MetadataTable;
+import dev.anabranch.server.store.PartitionTable;
 import java.io.IOException;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -85,7 +89,19 @@ public final class RestoreSource implements InitialState {
     BackupFiles.StoredChunk stored =
         files.readChunk(requireNonNull(snapshots.get(group)).getId(), position);
     readPositions.put(group, stored.endPosition());
-    return stored.chunk();
+    return stored.chunk().getLast() ? markRestored(group, stored.chunk()) : stored.chunk();
+  }
+
+  private static StateChunk markRestored(GroupId group, StateChunk lastChunk) {
+    WriteBatch mark = new WriteBatch();
+    KeyBuilder key =
+        group.equals(GroupId.GLOBAL_METADATA)
+            ? MetadataTable.RESTORED.startKey()
+            : PartitionTable.RESTORED.startKey();
+    mark.put(key.build(), new byte[0]);
+    return lastChunk.toBuilder()
+        .setWrites(lastChunk.getWrites().concat(mark.drainEncoded()))
+        .build();
   }
 
   private static void checkEqual(String key, Object backupValue, Object configValue)

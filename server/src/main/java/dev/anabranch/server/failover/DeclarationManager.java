@@ -159,6 +159,7 @@ final class DeclarationManager {
         .setFailoverVersion(
             FailoverVersions.getDeclaredVersion(highestVersion, siteIndex, nowMillis))
         .setRevision(directory.getRevision())
+        .setRestartId(session.getRestartId())
         .setDeclareTime(Timestamps.fromMillis(nowMillis))
         .setReason(request.getReason().isEmpty() ? reason : reason + ": " + request.getReason())
         .build();

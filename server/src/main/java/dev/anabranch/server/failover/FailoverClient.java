@@ -52,7 +52,8 @@ public final class FailoverClient {
     StartFailoverCommand command = createCommand(before, request);
     return context
         .directoryClient()
-        .executeCommand(DirectoryCommand.newBuilder().setStartFailover(command), remainingTime)
+        .executeOrRelayCommand(
+            DirectoryCommand.newBuilder().setStartFailover(command), remainingTime)
         .thenCompose(directory -> awaitAttempts(before, directory.getRevision(), remainingTime))
         .thenApply(after -> createResponse(before, after, request.getTargetSite()));
   }

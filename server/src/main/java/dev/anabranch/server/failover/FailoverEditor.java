@@ -61,7 +61,8 @@ final class FailoverEditor {
     NamespaceRecord namespace = change.getNamespace(namespaceId);
     long version =
         FailoverVersions.getNextVersion(
-            namespace.getFailoverVersion(), deploymentSites.indexOf(targetSite));
+            Math.max(namespace.getFailoverVersion(), namespace.getFailoverVersionFloor()),
+            deploymentSites.indexOf(targetSite));
     finishAttempt(
         change,
         NamespaceSites.activateSite(namespace.toBuilder(), targetSite, version),

@@ -39,6 +39,7 @@ final class LeaseAuthority implements NamespaceAuthority {
   private final AtomicBoolean wasExpiryObserved = new AtomicBoolean();
   private volatile Lease lease;
   private volatile boolean siteRegistered;
+  private volatile boolean declarationSuspended;
   private @Nullable ScheduledTask expiryTask;
 
   LeaseAuthority(NodeRuntime runtime, NamespaceDirectory directory, String localSite) {
@@ -66,7 +67,8 @@ final class LeaseAuthority implements NamespaceAuthority {
     long version = namespace.getFailoverVersion();
     boolean isConfirmed =
         namespace.getReplicated()
-            ? (hasLease || (namespace.getDeclarationPending() && isRegistered))
+            ? (hasLease
+                    || (namespace.getDeclarationPending() && isRegistered && !declarationSuspended))
                 && reportedVersions.getOrDefault(namespaceId, 0L) <= version
             : isRegistered;
     return isConfirmed ? new Authority.Active(version) : Authority.UNCONFIRMED;
@@ -110,6 +112,17 @@ final class LeaseAuthority implements NamespaceAuthority {
   void setSiteRegistered(boolean isRegistered) {
     if (siteRegistered != isRegistered) {
       siteRegistered = isRegistered;
+      notifyActiveNamespaces();
+    }
+  }
+
+  /**
+   * A declaration from before the site's restart confirms nothing. Call it like {@link
+   * #extendLease}.
+   */
+  void setDeclarationSuspended(boolean isSuspended) {
+    if (declarationSuspended != isSuspended) {
+      declarationSuspended = isSuspended;
       notifyActiveNamespaces();
     }
   }

@@ -2,6 +2,7 @@ package dev.anabranch.server.failover;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Lists;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.ClockReading;
 import dev.anabranch.cluster.runtime.Futures;
@@ -76,6 +77,14 @@ final class LeaseHolder {
 
   /** Starts a renewal now, and one per interval. A single site only registers its incarnation. */
   void startRenewal() {
+    if (isRefused()) {
+      LOGGER.warn(
+          "Other nodes have replaced this incarnation of site {}, so it serves nothing. Stop its nodes, and empty their data directories.",
+          context.getLocalSite());
+      // The nodes learn from the stored directory that the site is not registered.
+      continueInSession(siteDirectory.storeCachedDirectory(), _ -> {});
+      return;
+    }
     if (identity.getIncarnation() == 0) {
       stageNewIncarnation();
     } else if (renewedSinceLastRound) {
@@ -138,7 +147,9 @@ final class LeaseHolder {
       declarationReportNanos = clock.getMonotonicNanos();
     }
     context.cache().mergeDelta(grant.getDelta());
-    if (!grant.hasVoterSet() || requester.getIncarnation() != identity.getIncarnation()) {
+    if (!grant.hasVoterSet()
+        || isRefused()
+        || requester.getIncarnation() != identity.getIncarnation()) {
       return;
     }
     if (grant.getHighestRenewalCount() > identity.getRenewalCount()) {
@@ -178,6 +189,15 @@ final class LeaseHolder {
     siteDirectory.extendLease(lease);
   }
 
+  private boolean isRefused() {
+    return context
+        .cache()
+        .getSnapshot()
+        .getSite(context.getLocalSite())
+        .getRefusedIncarnationsList()
+        .contains(identity.getIncarnation());
+  }
+
   private boolean isRegistered(SiteIdentity requester) {
     return context.cache().getSnapshot().getSite(context.getLocalSite()).getIncarnation()
         == requester.getIncarnation();
@@ -196,7 +216,10 @@ final class LeaseHolder {
       command.setRegisterSite(
           RegisterSiteCommand.newBuilder()
               .setSite(context.getLocalSite())
-              .setIncarnation(requester.getIncarnation()));
+              .setIncarnation(requester.getIncarnation())
+              .addAllNodeNames(
+                  Lists.transform(
+                      context.topology().getNodes(context.getLocalSite()), NodeId::name)));
     }
     Futures.handleOnLoop(
         session.getLoop(),

@@ -139,7 +139,9 @@ final class SiteDirectory {
             .setSiteRegistered(isSiteRegistered())
             .setLeaseNanos(getRemainingLeaseNanos(poll.arrivalTime()));
     if (declaration != null) {
-      update.setDeclaration(declaration);
+      update
+          .setDeclaration(declaration)
+          .setDeclarationSuspended(declaration.getRestartId() != session.getRestartId());
     }
     poll.response().complete(update.build());
   }

@@ -19,6 +19,7 @@ import dev.anabranch.server.namespace.NamespaceEditor;
 import dev.anabranch.server.namespace.NamespaceSites;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Registers and retires sites, and renews their versions, on the global leader. */
@@ -40,11 +41,11 @@ final class SiteEditor {
   void registerSite(DirectoryChange change, RegisterSiteCommand command) {
     String site = command.getSite();
     SiteRecord previous = change.getBase().getSite(site);
-    if (previous.getIncarnation() == command.getIncarnation()) {
+    if (previous.getIncarnation() == command.getIncarnation()
+        || previous.getRefusedIncarnationsList().contains(command.getIncarnation())) {
       return;
     }
-    change.putSite(
-        SiteRecord.newBuilder().setName(site).setIncarnation(command.getIncarnation()).build());
+    change.putSite(createSuccessor(previous, command, change.getRevision()));
     for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
       if (namespace.getRetiredSitesList().contains(site)) {
         change.putNamespace(setRetired(namespace, site, false));
@@ -117,6 +118,28 @@ final class SiteEditor {
       change.putNamespace(setRetired(namespace, site, true));
       markWindowsLost(change, namespace.getId(), site);
     }
+  }
+
+  /** Old copies can return to the same nodes. Other nodes could run beside their replacement. */
+  private static SiteRecord createSuccessor(
+      SiteRecord previous, RegisterSiteCommand command, long revision) {
+    SiteRecord.Builder successor =
+        SiteRecord.newBuilder()
+            .setName(command.getSite())
+            .setIncarnation(command.getIncarnation())
+            .addAllNodeNames(command.getNodeNamesList())
+            .addAllRefusedIncarnations(previous.getRefusedIncarnationsList());
+    if (previous.getIncarnation() == 0) {
+      return successor.build();
+    }
+    boolean hasOtherNodes =
+        previous.getNodeNamesCount() > 0
+            && command.getNodeNamesCount() > 0
+            && Collections.disjoint(previous.getNodeNamesList(), command.getNodeNamesList());
+    if (previous.getRetired() || hasOtherNodes) {
+      successor.addRefusedIncarnations(previous.getIncarnation());
+    }
+    return successor.setReplacementRevision(revision).build();
   }
 
   private void discardPreviousIncarnation(

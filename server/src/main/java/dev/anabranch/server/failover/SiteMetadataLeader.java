@@ -1,5 +1,6 @@
 package dev.anabranch.server.failover;
 
+import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.membership.GroupLeader;
@@ -8,6 +9,7 @@ import dev.anabranch.protocol.lease.SiteIdentity;
 import dev.anabranch.protocol.namespace.SurvivorDeclaration;
 import dev.anabranch.server.namespace.DirectoryClient;
 import dev.anabranch.server.namespace.DirectoryStore;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** The directory copy and the lease holder of one session of a site's metadata group. */
@@ -34,6 +36,22 @@ final class SiteMetadataLeader implements GroupLeader {
     endpoint.register(LeaseProtocol.POLL, (leader, poll) -> leader.siteDirectory.pollUpdate(poll));
     endpoint.register(
         DirectoryClient.STORE_AT_SITE, (leader, delta) -> leader.siteDirectory.storeDelta(delta));
+    endpoint.register(
+        DirectoryClient.READ_AT_SITE,
+        (_, known) ->
+            CompletableFuture.completedFuture(
+                context.cache().getSnapshot().createDelta(known.getRevision())));
+    endpoint.register(
+        DirectoryClient.RELAY,
+        (_, relayed) ->
+            context
+                .router()
+                .callLeader(
+                    context.getLocalSite(),
+                    GroupId.GLOBAL_METADATA,
+                    DirectoryClient.EXECUTE,
+                    relayed.getCommand(),
+                    Duration.ofMillis(relayed.getTimeoutMillis())));
     endpoint.register(
         DirectoryClient.READ_DECLARATION, (leader, _) -> leader.declarations.confirmDeclaration());
     endpoint.register(

@@ -13,10 +13,17 @@ public final class DirectoryChange {
   private final DirectorySnapshot base;
   private final Map<String, NamespaceRecord> changedNamespaces = new TreeMap<>();
   private final Map<String, SiteRecord> changedSites = new TreeMap<>();
+  private final long revision;
   private int formatVersion;
 
   public DirectoryChange(DirectorySnapshot base) {
+    this(base, 0);
+  }
+
+  /** The change follows {@code skippedRevisionCount} revisions that stay unused. */
+  public DirectoryChange(DirectorySnapshot base, long skippedRevisionCount) {
     this.base = base;
+    this.revision = base.getRevision() + skippedRevisionCount + 1;
     this.formatVersion = base.getFormatVersion();
   }
 
@@ -27,7 +34,7 @@ public final class DirectoryChange {
 
   /** Returns the revision that this change gets. */
   public long getRevision() {
-    return base.getRevision() + 1;
+    return revision;
   }
 
   /**

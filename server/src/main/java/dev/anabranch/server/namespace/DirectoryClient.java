@@ -1,15 +1,19 @@
 package dev.anabranch.server.namespace;
 
 import com.google.protobuf.Empty;
+import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.DirectoryCommand;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.protocol.namespace.DirectoryRevision;
+import dev.anabranch.protocol.namespace.RelayedCommand;
+import dev.anabranch.protocol.namespace.SiteRecord;
 import dev.anabranch.protocol.namespace.SurvivorDeclaration;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +37,14 @@ public final class DirectoryClient {
           DirectoryDelta.parser(),
           DirectoryRevision.parser());
 
+  /** Served by a site's metadata leader, which returns what its copy has beyond the revision. */
+  public static final PeerMethod<DirectoryRevision, DirectoryDelta> READ_AT_SITE =
+      new PeerMethod<>(
+          "directory.read-copy",
+          TrafficClass.CONTROL,
+          DirectoryRevision.parser(),
+          DirectoryDelta.parser());
+
   /** Served by a site's metadata leader. */
   public static final PeerMethod<Empty, SurvivorDeclaration> READ_DECLARATION =
       new PeerMethod<>(
@@ -41,6 +53,15 @@ public final class DirectoryClient {
           Empty.parser(),
           SurvivorDeclaration.parser());
 
+  /** Served by a site's metadata leader, which passes the command to the global leader. */
+  public static final PeerMethod<RelayedCommand, DirectoryDelta> RELAY =
+      new PeerMethod<>(
+          "directory.relay",
+          TrafficClass.CONTROL,
+          RelayedCommand.parser(),
+          DirectoryDelta.parser());
+
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(1);
 
@@ -63,15 +84,64 @@ public final class DirectoryClient {
    */
   public CompletableFuture<DirectorySnapshot> sendCommand(
       DirectoryCommand.Builder command, Duration timeout) {
+    return sendThrough(localSite, command, timeout);
+  }
+
+  /**
+   * Like {@link #executeCommand}, also if this site reaches the global leader only through another
+   * one.
+   */
+  public CompletableFuture<DirectorySnapshot> executeOrRelayCommand(
+      DirectoryCommand.Builder command, Supplier<Duration> remainingTime) {
+    return retryAndStore(
+        remainingTime,
+        () ->
+            findSiteThatReachesLeader()
+                .thenCompose(site -> sendThrough(site, command, remainingTime.get())));
+  }
+
+  /**
+   * The command itself takes one route only, so that no delayed copy can follow a later command.
+   */
+  private CompletableFuture<String> findSiteThatReachesLeader() {
+    CompletableFuture<String> result = probeThrough(localSite);
+    for (SiteRecord site : cache.getSnapshot().listSites()) {
+      if (!site.getRetired() && !site.getName().equals(localSite)) {
+        result = result.exceptionallyCompose(_ -> probeThrough(site.getName()));
+      }
+    }
+    return result.exceptionally(
+        _ -> {
+          throw new ApiException(
+              Code.UNAVAILABLE, "the global metadata group has no reachable leader");
+        });
+  }
+
+  private CompletableFuture<String> probeThrough(String site) {
+    return sendThrough(site, DirectoryCommand.newBuilder(), PROBE_TIMEOUT).thenApply(_ -> site);
+  }
+
+  private CompletableFuture<DirectorySnapshot> sendThrough(
+      String site, DirectoryCommand.Builder command, Duration timeout) {
     DirectoryCommand request = command.setKnownRevision(cache.getSnapshot().getRevision()).build();
-    return router
-        .callLeader(localSite, GroupId.GLOBAL_METADATA, EXECUTE, request, timeout)
-        .thenApplyAsync(
-            delta -> {
-              cache.mergeDelta(delta);
-              return cache.getSnapshot();
-            },
-            controlLoop);
+    CompletableFuture<DirectoryDelta> call =
+        site.equals(localSite)
+            ? router.callLeader(localSite, GroupId.GLOBAL_METADATA, EXECUTE, request, timeout)
+            : router.callLeader(
+                site,
+                GroupId.SITE_METADATA,
+                RELAY,
+                RelayedCommand.newBuilder()
+                    .setCommand(request)
+                    .setTimeoutMillis(timeout.toMillis())
+                    .build(),
+                timeout);
+    return call.thenApplyAsync(
+        delta -> {
+          cache.mergeDelta(delta);
+          return cache.getSnapshot();
+        },
+        controlLoop);
   }
 
   /**
@@ -80,12 +150,13 @@ public final class DirectoryClient {
    */
   public CompletableFuture<DirectorySnapshot> executeCommand(
       DirectoryCommand.Builder command, Supplier<Duration> remainingTime) {
+    return retryAndStore(remainingTime, () -> sendCommand(command, remainingTime.get()));
+  }
+
+  private CompletableFuture<DirectorySnapshot> retryAndStore(
+      Supplier<Duration> remainingTime, Supplier<CompletableFuture<DirectorySnapshot>> attempt) {
     long knownRevision = cache.getSnapshot().getRevision();
-    return Futures.retryWhileUnavailable(
-            controlLoop,
-            RETRY_INTERVAL,
-            remainingTime,
-            () -> sendCommand(command, remainingTime.get()))
+    return Futures.retryWhileUnavailable(controlLoop, RETRY_INTERVAL, remainingTime, attempt)
         .thenCompose(directory -> storeAtLocalSite(directory, knownRevision));
   }
 

@@ -9,9 +9,11 @@ import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SiteRecord;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +41,12 @@ public final class DirectorySnapshot {
     this.namespacesByName =
         namespacesById.values().stream()
             .filter(namespace -> !namespace.getDeleted())
-            .collect(toImmutableMap(NamespaceRecord::getName, Function.identity()));
+            // A copy can have a namespace that the global group has lost, and created again.
+            .collect(
+                toImmutableMap(
+                    NamespaceRecord::getName,
+                    Function.identity(),
+                    BinaryOperator.maxBy(Comparator.comparingLong(NamespaceRecord::getRevision))));
     this.sites = ImmutableList.copyOf(sites);
   }
 

@@ -12,7 +12,17 @@ public enum MetadataTable {
   SITE_IDENTITY(0x42),
 
   /** At most one row, in a site's group only: the site's last survivor declaration. */
-  SURVIVOR_DECLARATION(0x43);
+  SURVIVOR_DECLARATION(0x43),
+  /**
+   * At most one row, in the global group only: the last restart ID after which it read the sites'
+   * copies.
+   */
+  COMPARED_RESTART(0x44),
+  /**
+   * At most one empty row, in the global group only: it was restored, and has not skipped any
+   * revisions yet.
+   */
+  RESTORED(0x45);
 
   private final int prefix;
 

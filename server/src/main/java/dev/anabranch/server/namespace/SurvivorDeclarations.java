@@ -80,7 +80,13 @@ public final class SurvivorDeclarations {
     for (NamespaceRecord namespace : directory.listLiveNamespaces()) {
       NamespaceRecord updated = applyDeclaration(namespace, declaration);
       if (!updated.equals(namespace)) {
-        change.putNamespace(clearPendingState(updated));
+        NamespaceRecord.Builder committed = clearPendingState(updated);
+        // A site with empty disks registers before the declaration commits.
+        if (directory.getSite(namespace.getActiveSite()).getReplacementRevision()
+            > declaration.getRevision()) {
+          committed.getFailoversBuilderList().getLast().setSourceLost(true);
+        }
+        change.putNamespace(committed);
       }
     }
   }

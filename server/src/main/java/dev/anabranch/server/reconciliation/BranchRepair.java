@@ -19,7 +19,9 @@ import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.replication.PeerBranches;
 import dev.anabranch.server.replication.standby.BranchPageReader;
 import dev.anabranch.server.store.Failures;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -70,31 +72,56 @@ final class BranchRepair {
             .setAfterId(tree.getWinningBranch().findForkPoint(tree.getBranch(oldBoundaryId)))
             .setInputsOnly(true)
             .build();
-    CompletableFuture<Boolean> hasInputs = completedFuture(sites.isEmpty());
+    CompletableFuture<Set<InputAnswer>> answers =
+        completedFuture(EnumSet.noneOf(InputAnswer.class));
     for (String site : sites) {
-      hasInputs =
-          hasInputs.thenCompose(
-              hasAnswer ->
-                  tryStep(copyInputs(site, inputRequest))
-                      .thenApply(isCopied -> hasAnswer || isCopied));
+      answers =
+          answers.thenCompose(
+              earlier ->
+                  copyInputs(site, inputRequest)
+                      .exceptionally(this::classifyFailure)
+                      .thenApply(
+                          answer -> {
+                            earlier.add(answer);
+                            return earlier;
+                          }));
     }
-    return hasInputs.thenCompose(
-        isCopied -> isCopied ? copyHistory(sites) : completedFuture(false));
+    // A site that is silent can have the only copy of an input.
+    return answers.thenCompose(
+        all ->
+            all.contains(InputAnswer.COMPLETE) || !all.contains(InputAnswer.NONE)
+                ? copyHistory(sites)
+                : completedFuture(false));
   }
 
-  private CompletableFuture<Void> copyInputs(String site, BranchRequest request) {
+  private InputAnswer classifyFailure(Throwable failure) {
+    Failures.reportFailure(entry.getKey(), failure);
+    return InputAnswer.NONE;
+  }
+
+  /** What one site has of the inputs of the losing branch. */
+  private enum InputAnswer {
+    COMPLETE,
+    INCOMPLETE,
+    NONE
+  }
+
+  private CompletableFuture<InputAnswer> copyInputs(String site, BranchRequest request) {
     return fetchPage(site, request)
         .thenCompose(
             page -> {
+              InputAnswer answer =
+                  page.getLacksInputs() ? InputAnswer.INCOMPLETE : InputAnswer.COMPLETE;
               if (page.getTransitionsCount() == 0) {
-                return completedFuture(null);
+                return completedFuture(answer);
               }
               for (Transition transition : page.getTransitionsList()) {
                 Transitions.getInputs(transition)
                     .forEach(input -> pendingInputs.writeRow(entry, input));
               }
               TransitionId lastId = page.getTransitionsList().getLast().getId();
-              return copyInputs(site, request.toBuilder().setAfterId(lastId).build());
+              return copyInputs(site, request.toBuilder().setAfterId(lastId).build())
+                  .thenApply(rest -> page.getLacksInputs() ? answer : rest);
             });
   }
 

@@ -39,6 +39,7 @@ public final class PartitionReplication implements PeerBranches {
   private final ReplicationSession session;
   private final OriginLogs logs;
   private final FenceTable fences;
+  private final DiskLossDetector diskLossDetector;
   private final VersionFences versionFences;
   private final ConfirmationTracker confirmations;
   private final StandbyRecovery recovery;
@@ -59,13 +60,15 @@ public final class PartitionReplication implements PeerBranches {
     this.logs = new OriginLogs(session, stored.logs());
     this.storedSnapshots = stored.snapshots();
     this.fences = new FenceTable(session, stored.fences());
-    this.versionFences = new VersionFences(session, logs, stored.versionFences());
+    this.diskLossDetector =
+        new DiskLossDetector(session, stored.isRestored(), stored.logs().isEmpty());
+    this.versionFences = new VersionFences(session, logs, diskLossDetector, stored.versionFences());
     this.confirmations = new ConfirmationTracker(session, logs, versionFences);
     this.versionRaiser = new VersionRaiser(session, logs);
     this.peers = new PeerSites(session, logs);
     this.receivers = new LogReceivers(session, logs, versionFences);
     this.fetcher = new SegmentFetcher(session, logs, versionFences, receivers);
-    this.recovery = new StandbyRecovery(session, logs, versionFences, fetcher);
+    this.recovery = new StandbyRecovery(session, logs, peers, versionFences, fetcher);
     Activator activator = new Activator(session, logs, peers, versionFences, fetcher);
     this.gate =
         new PartitionWriteGate(
@@ -85,6 +88,7 @@ public final class PartitionReplication implements PeerBranches {
                     FenceTable.readStoredFences(reader),
                     VersionFences.readStoredFences(reader),
                     StagedSnapshots.readStoredSnapshots(reader),
+                    DiskLossDetector.readMark(reader),
                     RestartGuard.readStoredRecord(reader)))
         .thenApply(
             stored -> {
@@ -155,6 +159,11 @@ public final class PartitionReplication implements PeerBranches {
     subscriptions.add(context.authority().addListener(this::submitNamespaceChange));
     subscriptions.add(
         context.directory().addListener(namespace -> submitNamespaceChange(namespace.getId())));
+    diskLossDetector.start(
+        namespaceId -> {
+          versionFences.recordDiskLoss(namespaceId);
+          submitNamespaceChange(namespaceId);
+        });
     submitAllNamespaces();
     new RestartRecovery(session, versionFences, this::submitAllNamespaces).startAttempt();
   }
@@ -251,5 +260,6 @@ public final class PartitionReplication implements PeerBranches {
       Map<String, Fence> fences,
       Map<String, VersionFence> versionFences,
       Map<String, StagedSnapshot> snapshots,
+      boolean isRestored,
       RestartRecord restart) {}
 }

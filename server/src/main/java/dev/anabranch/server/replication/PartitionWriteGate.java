@@ -28,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -202,6 +203,19 @@ final class PartitionWriteGate implements WriteGate {
             && !versionFences.isRecovering(namespaceId));
   }
 
+  /**
+   * Until its activation, the active site can lack confirmed history. Only a standby may be stale.
+   */
+  @Override
+  public <T> CompletableFuture<T> runRead(String namespaceId, Supplier<CompletableFuture<T>> read) {
+    if (!isActivating(namespaceId)) {
+      return WriteGate.super.runRead(namespaceId, read);
+    }
+    return waiters
+        .await(() -> !isActivating(namespaceId), WAIT_TIMEOUT, () -> createRefusal(namespaceId))
+        .thenCompose(_ -> WriteGate.super.runRead(namespaceId, read));
+  }
+
   @Override
   public List<Long> listAwaitedVersions(String namespaceId) {
     NamespaceRecord namespace = session.context().directory().findById(namespaceId);
@@ -269,6 +283,11 @@ final class PartitionWriteGate implements WriteGate {
       activator.activateVersion(namespace);
     }
     handleNamespaceChange(namespace.getId());
+  }
+
+  private boolean isActivating(String namespaceId) {
+    NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
+    return namespace != null && needsActivation(namespace);
   }
 
   private boolean needsActivation(NamespaceRecord namespace) {

@@ -1,6 +1,7 @@
 package dev.anabranch.server.replication;
 
 import com.google.protobuf.MessageLite;
+import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.ScheduledTask;
@@ -82,9 +83,17 @@ record ReplicationSession(
     return CompletableFuture.supplyAsync(computation, context.runtime().getBackgroundExecutor());
   }
 
-  /** Calls this partition's leader at {@code site}. */
+  /**
+   * Calls this partition's leader at {@code site}, unless other nodes can have replaced this site.
+   */
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callPeer(
       String site, PeerMethod<Q, R> method, Q request, Duration timeout) {
+    if (!context.authority().isSiteRegistered()) {
+      return CompletableFuture.failedFuture(
+          new ApiException(
+              Code.UNAVAILABLE,
+              "The directory does not name this incarnation of site " + getLocalSite() + "."));
+    }
     return context.router().callLeader(site, leader.getGroupId(), method, request, timeout);
   }
 

@@ -1,6 +1,8 @@
 package dev.anabranch.server.replication;
 
 import com.google.common.collect.Lists;
+import com.google.rpc.Code;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.replication.LogStatus;
 import dev.anabranch.protocol.replication.VersionFenceResponse;
@@ -31,12 +33,18 @@ final class StandbyRecovery {
 
   private final ReplicationSession session;
   private final OriginLogs logs;
+  private final PeerSites peers;
   private final VersionFences fences;
   private final SegmentFetcher fetcher;
   private final Set<String> recoveringNamespaceIds = new HashSet<>();
 
   StandbyRecovery(
-      ReplicationSession session, OriginLogs logs, VersionFences fences, SegmentFetcher fetcher) {
+      ReplicationSession session,
+      OriginLogs logs,
+      PeerSites peers,
+      VersionFences fences,
+      SegmentFetcher fetcher) {
+    this.peers = peers;
     this.session = session;
     this.logs = logs;
     this.fences = fences;
@@ -58,13 +66,34 @@ final class StandbyRecovery {
     session.continueWith(
         fences.requestFence(namespace.getActiveSite(), namespace),
         response -> handleResponse(namespace, response),
-        _ -> scheduleRestart(namespaceId));
+        error -> handleFailure(namespace, error));
+  }
+
+  /** An active site of format version 1 has no fences, and reports its positions in an exchange. */
+  private void handleFailure(NamespaceRecord namespace, ApiException error) {
+    if (error.getCode() != Code.UNIMPLEMENTED) {
+      scheduleRestart(namespace.getId());
+      return;
+    }
+    session.continueWith(
+        peers.getPeer(namespace.getActiveSite()).requestMissingEntries(namespace.getId()),
+        response ->
+            startCatchUp(
+                namespace,
+                Watermarks.getNamespace(response, namespace.getId()).getWatermarksList()),
+        _ -> scheduleRestart(namespace.getId()));
   }
 
   private void handleResponse(NamespaceRecord namespace, VersionFenceResponse response) {
-    List<Watermark> positions = Lists.transform(response.getLogsList(), LogStatus::getWatermark);
-    if (!response.getRecovering()
-        && Watermarks.hasActivation(positions, namespace.getFailoverVersion())) {
+    if (response.getRecovering()) {
+      scheduleRestart(namespace.getId());
+    } else {
+      startCatchUp(namespace, Lists.transform(response.getLogsList(), LogStatus::getWatermark));
+    }
+  }
+
+  private void startCatchUp(NamespaceRecord namespace, List<Watermark> positions) {
+    if (Watermarks.hasActivation(positions, namespace.getFailoverVersion())) {
       fences.recordActivePositions(namespace, positions);
       new CatchUp(namespace, positions).start();
     } else {

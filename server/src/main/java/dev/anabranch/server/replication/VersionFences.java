@@ -33,10 +33,15 @@ final class VersionFences {
 
   private final ReplicationSession session;
   private final OriginLogs logs;
+  private final DiskLossDetector diskLossDetector;
   private final Map<String, VersionFence> fencesByNamespace;
 
   VersionFences(
-      ReplicationSession session, OriginLogs logs, Map<String, VersionFence> storedFences) {
+      ReplicationSession session,
+      OriginLogs logs,
+      DiskLossDetector diskLossDetector,
+      Map<String, VersionFence> storedFences) {
+    this.diskLossDetector = diskLossDetector;
     this.session = session;
     this.logs = logs;
     this.fencesByNamespace = new HashMap<>(storedFences);
@@ -66,8 +71,10 @@ final class VersionFences {
   boolean isRecoveringFromDiskLoss(String namespaceId) {
     NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
     return namespace != null
-        && getReplacementIncarnation(namespace) != 0
-        && getReplacementIncarnation(namespace) != getFence(namespaceId).getRecoveredIncarnation();
+        && ((namespace.getReplicated() && diskLossDetector.isPending())
+            || (getReplacementIncarnation(namespace) != 0
+                && getReplacementIncarnation(namespace)
+                    != getFence(namespaceId).getRecoveredIncarnation()));
   }
 
   /**
@@ -255,6 +262,13 @@ final class VersionFences {
   }
 
   /** Stages the start of a recovery. */
+  void recordDiskLoss(String namespaceId) {
+    storeFence(
+        namespaceId,
+        getFence(namespaceId).toBuilder().setRestarted(true).clearAcceptanceBound().build());
+  }
+
+  /** Like {@link #recordDiskLoss}. The restart ID voids an earlier bound. */
   void recordRestart(String namespaceId) {
     storeFence(namespaceId, getFence(namespaceId).toBuilder().setRestarted(true).build());
   }

@@ -60,6 +60,11 @@ public enum PartitionTable {
   RESTART(0x26),
   /** (namespace ID, page index): a compressed page of a snapshot that has not been applied. */
   SNAPSHOT_PAGE(0x27),
+  /**
+   * At most one empty row: the partition was restored or empty, and its site has not registered
+   * since.
+   */
+  RESTORED(0x28),
   /** Tasks that wait for a poller. The matching package defines the keys. */
   TASK_BACKLOG(0x30),
   /** Messages to other workflows that are not yet confirmed. */

@@ -3,6 +3,7 @@ package dev.anabranch.server.namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.protocol.namespace.CreateNamespaceCommand;
+import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -63,5 +64,20 @@ final class DirectorySnapshotTest {
         .setName(name)
         .setActiveSite("west")
         .build();
+  }
+
+  @Test
+  void laterOfTwoLiveRecordsWithOneNameWins() {
+    NamespaceRecord later =
+        NamespaceRecord.newBuilder().setId("a").setName("freight").setRevision(2).build();
+    NamespaceRecord earlier = later.toBuilder().setId("b").setRevision(1).build();
+    DirectorySnapshot directory =
+        DirectorySnapshot.EMPTY.applyDelta(
+            DirectoryDelta.newBuilder()
+                .setRevision(2)
+                .addNamespaces(later)
+                .addNamespaces(earlier)
+                .build());
+    assertThat(directory.listLiveNamespaces()).containsExactly(later);
   }
 }

@@ -45,6 +45,7 @@ public final class BranchPageReader {
     requireStored(tree.contains(request.getTipId()));
     Branch branch = tree.getBranch(request.getTipId());
     if (request.getInputsOnly()) {
+      page.setLacksInputs(lacksInputs(branch));
       rows.scanTransitions(
           branch.getRangesAfter(lastId),
           transition -> Transitions.getInputIds(transition).isEmpty() || addTransition(transition));
@@ -66,6 +67,17 @@ public final class BranchPageReader {
         });
     requireStored(page.getTransitionsCount() > 0);
     return page.build();
+  }
+
+  /** A snapshot brings the IDs of the inputs before a purge boundary, without their transitions. */
+  private boolean lacksInputs(Branch branch) {
+    return rows.readInputsBefore(request.getTipId(), MAX_PAGE_BYTES).stream()
+        .map(input -> input.getOccurrence().getTransitionId())
+        .anyMatch(
+            id ->
+                TransitionIds.isAfter(id, request.getAfterId())
+                    && branch.contains(id)
+                    && rows.findTransition(id) == null);
   }
 
   private boolean addTransition(Transition transition) {

@@ -2,13 +2,17 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
 import dev.anabranch.protocol.admin.DeclareSitesLostResponse;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
+import dev.anabranch.protocol.admin.SiteRole;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.reconciliation.ReportGap;
+import dev.anabranch.protocol.reconciliation.ReportGapKind;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
@@ -320,6 +324,46 @@ class LastSiteTest extends ThreeSiteFixture {
         .containsExactly("default");
     assertThat(west.getClient().describeNamespace().getWritablePartitionCount()).isZero();
     assertThat(getNamespace(west).getActiveSite()).isEqualTo("east");
+  }
+
+  @Test
+  void windowIsReportedAsLostIfItsSiteReturnsEmptyBeforeTheCommit() {
+    startReplicated(AWAIT_RELEASE);
+    killOtherSites(west);
+    declareLost(west, true, "east", "central");
+    wipeDisks(east);
+    wipeDisks(central);
+    scenario.healFaults();
+    scenario.runFor(RESTORE_DURATION);
+
+    assertThat(west.getClient().listRepeatedSteps().getGapsList())
+        .map(ReportGap::getKind)
+        .containsExactly(ReportGapKind.REPORT_GAP_KIND_WINDOW_LOST);
+  }
+
+  @Test
+  void suspendedDeclarationIsUnconfirmedAndItsRepetitionKeepsTheWindow() {
+    startReplicated(AWAIT_RELEASE);
+    east.holdReplication();
+    sendSignal(east, "stranded");
+    killOtherSites(west);
+    declareLost(west, true, "east", "central");
+    sendSignal(west, "resumed");
+    west.cutPower();
+    west.startNodes();
+    scenario.runFor(RESTORE_DURATION);
+    SiteRole suspendedRole = west.getClient().describeNamespace().getRole();
+    declareLost(west, true, "east", "central");
+    sendSignal(west, "repeated");
+    finishScenario();
+
+    DescribeNamespaceResponse description = west.getClient().describeNamespace();
+    assertThat(
+            tuple(
+                suspendedRole,
+                description.getWindows(0).getOpenPartitionCount(),
+                description.getWindows(0).getStrandedEventCount()))
+        .isEqualTo(tuple(SiteRole.SITE_ROLE_UNCONFIRMED, 0, 1L));
   }
 
   private long declareOnCopy(List<VirtualDisk.Image> images, boolean hasRestoredOption) {

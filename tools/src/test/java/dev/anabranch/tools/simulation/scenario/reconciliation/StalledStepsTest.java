@@ -10,6 +10,7 @@ import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.enums.v1.EventType;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,35 @@ class StalledStepsTest extends PaymentFixture {
     central.getClient().call(AdminServiceGrpc.getRetryStepsMethod(), request.build());
     assertThat(countStalledSteps(central)).isZero();
     assertThat(countRows(west, PartitionTable.LONG_ATTEMPT)).isZero();
+  }
+
+  @Test
+  void stepWithoutAFurtherAttemptTimesOutAtOnce() {
+    Command.Builder lastAttempt = createCharge(9, TextPayloads.encodeText("last")).toBuilder();
+    lastAttempt
+        .getScheduleActivityTaskCommandAttributesBuilder()
+        .getRetryPolicyBuilder()
+        .setMaximumAttempts(1);
+    issueCommand(east, WORKFLOW_ID, lastAttempt.build());
+    startCharge(east);
+    scenario.awaitReplication();
+    east.killNodes();
+    central.getClient().failOverByForce();
+    RetryStepsRequest request =
+        RetryStepsRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setStartedAtSite("east")
+            .build();
+
+    assertThat(
+            central
+                .getClient()
+                .call(AdminServiceGrpc.getRetryStepsMethod(), request)
+                .getStepCount())
+        .isEqualTo(3);
+
+    assertThat(getEvents(central, EventType.EVENT_TYPE_ACTIVITY_TASK_TIMED_OUT)).hasSize(1);
+    assertThat(pollWorkflowTask(central).getTaskToken()).isNotEmpty();
   }
 
   @Test

@@ -1,0 +1,104 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.util.Durations;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.membership.Membership;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.RetireSiteRequest;
+import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.environment.VirtualDisk;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import io.temporal.api.namespace.v1.NamespaceConfig;
+import io.temporal.api.workflowservice.v1.UpdateNamespaceRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A change of the directory is in force when its command reports success, and stays so. */
+class DirectoryCommandTest extends ThreeSiteFixture {
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(20);
+
+  private final SimulatedSite leaderSite;
+  private final SimulatedSite followerSite;
+
+  DirectoryCommandTest() {
+    scenario.runFor(SETTLING_TIME);
+    Membership membership = requireNonNull(east.getNodes().getFirst().findNode()).getMembership();
+    leaderSite =
+        scenario.getSite(
+            requireNonNull(membership.getRouter().findLeader("east", GroupId.GLOBAL_METADATA))
+                .site());
+    followerSite = leaderSite.equals(west) ? central : west;
+  }
+
+  @Test
+  void updateAtAStaleSiteIsNotAcknowledgedWithoutEffect() {
+    followerSite.isolate();
+    setRetentionDays(leaderSite, 1);
+
+    assertThat(catchApiException(() -> setRetentionDays(followerSite, 3)).getCode())
+        .isIn(Code.UNAVAILABLE, Code.DEADLINE_EXCEEDED);
+  }
+
+  @Test
+  void retiredIncarnationCannotTakeItsSiteBack() {
+    startReplicated(AWAIT_RELEASE);
+    List<VirtualDisk.Image> retiredDisks = west.copyDisks();
+    west.cutPower();
+    scenario.runFor(SETTLING_TIME);
+    east.getClient()
+        .call(
+            AdminServiceGrpc.getRetireSiteMethod(),
+            RetireSiteRequest.newBuilder().setSite("west").build());
+    west.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
+    west.startNodes();
+    scenario.runFor(SETTLING_TIME);
+    Map<String, Long> incarnations =
+        east.getClient().describeNamespace().getNamespace().getReplacementIncarnationsMap();
+
+    west.restoreDisks(retiredDisks, /* hasRestoredOption= */ false);
+    scenario.runFor(SETTLING_TIME);
+
+    assertThat(east.getClient().describeNamespace().getNamespace().getReplacementIncarnationsMap())
+        .isNotEmpty()
+        .isEqualTo(incarnations);
+    assertThat(west.getClient().describeNamespace().getLease().getRemainingMillis()).isZero();
+    SiteRestartCasesTest.assertReadsAreRefused(west.getClient());
+  }
+
+  @Test
+  void forcedFailoverIsRelayedAroundACutLinkToTheGlobalLeader() {
+    scenario
+        .getNetwork()
+        .cutRoutes(Route.matchBothWays(leaderSite.getName(), followerSite.getName()));
+    scenario.runFor(SETTLING_TIME);
+
+    followerSite
+        .getClient()
+        .call(
+            AdminServiceGrpc.getFailoverNamespaceMethod(),
+            scenario.getRequests().createFailover(followerSite.getName(), /* isForced= */ true));
+
+    followerSite.getClient().awaitActive();
+    finishScenario();
+  }
+
+  private static void setRetentionDays(SimulatedSite site, int dayCount) {
+    site.getClient()
+        .callOnce(
+            WorkflowServiceGrpc.getUpdateNamespaceMethod(),
+            UpdateNamespaceRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setConfig(
+                    NamespaceConfig.newBuilder()
+                        .setWorkflowExecutionRetentionTtl(Durations.fromDays(dayCount)))
+                .build());
+  }
+}
