@@ -17,6 +17,8 @@ import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.server.partition.HistoryPage;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
@@ -143,8 +145,9 @@ final class ExecutionHandlers {
     return call.getPartition()
         .getHistoryReader()
         .readTransition(call.getKey(), signal.getTransitionId())
-        .thenCompose(
-            transition -> call.getPartition().readRun(call.getKey(), transition.getRunId()))
+        .thenApply(
+            transition -> getRunIdOfInput(transition, InputIds.forSignal(request.getRequestId())))
+        .thenCompose(runId -> call.getPartition().readRun(call.getKey(), runId))
         .thenApply(
             run -> StartResult.fromRun(run, StartHandler.isStartedBy(run, request.getRequestId())))
         .exceptionallyCompose(
@@ -152,6 +155,20 @@ final class ExecutionHandlers {
                 ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
                     ? completedFuture(lastResult)
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Returns the run that is current at the record of the input {@code inputId}. */
+  private static String getRunIdOfInput(Transition transition, String inputId) {
+    String runId = transition.getRunId();
+    for (TransitionRecord record : transition.getRecordsList()) {
+      if (record.hasRunStarted()) {
+        runId = record.getRunStarted().getRunId();
+      }
+      if (record.getInput().getInputId().equals(inputId)) {
+        break;
+      }
+    }
+    return runId;
   }
 
   private static CompletableFuture<RequestCancelWorkflowExecutionResponse> requestCancel(
