@@ -7,6 +7,7 @@ import static io.temporal.api.enums.v1.PendingWorkflowTaskState.PENDING_WORKFLOW
 import com.google.protobuf.Timestamp;
 import dev.anabranch.engine.activity.ActivityDescriptions;
 import dev.anabranch.engine.state.Deadlines;
+import dev.anabranch.engine.state.DerivedAttributes;
 import dev.anabranch.engine.state.Fields;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
@@ -22,6 +23,7 @@ import io.temporal.api.workflow.v1.WorkflowExecutionConfig;
 import io.temporal.api.workflow.v1.WorkflowExecutionExtendedInfo;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
+import java.util.List;
 
 /** Builds the descriptions of a run that describe and list calls return. */
 public final class RunDescriptions {
@@ -43,9 +45,8 @@ public final class RunDescriptions {
         config::setWorkflowRunTimeout);
     Fields.copyIfSet(run.getUserMetadata(), config::setUserMetadata);
     // The Go SDK dereferences the search attributes of a description, so they are always present.
-    var info =
-        buildExecutionInfo(workflowId, run).toBuilder()
-            .setSearchAttributes(run.getSearchAttributes());
+    var info = buildExecutionInfo(workflowId, run).toBuilder();
+    info.setSearchAttributes(info.getSearchAttributes());
     var response =
         DescribeWorkflowExecutionResponse.newBuilder()
             .setExecutionConfig(config)
@@ -93,6 +94,11 @@ public final class RunDescriptions {
     Fields.copyIfSet(start.getParentWorkflowExecution(), info::setParentExecution);
     Fields.copyIfSet(start.getPriority(), info::setPriority);
     VersioningDescriptions.describeRun(run, info);
+    List<String> pauseInfo = listPauseInfo(run);
+    if (!pauseInfo.isEmpty()) {
+      DerivedAttributes.putKeywordList(
+          info.getSearchAttributesBuilder(), "TemporalPauseInfo", pauseInfo);
+    }
     if (run.hasCloseEvent()) {
       Timestamp closeTime = run.getCloseEvent().getEventTime();
       long durationMillis = Times.toMillis(closeTime) - Runs.getExecutionTimeMillis(run);
@@ -100,6 +106,17 @@ public final class RunDescriptions {
           .setExecutionDuration(Times.toDuration(Math.max(0, durationMillis)));
     }
     return info.build();
+  }
+
+  /** Returns the elements of {@code TemporalPauseInfo}: one for each type of paused activity. */
+  public static List<String> listPauseInfo(RunState run) {
+    return run.getActivitiesList().stream()
+        .filter(PendingActivity::hasPause)
+        .map(
+            activity ->
+                "property:activityType=" + activity.getAttributes().getActivityType().getName())
+        .distinct()
+        .toList();
   }
 
   private static WorkflowExecutionExtendedInfo.Builder buildExtendedInfo(RunState run) {

@@ -1,15 +1,10 @@
 package dev.anabranch.engine.versioning;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Value;
-import com.google.protobuf.util.JsonFormat;
-import com.google.protobuf.util.Values;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.DerivedAttributes;
 import dev.anabranch.engine.state.Fields;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.RunState;
-import io.temporal.api.common.v1.Payload;
 import io.temporal.api.common.v1.SearchAttributes;
 import io.temporal.api.deployment.v1.WorkerDeploymentOptions;
 import io.temporal.api.history.v1.WorkflowTaskCompletedEventAttributes;
@@ -21,9 +16,6 @@ import java.util.List;
 
 /** Shows worker versions in histories, descriptions and search attributes. */
 public final class VersioningDescriptions {
-
-  private static final JsonFormat.Printer JSON_PRINTER =
-      JsonFormat.printer().omittingInsignificantWhitespace();
 
   private VersioningDescriptions() {}
 
@@ -74,9 +66,9 @@ public final class VersioningDescriptions {
     if (!versionId.isEmpty()) {
       String deploymentName = VersionIds.toVersion(versionId).getDeploymentName();
       description.setWorkerDeploymentName(deploymentName);
-      putKeyword(attributes, "TemporalWorkerDeployment", deploymentName);
-      putKeyword(attributes, "TemporalWorkerDeploymentVersion", versionId);
-      putKeyword(
+      DerivedAttributes.putKeyword(attributes, "TemporalWorkerDeployment", deploymentName);
+      DerivedAttributes.putKeyword(attributes, "TemporalWorkerDeploymentVersion", versionId);
+      DerivedAttributes.putKeyword(
           attributes,
           "TemporalWorkflowVersioningBehavior",
           pinnedId.isEmpty() ? "AutoUpgrade" : "Pinned");
@@ -88,35 +80,7 @@ public final class VersioningDescriptions {
     }
     usedIds.forEach(
         usedId -> buildIds.add("versioned:" + VersionIds.toVersion(usedId).getBuildId()));
-    putKeywordList(attributes, "BuildIds", buildIds);
-    putKeywordList(attributes, "TemporalUsedWorkerDeploymentVersions", usedIds);
-  }
-
-  private static void putKeyword(SearchAttributes.Builder attributes, String name, String value) {
-    attributes.putIndexedFields(name, createPayload("Keyword", Values.of(value)));
-  }
-
-  private static void putKeywordList(
-      SearchAttributes.Builder attributes, String name, List<String> values) {
-    if (!values.isEmpty()) {
-      attributes.putIndexedFields(
-          name, createPayload("KeywordList", Values.of(values.stream().map(Values::of).toList())));
-    }
-  }
-
-  private static Payload createPayload(String type, Value value) {
-    return Payload.newBuilder()
-        .putMetadata("encoding", ByteString.copyFromUtf8("json/plain"))
-        .putMetadata("type", ByteString.copyFromUtf8(type))
-        .setData(ByteString.copyFromUtf8(formatJson(value)))
-        .build();
-  }
-
-  private static String formatJson(Value value) {
-    try {
-      return JSON_PRINTER.print(value);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("Cannot format a search attribute as JSON", e);
-    }
+    DerivedAttributes.putKeywordList(attributes, "BuildIds", buildIds);
+    DerivedAttributes.putKeywordList(attributes, "TemporalUsedWorkerDeploymentVersions", usedIds);
   }
 }

@@ -14,6 +14,17 @@ public record CallHeaders(
   /** The headers of a call from the Java SDK without credentials. */
   public static final CallHeaders JAVA_SDK = new CallHeaders("temporal-java", true, "", false);
 
+  /**
+   * Returns whether the SDK's client is built on Temporal's Core library, which retries a failed
+   * call only within 10 s of its start.
+   */
+  boolean hasCoreClient() {
+    return switch (clientName) {
+      case "temporal-python", "temporal-dotnet", "temporal-ruby", "temporal-rust" -> true;
+      default -> false;
+    };
+  }
+
   public CallHeaders withoutRedirection() {
     return new CallHeaders(clientName, false, authorization, followsNextRunId);
   }

@@ -51,6 +51,11 @@ public final class WorkflowRouter {
   private static final Backoff RETRY_BACKOFF =
       new Backoff(Duration.ofMillis(10), Duration.ofMillis(200));
 
+  /** Leaves a Core client half of its retry time if its node stops or its connection is cut. */
+  private static final Duration MAX_CORE_WAIT = Duration.ofSeconds(5);
+
+  private static final Duration MIN_CORE_WAIT = Duration.ofSeconds(1);
+
   /** A live site answers within this time, also while it hands a namespace over. */
   private static final Duration MIN_RELAY_TIME = Duration.ofSeconds(1);
 
@@ -223,7 +228,7 @@ public final class WorkflowRouter {
       }
       boolean isLocal = siteSelector.isLocal(site);
       List<PollClaim> claims = isLocal ? reservePolls(expectedQueues) : List.of();
-      Duration waitTime = context.limitWaitTime(method.maxWait());
+      Duration waitTime = getWaitTime();
       envelope.setIsRelayed(!isLocal).setWaitMillis(waitTime.toMillis()).clearPollers();
       claims.forEach(claim -> envelope.addPollers(claim.getPoller()));
       Duration timeout = Comparators.min(waitTime.plus(ATTEMPT_TIMEOUT), context.getReplyTime());
@@ -323,6 +328,20 @@ public final class WorkflowRouter {
                         Code.UNAVAILABLE,
                         "An earlier attempt of this signal may have been stored.");
               });
+    }
+
+    /** An SDK repeats a wait that ends without a result, except that of a query. */
+    private Duration getWaitTime() {
+      Duration waitTime = context.limitWaitTime(method.maxWait());
+      // A shorter deadline is the caller's own, and a repeated wait would restart it.
+      if (!context.getHeaders().hasCoreClient()
+          || method.equals(WorkflowMethods.QUERY)
+          || context.getRemainingTime().compareTo(method.maxWait()) <= 0) {
+        return waitTime;
+      }
+      Duration remainingTime =
+          MAX_CORE_WAIT.minusNanos(runtime.getClock().getMonotonicNanos() - startNanos);
+      return Comparators.min(waitTime, Comparators.max(remainingTime, MIN_CORE_WAIT));
     }
 
     private EventLoop getLoop() {

@@ -171,8 +171,8 @@ final class PartitionVisibility implements GroupLeader {
   }
 
   /**
-   * The path of every step: an open run's row changes only with its memo, search attributes and
-   * versioning.
+   * The path of every step: an open run's row changes only with its memo, search attributes,
+   * versioning and paused activities.
    */
   private static boolean isUnindexedChange(RunChange run) {
     RunState before = run.before();
@@ -183,7 +183,8 @@ final class PartitionVisibility implements GroupLeader {
         && Runs.isOpen(after)
         && before.getMemo().equals(after.getMemo())
         && before.getVersioning().equals(after.getVersioning())
-        && before.getSearchAttributes().equals(after.getSearchAttributes());
+        && before.getSearchAttributes().equals(after.getSearchAttributes())
+        && RunDescriptions.listPauseInfo(before).equals(RunDescriptions.listPauseInfo(after));
   }
 
   private static @Nullable WorkflowExecutionInfo summarizeRun(

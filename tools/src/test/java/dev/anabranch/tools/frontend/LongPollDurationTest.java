@@ -1,0 +1,65 @@
+package dev.anabranch.tools.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Message;
+import dev.anabranch.server.frontend.CallHeaders;
+import dev.anabranch.tools.simulation.client.ApiChannel;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import io.grpc.MethodDescriptor;
+import io.temporal.api.enums.v1.HistoryEventFilterType;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A wait ends while its SDK would still retry it if its connection were closed. */
+class LongPollDurationTest {
+  private static final String WORKFLOW_ID = "shipment";
+
+  private final Scenario scenario =
+      Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(1));
+
+  @ParameterizedTest
+  @CsvSource({"temporal-python, 5", "temporal-go, 20"})
+  void waitForAResultEndsWithoutEvents(String sdkName, long expectedSeconds) {
+    var request =
+        scenario
+            .getRequests()
+            .createHistoryRequest(RequestFactory.createExecution(WORKFLOW_ID, ""))
+            .toBuilder()
+            .setWaitNewEvent(true)
+            .setHistoryEventFilterType(HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT)
+            .build();
+
+    assertThat(
+            measureCall(
+                sdkName, WorkflowServiceGrpc.getGetWorkflowExecutionHistoryMethod(), request))
+        .isEqualTo(expectedSeconds);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"temporal-python, 5", "temporal-go, 20"})
+  void waitForAnUpdateEndsWithoutAnOutcome(String sdkName, long expectedSeconds) {
+    var request = scenario.getRequests().createUpdate(WORKFLOW_ID, "book");
+
+    assertThat(
+            measureCall(sdkName, WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), request))
+        .isEqualTo(expectedSeconds);
+  }
+
+  /** Returns the virtual seconds until a call to a workflow without a worker succeeds. */
+  private <Q extends Message, R extends Message> long measureCall(
+      String sdkName, MethodDescriptor<Q, R> method, Q request) {
+    SimulatedSite site = scenario.getSite("east");
+    site.getClient().startWorkflow(WORKFLOW_ID);
+    ApiChannel channel = site.getBalancer().openChannel(new CallHeaders(sdkName, true, "", true));
+    long startNanos = scenario.getScheduler().getNowNanos();
+    scenario.getScheduler().awaitResult(channel.call(method, request, Duration.ofSeconds(70)));
+    return Math.round((scenario.getScheduler().getNowNanos() - startNanos) / 1e9);
+  }
+}
