@@ -109,7 +109,10 @@ public final class AnnotationCommandHandler {
     }
   }
 
-  private static void checkSize(SearchAttributes attributes) {
+  /**
+   * Throws {@code INVALID_ARGUMENT} if a run cannot have so many or so large {@code attributes}.
+   */
+  public static void checkSize(SearchAttributes attributes) {
     if (attributes.getIndexedFieldsCount() > MAX_SEARCH_ATTRIBUTE_COUNT) {
       throw Errors.createInvalidArgument(
           "number of search attributes %d exceeds limit %d",

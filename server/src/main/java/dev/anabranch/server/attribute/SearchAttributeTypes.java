@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
+import dev.anabranch.engine.run.AnnotationCommandHandler;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
@@ -40,8 +41,8 @@ public final class SearchAttributeTypes {
 
   private static final String SERVER_DIVISION_PREFIX = "Temporal";
 
-  /** Each index key of a run contains its division. */
-  private static final int MAX_DIVISION_BYTES = 255;
+  /** The index key of each value contains the run's division and the attribute's name. */
+  private static final int MAX_KEY_PART_BYTES = 255;
 
   /** The attributes that SDKs and the server set without registration. */
   private static final ImmutableMap<String, IndexedValueType> PREDEFINED_TYPES =
@@ -82,6 +83,7 @@ public final class SearchAttributeTypes {
    */
   public static SearchAttributes validateAttributes(
       NamespaceRecord namespace, SearchAttributes attributes) {
+    AnnotationCommandHandler.checkSize(attributes);
     SearchAttributes.Builder validated = SearchAttributes.newBuilder();
     attributes
         .getIndexedFieldsMap()
@@ -120,6 +122,7 @@ public final class SearchAttributeTypes {
     if (RunField.findByName(name) != null) {
       throw Errors.createInvalidArgument("%s attribute can't be set in SearchAttributes", name);
     }
+    checkName(name);
     IndexedValueType type = findType(namespace, name);
     if (type == null) {
       throw Errors.createInvalidArgument(
@@ -135,12 +138,21 @@ public final class SearchAttributeTypes {
     return payload.containsMetadata("type") ? payload : addTypeMetadata(payload, type);
   }
 
-  private static void checkDivision(String division) {
-    int byteCount = division.getBytes(StandardCharsets.UTF_8).length;
-    if (byteCount > MAX_DIVISION_BYTES) {
+  /** Throws {@code INVALID_ARGUMENT} if {@code name} is too long for a search attribute. */
+  public static void checkName(String name) {
+    checkKeyPart("The name of a search attribute", name);
+  }
+
+  private static void checkKeyPart(String description, String text) {
+    int byteCount = text.getBytes(StandardCharsets.UTF_8).length;
+    if (byteCount > MAX_KEY_PART_BYTES) {
       throw Errors.createInvalidArgument(
-          "%s exceeds size limit: %d bytes, limit %d.", DIVISION, byteCount, MAX_DIVISION_BYTES);
+          "%s exceeds size limit: %d bytes, limit %d.", description, byteCount, MAX_KEY_PART_BYTES);
     }
+  }
+
+  private static void checkDivision(String division) {
+    checkKeyPart(DIVISION, division);
     if (division.startsWith(SERVER_DIVISION_PREFIX)) {
       throw Errors.createInvalidArgument(
           "%s '%s' is reserved: only the server sets values that start with '%s'.",

@@ -2,7 +2,9 @@ package dev.anabranch.server.frontend;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.frontend.FindWorkersRequest;
 import dev.anabranch.protocol.frontend.FindWorkersResponse;
 import dev.anabranch.protocol.frontend.StoreHeartbeatRequest;
@@ -19,8 +21,11 @@ import java.util.TreeMap;
 final class HeartbeatStore {
   private static final Duration RETENTION = Duration.ofMinutes(5);
 
-  /** Serialized size. About 40,000 workers fit, which is a whole site on a single node. */
-  private static final long MAX_TOTAL_BYTES = 32 << 20;
+  /** About 40,000 workers fit, which is a whole site on a single node. */
+  private static final long MAX_TOTAL_BYTES = 48 << 20;
+
+  /** The heap for an entry besides its key and its serialized heartbeat. */
+  private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   private final NodeClock clock;
   private final NavigableMap<String, StoredHeartbeat> heartbeatsByKey = new TreeMap<>();
@@ -36,9 +41,11 @@ final class HeartbeatStore {
     String key = createKey(request.getNamespaceId(), heartbeat.getWorkerInstanceKey());
     removeHeartbeat(key);
     if (heartbeat.getStatus() != WorkerStatus.WORKER_STATUS_SHUTDOWN) {
-      heartbeatsByKey.put(key, new StoredHeartbeat(heartbeat, clock.getMonotonicNanos()));
+      StoredHeartbeat stored =
+          new StoredHeartbeat(heartbeat.toByteString(), clock.getMonotonicNanos());
+      heartbeatsByKey.put(key, stored);
       keysByAge.add(key);
-      totalBytes += heartbeat.getSerializedSize();
+      totalBytes += stored.estimateHeapBytes(key);
     }
     removeOldHeartbeats();
   }
@@ -49,7 +56,10 @@ final class HeartbeatStore {
     List<WorkerHeartbeat> heartbeats =
         heartbeatsByKey.tailMap(namespacePrefix + request.getFirstInstanceKey()).entrySet().stream()
             .takeWhile(entry -> entry.getKey().startsWith(namespacePrefix))
-            .map(entry -> entry.getValue().heartbeat())
+            .map(
+                entry ->
+                    StoredRows.parseRow(
+                        WorkerHeartbeat.parser(), entry.getValue().bytes().toByteArray()))
             .filter(WorkerFilter.parseQuery(request.getQuery()))
             .limit(request.getMaxCount())
             .toList();
@@ -71,7 +81,7 @@ final class HeartbeatStore {
     StoredHeartbeat removed = heartbeatsByKey.remove(key);
     if (removed != null) {
       keysByAge.remove(key);
-      totalBytes -= removed.heartbeat().getSerializedSize();
+      totalBytes -= removed.estimateHeapBytes(key);
     }
   }
 
@@ -79,5 +89,10 @@ final class HeartbeatStore {
     return namespaceId + "/" + instanceKey;
   }
 
-  private record StoredHeartbeat(WorkerHeartbeat heartbeat, long arrivalNanos) {}
+  /** A parsed heartbeat can take 16 times its serialized size. */
+  private record StoredHeartbeat(ByteString bytes, long arrivalNanos) {
+    long estimateHeapBytes(String key) {
+      return ENTRY_OVERHEAD_BYTES + 2L * key.length() + bytes.size();
+    }
+  }
 }

@@ -9,6 +9,7 @@ import dev.anabranch.protocol.namespace.ActivityTypeList;
 import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.server.attribute.SearchAttributeTypes;
 import io.temporal.api.enums.v1.IndexedValueType;
 import java.util.List;
 
@@ -100,6 +101,7 @@ final class SettingsEditor {
       throw Errors.createInvalidArgument(
           "The search attribute '%s' needs a name and a type.", name);
     }
+    SearchAttributeTypes.checkName(name);
     IndexedValueType existingType = settings.getCustomSearchAttributesOrDefault(name, type);
     if (existingType != type) {
       throw new ApiException(

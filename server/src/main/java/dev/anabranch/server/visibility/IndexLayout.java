@@ -22,7 +22,7 @@ import java.util.Set;
  * <pre>
  * (namespace ID, division, "StartTime", run key)      -> WorkflowExecutionInfo
  * (namespace ID, division, attribute, term, run key)  -> empty; a posting
- * (namespace ID, division, "", status, session epoch) -> a part of the count of runs
+ * (namespace ID, division, "", status, row number)    -> a part of the count of runs
  * (namespace ID, "", "#pinned", version term, run key) -> empty; an open run that is pinned
  * </pre>
  */

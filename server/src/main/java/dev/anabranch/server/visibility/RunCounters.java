@@ -1,5 +1,6 @@
 package dev.anabranch.server.visibility;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -11,16 +12,21 @@ import dev.anabranch.server.attribute.Terms;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Counts a partition's runs by status, so that a count without a filter reads no run.
  *
  * <p>A count is the sum of one row per leader session. A session therefore changes a count without
- * reading it first, and later moves the rows of earlier sessions into its own.
+ * reading it first, and later moves the rows of earlier sessions into its own. Clients choose the
+ * number of divisions, so a session with too many counts in memory starts a new generation of rows.
  */
 final class RunCounters {
+  private static final int MAX_CACHED_COUNTS = 1024;
+
   private final LeaderSession session;
   private final Map<ByteString, Long> sessionCountsByPrefix = new HashMap<>();
+  private long generation;
 
   RunCounters(LeaderSession session) {
     this.session = session;
@@ -46,6 +52,10 @@ final class RunCounters {
     ByteString prefix =
         layout.getCountPrefix().concat(ByteString.copyFrom(Ints.toByteArray(status)));
     if (!sessionCountsByPrefix.containsKey(prefix)) {
+      if (sessionCountsByPrefix.size() >= MAX_CACHED_COUNTS) {
+        sessionCountsByPrefix.clear();
+        generation++;
+      }
       mergeEarlierSessions(prefix);
     }
     putSessionRow(writer, prefix, increment);
@@ -58,15 +68,23 @@ final class RunCounters {
 
   private void mergeEarlierSessions(ByteString prefix) {
     byte[] sessionKey = getSessionKey(prefix);
+    long readGeneration = generation;
+    CompletableFuture<Void> commit =
+        generation == 0 ? CompletableFuture.completedFuture(null) : session.awaitCommit();
     Futures.handleOnLoop(
         session.getLoop(),
-        session.read(reader -> readRows(reader, prefix.toByteArray(), sessionKey)),
-        rows ->
+        commit.thenCompose(
+            _ -> session.read(reader -> readRows(reader, prefix.toByteArray(), sessionKey))),
+        rows -> {
+          // A later generation can have read the same rows.
+          if (generation == readGeneration) {
             rows.forEach(
                 (key, count) -> {
                   session.delete(key.toByteArray());
                   putSessionRow(session, prefix, count);
-                }),
+                });
+          }
+        },
         // The read fails only when the session has closed. The rows still sum to the count.
         _ -> {});
   }
@@ -85,6 +103,7 @@ final class RunCounters {
   }
 
   private byte[] getSessionKey(ByteString prefix) {
-    return prefix.concat(ByteString.copyFrom(Longs.toByteArray(session.getEpoch()))).toByteArray();
+    return Bytes.concat(
+        prefix.toByteArray(), Longs.toByteArray(session.getEpoch()), Longs.toByteArray(generation));
   }
 }

@@ -180,6 +180,20 @@ final class IndexScanTest {
         .hasMessageContaining("256 bytes, limit 255");
   }
 
+  @ParameterizedTest
+  @CsvSource({"256, 1, limit 255", "1, 50000, limit 40960"})
+  void oversizedAttributeIsRefusedForEveryCaller(
+      int nameLength, int valueLength, String expectedMessage) {
+    var value =
+        SearchAttributeTypes.createPayload(
+            IndexedValueType.INDEXED_VALUE_TYPE_KEYWORD, "x".repeat(valueLength));
+    var attributes =
+        SearchAttributes.newBuilder().putIndexedFields("n".repeat(nameLength), value).build();
+
+    assertThatThrownBy(() -> SearchAttributeTypes.validateAttributes(NAMESPACE, attributes))
+        .hasMessageContaining(expectedMessage);
+  }
+
   @Test
   void doubledQuoteAfterAnEscapedBackslashIsOneQuote() {
     assertThat(QueryParser.parseQuery(NAMESPACE, "WorkflowId = 'a\\\\''b'"))

@@ -1,10 +1,12 @@
 package dev.anabranch.server.replication.standby;
 
+import com.google.rpc.Code;
 import dev.anabranch.cluster.storage.KeyBuilder;
 import dev.anabranch.cluster.storage.KeyValueReader;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.PurgedHistory;
 import dev.anabranch.protocol.partition.WorkflowHead;
@@ -39,6 +41,9 @@ final class NamespaceSnapshotReader {
 
   /** About 300,000 input IDs. With its state, a boundary must fit in one frame. */
   private static final int MAX_INPUT_BYTES = 16 << 20;
+
+  /** More would not fit in a frame. The transfer continues when re-injection has reduced them. */
+  private static final int MAX_PENDING_INPUT_BYTES = 64 << 20;
 
   private final KeyValueReader reader;
   private final SnapshotCursor cursor;
@@ -226,15 +231,26 @@ final class NamespaceSnapshotReader {
 
   private List<WorkflowInput> readPendingInputsBefore(WorkflowKey key, TransitionId boundaryId) {
     List<WorkflowInput> inputs = new ArrayList<>();
+    long inputBytes = 0;
     boolean hasMore = head.getReconciling();
     while (hasMore) {
       PendingInputs.Page page =
           PendingInputs.readPage(reader, key, inputs.isEmpty() ? null : inputs.getLast());
-      inputs.addAll(page.inputs());
+      for (WorkflowInput input : page.inputs()) {
+        if (TransitionIds.isAfter(input.getReceipt().getOriginId(), boundaryId)) {
+          return inputs;
+        }
+        inputs.add(input);
+        inputBytes += input.getSerializedSize();
+      }
+      if (inputBytes > MAX_PENDING_INPUT_BYTES) {
+        throw new ApiException(
+            Code.UNAVAILABLE,
+            "Workflow %s has over %d bytes of inputs that await re-injection."
+                .formatted(key, MAX_PENDING_INPUT_BYTES));
+      }
       hasMore = !page.isLast();
     }
-    inputs.removeIf(
-        input -> TransitionIds.ORDER.compare(input.getReceipt().getOriginId(), boundaryId) > 0);
     return inputs;
   }
 }
