@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /** Results that arrive while no workflow task runs take a history beyond its limit. */
 final class OversizedHistoryScenarioTest extends MemoryFixture {
   private static final String WORKFLOW_ID = "shipment";
-  private static final String QUEUE_NAME = "uploads";
+  static final String QUEUE_NAME = "uploads";
   private static final int ACTIVITY_COUNT = 36;
 
   private final WorkflowExecution run;
@@ -78,7 +78,7 @@ final class OversizedHistoryScenarioTest extends MemoryFixture {
                 .build());
   }
 
-  private static Command createActivity(int index) {
+  static Command createActivity(int index) {
     Command.Builder command =
         Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_SCHEDULE_ACTIVITY_TASK);
     command

@@ -1,0 +1,65 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
+import io.temporal.api.workflowservice.v1.RecordActivityTaskHeartbeatRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The disk space of an activity's heartbeats. */
+final class HeartbeatStorageScenarioTest extends MemoryFixture {
+  private static final int DETAIL_BYTES = 100_000;
+
+  HeartbeatStorageScenarioTest() {
+    super(ONE_NODE.withPartitionCount(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      "The details of every heartbeat stay on disk until their run is deleted, and count towards no limit")
+  void supersededDetailsAreFreed() {
+    String queueName = OversizedHistoryScenarioTest.QUEUE_NAME;
+    ManualTasks.startWorkflow(scenario, "shipment", queueName);
+    ManualTasks.completeTask(
+        east.getClient(), queueName, List.of(OversizedHistoryScenarioTest.createActivity(0)));
+    var poll =
+        PollActivityTaskQueueRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskQueue(Runs.toNormalQueue(queueName));
+    var task =
+        east.getClient().call(WorkflowServiceGrpc.getPollActivityTaskQueueMethod(), poll.build());
+
+    for (int index = 0; index < 100; index++) {
+      east.getClient()
+          .call(
+              WorkflowServiceGrpc.getRecordActivityTaskHeartbeatMethod(),
+              RecordActivityTaskHeartbeatRequest.newBuilder()
+                  .setNamespace(Scenario.NAMESPACE)
+                  .setTaskToken(task.getTaskToken())
+                  .setDetails(TextPayloads.encodeText(index + "x".repeat(DETAIL_BYTES)))
+                  .build());
+    }
+    scenario.runFor(Duration.ofMinutes(10));
+
+    long[] storedBytes = {0};
+    east.getNodes()
+        .getFirst()
+        .getMachine()
+        .getDisk()
+        .getRows()
+        .scan(
+            new byte[] {0},
+            new byte[] {-1},
+            (_, value) -> {
+              storedBytes[0] += value.length;
+              return true;
+            });
+    assertThat(storedBytes[0]).isLessThan(20L * DETAIL_BYTES);
+  }
+}
