@@ -101,7 +101,8 @@ public final class ActivityTimeouts {
   private static long getTimeoutMillis(PendingActivity activity, TimeoutType type) {
     var attributes = activity.getAttributes();
     return switch (type) {
-      case TIMEOUT_TYPE_SCHEDULE_TO_CLOSE -> getExpirationMillis(activity);
+      case TIMEOUT_TYPE_SCHEDULE_TO_CLOSE ->
+          activity.hasPause() ? Deadlines.NONE : getExpirationMillis(activity);
       case TIMEOUT_TYPE_SCHEDULE_TO_START ->
           activity.hasPause()
               ? Deadlines.NONE

@@ -60,7 +60,7 @@ public final class CronSchedules {
     ZoneId zone = ZoneOffset.UTC;
     Matcher prefix = TIME_ZONE_PREFIX.matcher(expression);
     if (prefix.matches()) {
-      zone = ZoneId.of(prefix.group(1));
+      zone = Times.parseZone(prefix.group(1));
       expression = prefix.group(2);
     }
     long afterMillis = Math.max(previousMillis, nowMillis);

@@ -42,14 +42,15 @@ final class Successors {
         outcome.state(), nextStart == null ? null : nextStart.setContinuedFailure(failure));
   }
 
-  /** Returns the first event of the next run on the cron schedule, or null if there is none. */
+  /**
+   * Returns the first event of the next run on the cron schedule, or null if there is none. A
+   * cancellation request ends the chain only if the run closes as canceled.
+   */
   static WorkflowExecutionStartedEventAttributes.@Nullable Builder createCronStart(
       Decision decision) {
     RunState run = decision.getRun();
     String schedule = run.getStart().getCronSchedule();
-    if (schedule.isEmpty()
-        || run.getCancelRequested()
-        || RunTimeouts.getExpirationMillis(run) <= decision.getTimeMillis()) {
+    if (schedule.isEmpty() || RunTimeouts.getExpirationMillis(run) <= decision.getTimeMillis()) {
       return null;
     }
     long backoffMillis =

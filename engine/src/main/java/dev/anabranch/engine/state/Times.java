@@ -2,6 +2,8 @@ package dev.anabranch.engine.state;
 
 import com.google.protobuf.Duration;
 import com.google.protobuf.Timestamp;
+import java.time.ZoneId;
+import java.util.Map;
 
 /** Converts between protobuf's time types and milliseconds, the resolution of workflow time. */
 public final class Times {
@@ -60,5 +62,10 @@ public final class Times {
     long firstMillis = toMillis(first);
     long secondMillis = toMillis(second);
     return firstMillis == 0 || (secondMillis != 0 && secondMillis < firstMillis) ? second : first;
+  }
+
+  /** Like {@link ZoneId#of(String)}, which omits three names of the time zone database. */
+  public static ZoneId parseZone(String name) {
+    return ZoneId.of(name, Map.of("EST", "-05:00", "MST", "-07:00", "HST", "-10:00"));
   }
 }

@@ -181,6 +181,23 @@ class ActivityTest {
   }
 
   @Test
+  void timesOutAPausedActivityOnlyAfterItsUnpause() {
+    branch.completeTask(
+        scheduleActivity(
+            "book", activity -> activity.setScheduleToCloseTimeout(Times.toDuration(4_000))));
+    var pause = PauseActivityRequest.newBuilder().setId("book").build();
+    branch.execute(decision -> ActivityControlHandler.pauseActivities(decision, pause));
+    branch.advanceTime(60_000);
+    assertThat(branch.getRun().getActivitiesCount()).isOne();
+
+    var unpause = UnpauseActivityRequest.newBuilder().setId("book").build();
+    branch.execute(decision -> ActivityControlHandler.unpauseActivities(decision, unpause));
+    branch.advanceTime(0);
+
+    assertThat(branch.getEventTypes(6)).startsWith("ActivityTaskTimedOut");
+  }
+
+  @Test
   void updatesOnlyTheOptionsInTheMask() {
     branch.completeTask(scheduleActivity("book"));
     var request = UpdateActivityOptionsRequest.newBuilder().setId("book");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.rpc.Code;
 import java.time.Instant;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,5 +59,11 @@ class CronSchedulesTest {
     CronSchedules.checkSchedule(schedule);
     long afterMillis = after.toEpochMilli();
     return after.plusMillis(CronSchedules.getBackoffMillis(schedule, afterMillis, afterMillis));
+  }
+
+  @Test
+  void acceptsTheZonesThatHaveOnlyAnAbbreviation() {
+    assertThat(CronSchedules.getBackoffMillis("CRON_TZ=EST 0 0 * * *", 0, 0))
+        .isEqualTo(5 * 3_600_000);
   }
 }

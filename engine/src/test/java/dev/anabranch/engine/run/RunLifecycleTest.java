@@ -18,6 +18,7 @@ import static io.temporal.api.enums.v1.WorkflowIdReusePolicy.WORKFLOW_ID_REUSE_P
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.rpc.Code;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.testing.TestBranch;
 import io.temporal.api.common.v1.RetryPolicy;
@@ -159,6 +160,16 @@ class RunLifecycleTest {
     assertThat(toText(start.getLastCompletionResult())).isEqualTo("first");
     assertThat(start.getFirstWorkflowTaskBackoff().getSeconds()).isEqualTo(599);
     assertThat(CronSchedules.getBackoffMillis("@every 1m30s", 0, 100_000)).isEqualTo(80_000);
+  }
+
+  @Test
+  void continuesACronChainWhoseRunCatchesItsCancellation() {
+    branch.start(request -> request.setCronSchedule("@daily"));
+    branch.requestCancel();
+    branch.completeTask(completeRun("caught"));
+
+    assertThat(Runs.isOpen(branch.getRun())).isTrue();
+    assertThat(branch.getRun().getCancelRequested()).isFalse();
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.anabranch.engine.run.CloseEvents;
 import dev.anabranch.engine.signal.SignalHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.protocol.ApiException;
@@ -188,14 +189,28 @@ final class MessageDelivery {
         });
   }
 
-  /** Reads the child that a start has created before, or the parent run that a result is for. */
+  /** Reads the child that a start has created before, or the run that the message names. */
   private CompletableFuture<Optional<RunState>> findAddressedRun() {
     return switch (message.getBodyCase()) {
       case CHILD_START -> findLastRun(message.getId());
       case CHILD_RESULT_EVENT -> findRun(message.getTarget().getRunId());
-      case REQUEST_EVENT, CHILD_MODE_COMMAND, CHILD_MODE_REPORT, BODY_NOT_SET ->
-          completedFuture(Optional.empty());
+      case REQUEST_EVENT ->
+          isCancellationOfRun()
+              ? findRun(message.getTarget().getRunId())
+                  .thenApply(
+                      run ->
+                          run.filter(
+                              each -> !RollbackTermination.isRollbackEvent(each.getCloseEvent())))
+              : completedFuture(Optional.empty());
+      case CHILD_MODE_COMMAND, CHILD_MODE_REPORT, BODY_NOT_SET -> completedFuture(Optional.empty());
     };
+  }
+
+  private boolean isCancellationOfRun() {
+    return message.getRequestEvent().hasWorkflowExecutionCancelRequestedEventAttributes()
+        && !message.getTarget().getRunId().isEmpty()
+        && !message.getChildOnly()
+        && message.getChildMessageId().isEmpty();
   }
 
   /** {@code closedRun} is the result of {@link #findAddressedRun}, if that run is closed. */
@@ -214,6 +229,14 @@ final class MessageDelivery {
         isEarlierChild
             ? ChildStartHandler.adoptChild(key.workflowId(), closedRun.orElseThrow())
             : MessageReceiver.receiveMessage(decision, message, update::findInput);
+    if (isCancellationOfRun()
+        && reply.getOutcome() == Outcome.OUTCOME_NOT_FOUND
+        && closedRun
+            .filter(run -> update.isOnWinningBranch(run.getLastEventTransitionId()))
+            .isPresent()) {
+      // The engine knows only the current run, and cancelling any closed run succeeds.
+      reply = MessageReply.newBuilder().setOutcome(Outcome.OUTCOME_ACCEPTED).build();
+    }
     // A resumption or termination is how the state of a suspended chain shrinks.
     if (!message.hasChildModeCommand()) {
       StateSizeLimit.checkGrowth(decision);

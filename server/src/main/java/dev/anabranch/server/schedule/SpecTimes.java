@@ -52,7 +52,9 @@ final class SpecTimes {
   }
 
   static ZoneId getZone(ScheduleSpec spec) {
-    return spec.getTimezoneName().isEmpty() ? ZoneOffset.UTC : ZoneId.of(spec.getTimezoneName());
+    return spec.getTimezoneName().isEmpty()
+        ? ZoneOffset.UTC
+        : Times.parseZone(spec.getTimezoneName());
   }
 
   /** Returns whether the caller must stop asking for times, so that it does not stall its loop. */

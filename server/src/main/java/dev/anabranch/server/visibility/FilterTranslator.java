@@ -3,6 +3,7 @@ package dev.anabranch.server.visibility;
 import static dev.anabranch.server.visibility.QueryParser.createQueryError;
 
 import com.google.protobuf.ByteString;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.visibility.Filter;
 import dev.anabranch.protocol.visibility.TextMatch;
@@ -72,8 +73,12 @@ final class FilterTranslator {
       case Between between -> translateBetween(between, isNegated);
       case LikeExpression startsWith -> translateStartsWith(startsWith, isNegated);
       case IsNullExpression isNull -> {
-        Filter presence = Filters.matchPresence(getAttribute(isNull.getLeftExpression()).name());
-        yield isNull.isNot() != isNegated ? presence : Filters.negateFilter(presence);
+        boolean requiresValue = isNull.isNot() != isNegated;
+        Expression column = isNull.getLeftExpression();
+        Filter presence =
+            Filters.matchPresence(
+                (requiresValue ? getAttribute(column) : resolveAttribute(column)).name());
+        yield requiresValue ? presence : Filters.negateFilter(presence);
       }
       default -> throw createQueryError(expression + " is not a supported condition");
     };
@@ -93,12 +98,13 @@ final class FilterTranslator {
   }
 
   private Filter translateComparison(ComparisonOperator comparison, boolean isNegated) {
-    QueryAttribute attribute = getAttribute(comparison.getLeftExpression());
+    QueryAttribute attribute = resolveAttribute(comparison.getLeftExpression());
     String literal = getLiteral(comparison.getRightExpression());
     String operator = comparison.getStringExpression();
-    if (operator.equals("=")
-        && !isNegated
-        && attribute.name().equals(SearchAttributeTypes.DIVISION)) {
+    if (attribute.name().equals(SearchAttributeTypes.DIVISION)) {
+      if (!operator.equals("=") || isNegated || !(division.isEmpty() || division.equals(literal))) {
+        throw createDivisionError();
+      }
       division = literal;
     }
     if (operator.equals("=") || operator.equals("!=") || operator.equals("<>")) {
@@ -167,7 +173,21 @@ final class FilterTranslator {
         : filter;
   }
 
+  /** Refuses the division, because a query reads the index of only one. */
   private QueryAttribute getAttribute(Expression expression) {
+    QueryAttribute attribute = resolveAttribute(expression);
+    if (attribute.name().equals(SearchAttributeTypes.DIVISION)) {
+      throw createDivisionError();
+    }
+    return attribute;
+  }
+
+  private static ApiException createDivisionError() {
+    return createQueryError(
+        SearchAttributeTypes.DIVISION + " supports only IS NULL, and = with one value");
+  }
+
+  private QueryAttribute resolveAttribute(Expression expression) {
     if (!(expression instanceof Column column)) {
       throw createQueryError("a comparison must start with the name of a search attribute");
     }

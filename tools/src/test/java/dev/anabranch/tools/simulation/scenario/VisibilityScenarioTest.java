@@ -2,6 +2,7 @@ package dev.anabranch.tools.simulation.scenario;
 
 import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.worker.Step;
@@ -47,6 +48,18 @@ final class VisibilityScenarioTest {
           .containsExactly(rivalRunId, reopenedRunId);
       assertThat(countRuns(site.getClient(), "")).isEqualTo(2);
       assertThat(countRuns(site.getClient(), "CloseTime IS NOT NULL")).isZero();
+    }
+  }
+
+  @Test
+  void conditionThatSpansDivisionsIsRefused() {
+    ScenarioClient client = Scenario.start(ONE_SITE).getSite("east").getClient();
+    client.startWorkflow("shipment", AWAIT_ARRIVAL);
+
+    assertThat(countRuns(client, "TemporalNamespaceDivision IS NULL")).isOne();
+    for (String condition : List.of("IS NOT NULL", "!= 'billing'", "IN ('billing', 'customs')")) {
+      assertThatThrownBy(() -> countRuns(client, "TemporalNamespaceDivision " + condition))
+          .hasMessageContaining("supports only IS NULL");
     }
   }
 
