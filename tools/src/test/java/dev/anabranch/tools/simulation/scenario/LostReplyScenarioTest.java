@@ -3,16 +3,21 @@ package dev.anabranch.tools.simulation.scenario;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getPollWorkflowTaskQueueMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getRespondWorkflowTaskCompletedMethod;
 import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getStartWorkflowExecutionMethod;
+import static io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Any;
 import com.google.protobuf.Message;
 import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.server.frontend.CallHeaders;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
@@ -21,11 +26,14 @@ import io.grpc.MethodDescriptor;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.update.v1.Rejection;
+import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** A leader stores a call that removes its own target, and the router repeats the call. */
@@ -76,6 +84,43 @@ final class LostReplyScenarioTest {
   }
 
   @Test
+  void repeatedResponseSaysThatTheTaskWasDiscarded() {
+    client.call(
+        getRespondWorkflowTaskCompletedMethod(), startWorkflowTask(Durations.fromSeconds(30)));
+    startUpdate();
+    var poll =
+        PollWorkflowTaskQueueRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskQueue(RequestFactory.TASK_QUEUE);
+    var task = client.call(getPollWorkflowTaskQueueMethod(), poll.build());
+    startUpdate();
+    var completion =
+        RespondWorkflowTaskCompletedRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskToken(task.getTaskToken())
+            .setReturnNewWorkflowTask(true);
+    completion.getCapabilitiesBuilder().setDiscardSpeculativeWorkflowTaskWithEvents(true);
+    completion
+        .addMessagesBuilder()
+        .setId("rejection")
+        .setProtocolInstanceId(task.getMessages(0).getProtocolInstanceId())
+        .setBody(Any.pack(Rejection.getDefaultInstance()));
+
+    var response =
+        dropFirstReply(
+            () ->
+                client
+                    .getChannel()
+                    .call(
+                        getRespondWorkflowTaskCompletedMethod(),
+                        completion.build(),
+                        ApiChannel.CALL_TIMEOUT));
+
+    assertThat(response.getWorkflowTask().getStartedEventId()).isEqualTo(task.getStartedEventId());
+    assertThat(response.getResetHistoryEventId()).isEqualTo(task.getPreviousStartedEventId());
+  }
+
+  @Test
   void storedDeletionIsNotRefused() {
     var execution = RequestFactory.createExecution(WORKFLOW_ID, client.startWorkflow(WORKFLOW_ID));
     var deletion = scenario.getRequests().createDelete(execution);
@@ -86,10 +131,16 @@ final class LostReplyScenarioTest {
     assertThat(code).isEqualTo(Code.UNAVAILABLE);
   }
 
-  /** Returns the result of a new workflow's first task, which schedules an activity. */
   private RespondWorkflowTaskCompletedRequest startWorkflowTask() {
+    return startWorkflowTask(RequestFactory.WORKFLOW_TASK_TIMEOUT);
+  }
+
+  /** Returns the result of a new workflow's first task, which schedules an activity. */
+  private RespondWorkflowTaskCompletedRequest startWorkflowTask(
+      com.google.protobuf.Duration timeout) {
     var start =
         scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance()).toBuilder()
+            .setWorkflowTaskTimeout(timeout)
             .setRequestEagerExecution(true);
     var task = client.call(getStartWorkflowExecutionMethod(), start.build()).getEagerWorkflowTask();
     var completion =
@@ -108,9 +159,24 @@ final class LostReplyScenarioTest {
     return completion.build();
   }
 
-  /** Calls a follower, whose first attempt times out because the leader's reply is dropped. */
+  private void startUpdate() {
+    Futures.logUnexpectedFailure(
+        site.getBalancer()
+            .openChannel(CallHeaders.JAVA_SDK)
+            .call(
+                getUpdateWorkflowExecutionMethod(),
+                scenario.getRequests().createUpdate(WORKFLOW_ID, "book"),
+                ApiChannel.CALL_TIMEOUT));
+    scenario.runFor(Duration.ofMillis(100));
+  }
+
   private <Q extends Message> Code callWithLostReply(
       MethodDescriptor<Q, ? extends Message> method, Q request) {
+    return dropFirstReply(() -> startCall(method, request));
+  }
+
+  /** Calls a follower, whose first attempt times out because the leader's reply is dropped. */
+  private <R> R dropFirstReply(Supplier<CompletableFuture<R>> call) {
     NodeId leader = new PartitionLeaders(scenario, 1).findLeader(WORKFLOW_ID);
     SimulatedNode follower =
         site.getNodes().stream()
@@ -120,10 +186,10 @@ final class LostReplyScenarioTest {
     client.getChannel().moveToSite(follower.getDirectAddress());
     NetworkFault fault =
         scenario.getNetwork().dropFrames(Route.matchOneWay(leader, follower.getNodeId()), 1);
-    CompletableFuture<Code> code = startCall(method, request);
+    CompletableFuture<R> result = call.get();
     scenario.runFor(Duration.ofMillis(200));
     fault.heal();
-    return scenario.getScheduler().awaitResult(code);
+    return scenario.getScheduler().awaitResult(result);
   }
 
   private <Q extends Message> CompletableFuture<Code> startCall(

@@ -1,0 +1,182 @@
+package dev.anabranch.tools.frontend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Any;
+import com.google.protobuf.Message;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.CreateNamespaceRequest;
+import dev.anabranch.tools.simulation.client.ApiChannel;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioClient;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import io.grpc.MethodDescriptor;
+import io.temporal.api.enums.v1.TaskQueueKind;
+import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.taskqueue.v1.TaskQueue;
+import io.temporal.api.update.v1.Rejection;
+import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedByIdRequest;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Each test asserts the right answer to a case of the README's known issues. */
+class OpenBugsTest {
+  private static final String WORKFLOW_ID = "shipment";
+
+  private final Scenario scenario =
+      Scenario.start(ScenarioOptions.DEFAULT.withNodesPerSite(1).withPartitionCount(1));
+  private final ManualWorker eastWorker = new ManualWorker(scenario, "east", "east-worker");
+  private final ScenarioClient east = eastWorker.getClient();
+  private final ScenarioClient west = scenario.getSite("west").getClient();
+
+  @Test
+  @ExpectedToFail(value = "An activity ID names no branch", withExceptions = AssertionError.class)
+  void resultByIdOfALosingBranchCompletesNoOtherActivity() {
+    String runId = east.startWorkflow(WORKFLOW_ID);
+    scenario.awaitReplication();
+    scenario.getSite("east").holdReplication();
+    startActivity(eastWorker, "order-A");
+    west.failOverByForce();
+    startActivity(new ManualWorker(scenario, "west", "west-worker"), "order-B");
+    var result =
+        RespondActivityTaskCompletedByIdRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setWorkflowId(WORKFLOW_ID)
+            .setRunId(runId)
+            .setActivityId("1")
+            .setResult(TextPayloads.encodeText("receipt for order-A"));
+
+    assertThat(
+            getCode(
+                west,
+                WorkflowServiceGrpc.getRespondActivityTaskCompletedByIdMethod(),
+                result.build()))
+        .isNotEqualTo(Code.OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The signal is delivered after NOT_FOUND",
+      withExceptions = AssertionError.class)
+  void retryOfASignalToAStrandedStartIsNotRefused() {
+    scenario.getSite("east").holdReplication();
+    east.startWorkflow(WORKFLOW_ID);
+    var signal = east.signalWorkflow(WORKFLOW_ID, "tracking");
+    west.failOverByForce();
+
+    assertThat(getCode(west, WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(), signal))
+        .isNotEqualTo(Code.NOT_FOUND);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No record matches a token to its result",
+      withExceptions = AssertionError.class)
+  void retryOfASavedResultIsAcknowledged() {
+    east.startWorkflow(WORKFLOW_ID);
+    var result =
+        RespondActivityTaskCompletedRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskToken(startActivity(eastWorker, "order-A").getTaskToken())
+            .build();
+    var method = WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod();
+    east.callOnce(method, result);
+
+    assertThat(getCode(east, method, result)).isEqualTo(Code.OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The events of a speculative task are not stored",
+      withExceptions = AssertionError.class)
+  void shownEventsOfAnUpdateOnlyTaskStayInTheHistory() {
+    east.startWorkflow(WORKFLOW_ID);
+    TaskQueue stickyQueue =
+        TaskQueue.newBuilder()
+            .setName("sticky")
+            .setKind(TaskQueueKind.TASK_QUEUE_KIND_STICKY)
+            .build();
+    var firstCompletion =
+        eastWorker.createCompletion(eastWorker.pollWorkflowTask(RequestFactory.TASK_QUEUE));
+    firstCompletion.getStickyAttributesBuilder().setWorkerTaskQueue(stickyQueue);
+    eastWorker.completeTask(firstCompletion);
+    Futures.logUnexpectedFailure(
+        east.getChannel()
+            .call(
+                WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
+                scenario.getRequests().createUpdate(WORKFLOW_ID, "book"),
+                ApiChannel.CALL_TIMEOUT));
+    var task = eastWorker.pollWorkflowTask(stickyQueue);
+    List<HistoryEvent> shownEvents = east.getHistory(WORKFLOW_ID, "");
+    var completion = eastWorker.createCompletion(task);
+    completion
+        .addMessagesBuilder()
+        .setId("rejection")
+        .setProtocolInstanceId(task.getMessages(0).getProtocolInstanceId())
+        .setBody(Any.pack(Rejection.getDefaultInstance()));
+    eastWorker.completeTask(completion);
+
+    assertThat(east.getHistory(WORKFLOW_ID, "").size()).isGreaterThanOrEqualTo(shownEvents.size());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The site has no proof that its disks are current",
+      withExceptions = AssertionError.class)
+  void siteThatRestartsInIsolationServesItsSingleSiteNamespace() {
+    east.call(
+        AdminServiceGrpc.getCreateNamespaceMethod(),
+        CreateNamespaceRequest.newBuilder()
+            .setNamespace("local")
+            .setActiveSite("east")
+            .addSites("east")
+            .build());
+    scenario.runFor(Duration.ofSeconds(5));
+    SimulatedSite site = scenario.getSite("east");
+    site.isolate();
+    site.killNodes();
+    site.startNodes();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(
+            getCode(
+                east,
+                WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
+                new RequestFactory("local").createList()))
+        .isEqualTo(Code.OK);
+  }
+
+  /** Completes the next workflow task with the activity "1", and starts that activity. */
+  private static PollActivityTaskQueueResponse startActivity(ManualWorker worker, String input) {
+    var command = ManualWorker.createActivity("1", 0).toBuilder();
+    command
+        .getScheduleActivityTaskCommandAttributesBuilder()
+        .setInput(TextPayloads.encodeText(input));
+    worker.completeTask(
+        worker
+            .createCompletion(worker.pollWorkflowTask(RequestFactory.TASK_QUEUE))
+            .addCommands(command));
+    return worker.pollActivity();
+  }
+
+  private static <Q extends Message, R extends Message> Code getCode(
+      ScenarioClient client, MethodDescriptor<Q, R> method, Q request) {
+    try {
+      client.callOnce(method, request);
+      return Code.OK;
+    } catch (ApiException error) {
+      return error.getCode();
+    }
+  }
+}
