@@ -5,18 +5,21 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLE
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_STARTED;
 
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Fields;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.EventReferences;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.PendingActivityOrBuilder;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunStateOrBuilder;
 import dev.anabranch.protocol.transition.StepReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
+import io.temporal.api.enums.v1.TimeoutType;
 import io.temporal.api.history.v1.ActivityTaskCanceledEventAttributes;
 import io.temporal.api.history.v1.ActivityTaskCompletedEventAttributes;
 import io.temporal.api.history.v1.ActivityTaskStartedEventAttributes;
@@ -72,13 +75,7 @@ public final class Activities {
       PendingActivity activity,
       ActivityTaskCompletedEventAttributes completion,
       boolean salvaged) {
-    StepReceipt.Builder receipt =
-        StepReceipt.newBuilder()
-            .setStepKey(activity.getStepKey())
-            .setActivityId(activity.getAttributes().getActivityId())
-            .setActivityType(activity.getAttributes().getActivityType().getName())
-            .setAttempt(activity.getAttempt())
-            .setSalvaged(salvaged);
+    StepReceipt.Builder receipt = createReceipt(activity).setSalvaged(salvaged);
     if (isSalvagedByInput(decision, activity)) {
       receipt.setInputKey(Fingerprints.getInputKey(activity.getAttributes()));
     }
@@ -100,7 +97,48 @@ public final class Activities {
       Decision decision, PendingActivity activity, HistoryEvent.Builder outcome) {
     long startedEventId = isRunning(activity) ? addStartedEvent(decision, activity) : 0;
     EventReferences.setReferences(outcome, activity.getScheduledEventId(), startedEventId);
-    EventBuffer.addEvent(decision, outcome);
+    TransitionRecord.Builder record = TransitionRecord.newBuilder();
+    if (!outcome.hasActivityTaskCanceledEventAttributes()
+        && decision.getContext().formatVersion() >= FormatVersions.VERSION_3) {
+      record.setFailedStep(createReceipt(activity));
+    }
+    EventBuffer.addEvent(decision, outcome, record);
+  }
+
+  /**
+   * Ends {@code activity} with the Failed or TimedOut event of a losing branch, and schedules a
+   * workflow task.
+   */
+  public static void salvageFailure(
+      Decision decision, PendingActivity activity, HistoryEvent failureEvent) {
+    TimeoutType timeoutType =
+        failureEvent
+            .getActivityTaskTimedOutEventAttributes()
+            .getFailure()
+            .getTimeoutFailureInfo()
+            .getTimeoutType();
+    long startedEventId =
+        timeoutType == TimeoutType.TIMEOUT_TYPE_SCHEDULE_TO_START
+            ? 0
+            : addStartedEvent(decision, activity);
+    HistoryEvent.Builder event = decision.stampEvent(failureEvent.toBuilder().clearEventId());
+    EventReferences.setReferences(event, activity.getScheduledEventId(), startedEventId);
+    EventBuffer.addEvent(
+        decision,
+        event,
+        TransitionRecord.newBuilder().setFailedStep(createReceipt(activity).setSalvaged(true)));
+    WorkflowTaskScheduler.notifyWorkflow(decision);
+  }
+
+  private static StepReceipt.Builder createReceipt(PendingActivity activity) {
+    StepReceipt.Builder receipt =
+        StepReceipt.newBuilder()
+            .setStepKey(activity.getStepKey())
+            .setActivityId(activity.getAttributes().getActivityId())
+            .setActivityType(activity.getAttributes().getActivityType().getName())
+            .setAttempt(activity.getAttempt());
+    Fields.copyIfSet(activity.getStepTriggers(), receipt::setTriggers);
+    return receipt;
   }
 
   static void closeAsCanceled(

@@ -3,6 +3,7 @@ package dev.anabranch.engine.activity;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.hash.Hasher;
+import dev.anabranch.engine.state.Fields;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.task.EventReferences;
@@ -33,16 +34,17 @@ public final class ActivityApplier {
       timeMillis = run.getResetTimeMillis();
     }
     long delayMillis = run.getOrigin().getStandaloneActivity().getStartDelayMillis();
-    run.setLastStepKey(stepKey)
-        .addActivities(
-            PendingActivity.newBuilder()
-                .setScheduledEventId(event.getEventId())
-                .setAttributes(attributes)
-                .setScheduledTimeMillis(timeMillis + delayMillis)
-                .setAttemptTimeMillis(timeMillis + delayMillis)
-                .setInBackoff(delayMillis > 0)
-                .setStepKey(stepKey)
-                .setAttempt(1));
+    PendingActivity.Builder activity =
+        PendingActivity.newBuilder()
+            .setScheduledEventId(event.getEventId())
+            .setAttributes(attributes)
+            .setScheduledTimeMillis(timeMillis + delayMillis)
+            .setAttemptTimeMillis(timeMillis + delayMillis)
+            .setInBackoff(delayMillis > 0)
+            .setStepKey(stepKey)
+            .setAttempt(1);
+    Fields.copyIfSet(run.getStepTriggers(), activity::setStepTriggers);
+    run.setLastStepKey(stepKey).addActivities(activity);
   }
 
   public static void applyCancelRequested(RunState.Builder run, HistoryEvent event) {

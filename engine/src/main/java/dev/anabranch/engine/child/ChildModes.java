@@ -60,8 +60,23 @@ public final class ChildModes {
   /** Like {@link #sendCommand}, for an orphan that an earlier command may have adopted. */
   public static void sendAdoption(Decision decision, String workflowId, String startId) {
     if (Suspensions.isSupported(decision)) {
-      enqueueCommand(decision, workflowId, startId, CHILD_MODE_RUNNING, /* isAdoption= */ true);
+      enqueueCommand(
+          decision,
+          workflowId,
+          startId,
+          createBody(decision, CHILD_MODE_RUNNING).setAdoptsOrphan(true));
     }
+  }
+
+  /**
+   * Enqueues the termination of the chain {@code startId}, whose workflow ID another child takes.
+   */
+  static void sendReplacingTermination(Decision decision, String workflowId, String startId) {
+    enqueueCommand(
+        decision,
+        workflowId,
+        startId,
+        createBody(decision, CHILD_MODE_TERMINATED).setIsReplaced(true));
   }
 
   /** Returns the command for {@code startId} whose effect no second site is known to store. */
@@ -120,7 +135,13 @@ public final class ChildModes {
       return true;
     }
     children.forEach(
-        (childStartId, workflowId) -> enqueueCommand(decision, workflowId, childStartId, mode));
+        (childStartId, workflowId) -> {
+          if (command.getChildModeCommand().getIsReplaced()) {
+            sendReplacingTermination(decision, workflowId, childStartId);
+          } else {
+            enqueueCommand(decision, workflowId, childStartId, mode);
+          }
+        });
     if (isSuspended != wasSuspended) {
       sendReport(decision, command.getSender(), startId, mode);
     }
@@ -197,13 +218,15 @@ public final class ChildModes {
   }
 
   static void enqueueCommand(Decision decision, String workflowId, String startId, ChildMode mode) {
+
     boolean isAdoption =
         mode == CHILD_MODE_RUNNING && Orphans.findOrphan(decision.getState(), startId) != null;
-    enqueueCommand(decision, workflowId, startId, mode, isAdoption);
+    enqueueCommand(
+        decision, workflowId, startId, createBody(decision, mode).setAdoptsOrphan(isAdoption));
   }
 
   private static void enqueueCommand(
-      Decision decision, String workflowId, String startId, ChildMode mode, boolean isAdoption) {
+      Decision decision, String workflowId, String startId, ChildModeMessage.Builder body) {
     if (findUnconfirmedCommand(decision.getState(), startId) == CHILD_MODE_TERMINATED) {
       return;
     }
@@ -213,7 +236,7 @@ public final class ChildModes {
             .setId(MessageIds.forModeCommand(startId))
             .setTarget(Runs.toExecution(workflowId, ""))
             .setChildMessageId(startId)
-            .setChildModeCommand(createBody(decision, mode).setAdoptsOrphan(isAdoption)));
+            .setChildModeCommand(body));
   }
 
   private static ChildModeMessage.Builder createBody(Decision decision, ChildMode mode) {

@@ -1,7 +1,6 @@
 package dev.anabranch.engine.child;
 
 import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_RUNNING;
-import static dev.anabranch.protocol.transition.ChildMode.CHILD_MODE_TERMINATED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED;
 
 import dev.anabranch.engine.message.MessageIds;
@@ -47,7 +46,7 @@ final class ChildReplacements {
     WorkflowMessage oldStart = decision.getState().getOutbox(startIndex);
     Outbox.confirmMessage(decision, oldStart);
     // The old child can have descendants, and its branch can win again.
-    ChildModes.sendCommand(decision, child.getWorkflowId(), oldId, CHILD_MODE_TERMINATED);
+    ChildModes.sendReplacingTermination(decision, child.getWorkflowId(), oldId);
 
     String newId = MessageIds.getReplacementId(decision.getRun(), oldId);
     boolean isAdoption = Orphans.findOrphan(decision.getState(), newId) != null;

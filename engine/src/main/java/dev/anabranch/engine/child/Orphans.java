@@ -81,7 +81,16 @@ public final class Orphans {
 
   /** Terminates each orphan that would make the start of a child with {@code workflowId} fail. */
   static void releaseWorkflowId(Decision decision, String workflowId) {
-    terminateOrphans(decision, orphan -> orphan.getWorkflowId().equals(workflowId));
+    for (ChildOrphaned orphan : decision.getState().getOrphanedChildrenList()) {
+      if (!orphan.getWorkflowId().equals(workflowId)) {
+        continue;
+      }
+      if (Suspensions.isSupported(decision)) {
+        ChildModes.sendReplacingTermination(decision, workflowId, orphan.getMessageId());
+      } else {
+        terminateOrphan(decision, orphan);
+      }
+    }
   }
 
   private static void terminateOrphan(Decision decision, ChildOrphaned orphan) {

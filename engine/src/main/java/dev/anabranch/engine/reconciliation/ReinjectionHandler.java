@@ -4,6 +4,7 @@ import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITI
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 
+import com.google.rpc.Code;
 import dev.anabranch.engine.child.ChildResults;
 import dev.anabranch.engine.child.Orphans;
 import dev.anabranch.engine.run.CancelHandler;
@@ -11,12 +12,15 @@ import dev.anabranch.engine.run.ResetHandler;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.TerminateHandler;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
 import dev.anabranch.engine.update.UpdateHandler;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.engine.versioning.OverrideHandler;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.InputDisposition;
@@ -50,6 +54,39 @@ public final class ReinjectionHandler {
         && ResetHandler.isResettable(run);
   }
 
+  /** Returns the other IDs under which the chain of {@code run} can have {@code input}. */
+  public static List<String> listAliases(RunState run, WorkflowInput input) {
+    Request update = Updates.findRequest(input.getEvent());
+    return update == null || !InputIds.isForRun(input.getReceipt(), run)
+        ? List.of()
+        : Updates.listInputIds(run, update.getMeta().getUpdateId());
+  }
+
+  /**
+   * Accounts for an update that a client has repeated after a reset or a second start, which gave
+   * it another input ID. Returns false and appends nothing for any other input.
+   *
+   * @param inputs has the {@link #listAliases} of the run before {@code decision}
+   */
+  public static boolean tryRecordAsAccepted(
+      Decision decision, WorkflowInput input, InputIndex inputs) {
+    Request update = Updates.findRequest(input.getEvent());
+    RunState run = decision.getParentState().getRun();
+    if (update == null || !InputIds.isForRun(input.getReceipt(), run)) {
+      return false;
+    }
+    String updateId = update.getMeta().getUpdateId();
+    if (!Updates.hasAccepted(run, updateId)
+        && Updates.findDelivery(run, updateId, inputs) == null) {
+      return false;
+    }
+    decision.appendRecord(
+        TransitionRecord.newBuilder()
+            .setUndeliveredEvent(input.getEvent())
+            .setInput(copyReceipt(input).toBuilder().clearOriginId()));
+    return true;
+  }
+
   /**
    * Delivers {@code input} if a run can receive it, and records it as late or refused otherwise.
    *
@@ -73,13 +110,22 @@ public final class ReinjectionHandler {
 
   /**
    * Delivers a late signal on an operator's command. If no run is open, the last run is reset to
-   * its last workflow task, whatever that repeats.
+   * its last workflow task, whatever that repeats. If there is no run, only a signal-with-start can
+   * start one.
    *
    * @param history all events of the current run, if it is closed
    */
   public static void deliverLateSignal(
       Decision decision, WorkflowInput input, List<HistoryEvent> history) {
-    if (!Runs.isOpen(decision.requireRun(""))) {
+    if (!decision.hasRun()) {
+      if (!input.getReceipt().hasStart()) {
+        throw new ApiException(
+            Code.FAILED_PRECONDITION,
+            "Workflow ID \"%s\" has no run that could receive the signal. Start a workflow with that ID, and repeat the request."
+                .formatted(decision.getWorkflowId()));
+      }
+      StartHandler.beginChain(decision, input.getReceipt().getStart());
+    } else if (!decision.hasOpenRun()) {
       ResetHandler.reopenRun(decision, history, REOPEN_REASON);
     }
     EventBuffer.deliverInput(decision, copyEvent(decision, input), copyReceipt(input));
@@ -92,7 +138,9 @@ public final class ReinjectionHandler {
       if (receipt.hasStart() && StartHandler.findConflict(decision, receipt.getStart()) == null) {
         StartHandler.beginChain(decision, receipt.getStart());
       } else if (requiresHistory(decision.getState(), input)) {
+        List<WorkflowInput> earlierInputs = decision.getRun().getInputsAfterCloseList();
         ResetHandler.reopenRun(decision, history, REOPEN_REASON);
+        earlierInputs.forEach(earlier -> deliverOtherInput(decision, earlier));
       } else {
         return false;
       }
@@ -108,6 +156,10 @@ public final class ReinjectionHandler {
       Orphans.recordOrphan(decision, input);
       return false;
     }
+    if (event.hasSignalExternalWorkflowExecutionInitiatedEventAttributes()) {
+      // Its undelivered record makes it one of the LostSends.
+      return false;
+    }
     if (event.hasWorkflowExecutionStartedEventAttributes()) {
       ChildResults.reportLostChild(decision, event.getWorkflowExecutionStartedEventAttributes());
       return false;
@@ -116,7 +168,7 @@ public final class ReinjectionHandler {
       return ChildResults.deliverResult(decision, event, receipt, /* mayHaveDescendants= */ true);
     }
     RunState run = decision.getRun();
-    if (!Runs.isOpen(run) || !Runs.getFirstRunId(run).equals(receipt.getFirstRunId())) {
+    if (!Runs.isOpen(run) || !InputIds.isForRun(input.getReceipt(), run)) {
       return false;
     }
     Request updateRequest = Updates.findRequest(event);
@@ -142,6 +194,11 @@ public final class ReinjectionHandler {
   }
 
   private static InputReceipt copyReceipt(WorkflowInput input) {
-    return input.getReceipt().toBuilder().clearDisposition().clearOrphanStartId().build();
+    return input.getReceipt().toBuilder()
+        .clearDisposition()
+        .clearOrphanStartId()
+        .clearFoundClosedRun()
+        .clearRunId()
+        .build();
   }
 }

@@ -7,19 +7,24 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.task.WorkflowTaskFailures;
 import dev.anabranch.protocol.state.PendingActivity;
+import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.ActivityModified;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.StepReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Completes a pending activity with the result that a losing branch saved for the same step.
+ * Ends a pending activity with the result, failure or timeout that a losing branch saved for the
+ * same step.
  *
  * <p>Equal step keys mean the same run and the same sequence of activity types and inputs up to
  * this step. A key occurs once per run, so a result is salvaged by position at most once on a
@@ -29,6 +34,12 @@ public final class SalvageHandler {
   private static final long MIN_POSTPONEMENT_MILLIS = 500;
   private static final long MAX_TOTAL_POSTPONEMENT_MILLIS = Duration.ofMinutes(5).toMillis();
 
+  private static final Comparator<CompletedStep> OUTCOME_ORDER =
+      Comparator.comparingLong(CompletedStep::getFailoverVersion)
+          .thenComparingLong(CompletedStep::getOriginSequence);
+
+  private record Match(PendingActivity activity, CompletedStep step) {}
+
   private SalvageHandler() {}
 
   /** Returns whether {@code stepsByKey} has a result for a pending activity of {@code state}. */
@@ -37,18 +48,24 @@ public final class SalvageHandler {
     return state.getRun().getActivitiesList().stream()
         .anyMatch(
             activity ->
-                stepsByKey.containsKey(activity.getStepKey())
+                findByPosition(state.getRun(), activity, stepsByKey) != null
                     || findByInput(state, activity, stepsByKey.values()).isPresent());
   }
 
-  /** Completes each pending activity for which {@code stepsByKey} has a result. */
+  /**
+   * Ends each pending activity for which {@code stepsByKey} has an outcome, in the order of the
+   * outcomes.
+   */
   public static void salvageSteps(Decision decision, Map<Long, CompletedStep> stepsByKey) {
+    List<Match> matches = new ArrayList<>();
     for (PendingActivity activity : decision.getRun().getActivitiesList()) {
-      CompletedStep step = stepsByKey.get(activity.getStepKey());
-      if (step != null && step.getRunId().equals(decision.getRun().getRunId())) {
-        completeActivity(decision, activity, step);
+      CompletedStep step = findByPosition(decision.getRun(), activity, stepsByKey);
+      if (step != null) {
+        matches.add(new Match(activity, step));
       }
     }
+    matches.sort(Comparator.comparing(Match::step, OUTCOME_ORDER));
+    matches.forEach(match -> completeActivity(decision, match.activity(), match.step()));
     for (PendingActivity activity : decision.getRun().getActivitiesList()) {
       if (Activities.isSalvagedByInput(decision, activity)) {
         findByInput(decision.getState(), activity, stepsByKey.values())
@@ -57,9 +74,16 @@ public final class SalvageHandler {
     }
   }
 
+  /** Returns whether {@link #postponeSteps} can have an effect. */
+  public static boolean canPostponeSteps(Decision decision) {
+    return decision.getContext().settings().getSalvageByInputActivityTypesCount() > 0
+        || followsLosingBranch(decision);
+  }
+
   /**
-   * Delays the dispatch of the activities that are salvaged by input. Call it while a stranded tail
-   * has arrived in part, because its signals precede the results of the steps that they caused.
+   * Delays the dispatch of activities whose outcomes can still arrive. Call it while a stranded
+   * tail has arrived in part: its signals precede the results of the steps that they caused, and a
+   * result precedes the failure and the compensation that followed it.
    */
   public static void postponeSteps(Decision decision) {
     for (PendingActivity activity : decision.getRun().getActivitiesList()) {
@@ -67,7 +91,7 @@ public final class SalvageHandler {
       long retryMillis =
           decision.getTimeMillis() + Math.max(MIN_POSTPONEMENT_MILLIS, ageMillis / 4);
       if (Activities.isDispatchable(activity)
-          && Activities.isSalvagedByInput(decision, activity)
+          && (followsLosingBranch(decision) || Activities.isSalvagedByInput(decision, activity))
           && ageMillis < MAX_TOTAL_POSTPONEMENT_MILLIS
           && retryMillis < ActivityTimeouts.getExpirationMillis(activity)) {
         decision.appendRecord(
@@ -82,14 +106,35 @@ public final class SalvageHandler {
 
   /** Returns the lost step that is no longer needed once the winner has {@code receipt}. */
   public static Optional<CompletedStep> findReplacedStep(
-      Map<Long, CompletedStep> stepsByKey, StepReceipt receipt) {
+      RunState run, Map<Long, CompletedStep> stepsByKey, StepReceipt receipt) {
     CompletedStep samePosition = stepsByKey.get(receipt.getStepKey());
+    if (samePosition != null
+        && !receipt.getSalvaged()
+        && SalvageConditions.canMissLaterStep(run, samePosition, stepsByKey.values())) {
+      // It still excludes the later steps: a compensation must run again with its step.
+      return Optional.empty();
+    }
     if (samePosition != null || !receipt.getSalvaged() || !receipt.hasInputKey()) {
       return Optional.ofNullable(samePosition);
     }
     return stepsByKey.values().stream()
         .filter(step -> step.getReceipt().getInputKey() == receipt.getInputKey())
         .findFirst();
+  }
+
+  private static boolean followsLosingBranch(Decision decision) {
+    return decision.getRun().getLastSalvageVersion() == decision.getFailoverVersion();
+  }
+
+  private static @Nullable CompletedStep findByPosition(
+      RunState run, PendingActivity activity, Map<Long, CompletedStep> stepsByKey) {
+    CompletedStep step = stepsByKey.get(activity.getStepKey());
+    return step != null
+            && SalvageConditions.isSalvageable(run, step, stepsByKey.values())
+            && (!step.hasFailureEvent()
+                || SalvageConditions.appliesFailure(activity, step, stepsByKey.values()))
+        ? step
+        : null;
   }
 
   private static Optional<CompletedStep> findByInput(
@@ -113,8 +158,15 @@ public final class SalvageHandler {
         activity.toBuilder()
             .clearStartTransitionId()
             .setAttempt(step.getReceipt().getAttempt())
-            .setWorkerIdentity(step.getCompletion().getIdentity())
+            .setWorkerIdentity(
+                step.hasFailureEvent()
+                    ? step.getFailureEvent().getActivityTaskFailedEventAttributes().getIdentity()
+                    : step.getCompletion().getIdentity())
             .build();
-    Activities.completeActivity(decision, salvaged, step.getCompletion(), /* salvaged= */ true);
+    if (step.hasFailureEvent()) {
+      Activities.salvageFailure(decision, salvaged, step.getFailureEvent());
+    } else {
+      Activities.completeActivity(decision, salvaged, step.getCompletion(), /* salvaged= */ true);
+    }
   }
 }

@@ -36,6 +36,7 @@ import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.ActivityAttemptFailed;
+import dev.anabranch.protocol.transition.StepReceipt;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.failure.v1.Failure;
@@ -150,7 +151,7 @@ public final class StepTracker {
         || ChildTracker.isInitiation(record);
   }
 
-  private static boolean isLocalActivity(TransitionRecord record) {
+  static boolean isLocalActivity(TransitionRecord record) {
     return LOCAL_ACTIVITY_MARKERS.contains(
         record.getEvent().getMarkerRecordedEventAttributes().getMarkerName());
   }
@@ -232,6 +233,10 @@ public final class StepTracker {
   }
 
   private void addEvent(String runId, HistoryEvent event, TransitionRecord record) {
+    if (record.getFailedStep().getSalvaged()) {
+      salvageFailure(EventReferences.getInitiatingEventId(event), record.getFailedStep());
+      return;
+    }
     switch (event.getEventType()) {
       case EVENT_TYPE_ACTIVITY_TASK_SCHEDULED ->
           scheduleActivity(
@@ -307,6 +312,14 @@ public final class StepTracker {
       }
     }
     path.activities().remove(scheduledEventId);
+  }
+
+  private void salvageFailure(long scheduledEventId, StepReceipt receipt) {
+    OpenActivity activity = path.activities().remove(scheduledEventId);
+    if (activity != null) {
+      activity.tracked().recordCompletion(receipt.getStepKey(), isOnWinner());
+      recordOccurrence(activity);
+    }
   }
 
   private void closeActivity(HistoryEvent event, StepExecutionOrBuilder end) {

@@ -1,5 +1,6 @@
 package dev.anabranch.engine.run;
 
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED;
 
 import dev.anabranch.engine.state.Decision;
@@ -9,6 +10,7 @@ import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.TransitionRecord;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.history.v1.WorkflowExecutionCancelRequestedEventAttributes;
 import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
@@ -18,7 +20,7 @@ public final class CancelHandler {
   private CancelHandler() {}
 
   /**
-   * Does nothing if the run is closed or has already been asked.
+   * Does nothing if the run has already been asked, and only records the request if it is closed.
    *
    * @param isDuplicate whether the branch has {@link InputIds#forCancel} of the request ID
    */
@@ -32,21 +34,47 @@ public final class CancelHandler {
     RunState run =
         decision.requireRunOfChain(
             request.getWorkflowExecution().getRunId(), request.getFirstExecutionRunId());
-    if (!isCancelable(run)) {
-      return;
+    if (!Runs.isOpen(run)) {
+      recordCancelOfClosedRun(decision, request, run);
+    } else if (isCancelable(run)) {
+      deliverCancel(
+          decision, createEvent(decision, request), createReceipt(decision, request, run));
     }
+  }
+
+  /** The request takes effect if the close of {@code run} rolls back, or if a signal reopens it. */
+  public static void recordCancelOfClosedRun(
+      Decision decision, RequestCancelWorkflowExecutionRequest request, RunState run) {
+    InputReceipt.Builder receipt =
+        createReceipt(decision, request, run).toBuilder()
+            .setDisposition(INPUT_DISPOSITION_REFUSED)
+            .setFoundClosedRun(true);
+    if (request.getFirstExecutionRunId().isEmpty()
+        && !CloseEvents.getNextRunId(run.getCloseEvent()).isEmpty()) {
+      receipt.setRunId(run.getRunId());
+    }
+    decision.appendRecord(
+        TransitionRecord.newBuilder()
+            .setUndeliveredEvent(createEvent(decision, request))
+            .setInput(receipt));
+  }
+
+  private static HistoryEvent.Builder createEvent(
+      Decision decision, RequestCancelWorkflowExecutionRequest request) {
+    return decision
+        .createEvent(EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)
+        .addAllLinks(request.getLinksList())
+        .setWorkflowExecutionCancelRequestedEventAttributes(
+            WorkflowExecutionCancelRequestedEventAttributes.newBuilder()
+                .setCause(request.getReason())
+                .setIdentity(request.getIdentity()));
+  }
+
+  private static InputReceipt createReceipt(
+      Decision decision, RequestCancelWorkflowExecutionRequest request, RunState run) {
     String requestId =
         request.getRequestId().isEmpty() ? decision.generateUuid() : request.getRequestId();
-    deliverCancel(
-        decision,
-        decision
-            .createEvent(EVENT_TYPE_WORKFLOW_EXECUTION_CANCEL_REQUESTED)
-            .addAllLinks(request.getLinksList())
-            .setWorkflowExecutionCancelRequestedEventAttributes(
-                WorkflowExecutionCancelRequestedEventAttributes.newBuilder()
-                    .setCause(request.getReason())
-                    .setIdentity(request.getIdentity())),
-        InputIds.createChainReceipt(InputIds.forCancel(requestId), run));
+    return InputIds.createChainReceipt(InputIds.forCancel(requestId), run);
   }
 
   public static boolean isCancelable(RunState run) {

@@ -89,7 +89,8 @@ public final class ResetHandler {
         base.events(),
         inheritedCount,
         request.getRequestId(),
-        request.getReason());
+        request.getReason(),
+        includesUpdates(request));
     reapplyEvents(decision, request, skippedEvents);
     for (PostResetOperation operation : request.getPostResetOperationsList()) {
       var update = operation.getUpdateWorkflowOptions();
@@ -154,7 +155,14 @@ public final class ResetHandler {
       reapplyEvents(decision, ResetWorkflowExecutionRequest.getDefaultInstance(), events);
       return;
     }
-    beginRun(decision, run, events, inheritedCount, run.getOrigin().getRequestId(), reason);
+    beginRun(
+        decision,
+        run,
+        events,
+        inheritedCount,
+        run.getOrigin().getRequestId(),
+        reason,
+        /* keepsUpdates= */ true);
     reapplyEvents(
         decision,
         ResetWorkflowExecutionRequest.getDefaultInstance(),
@@ -202,7 +210,8 @@ public final class ResetHandler {
       List<HistoryEvent> baseEvents,
       int inheritedCount,
       String requestId,
-      String reason) {
+      String reason,
+      boolean keepsUpdates) {
     if (Suspensions.isSuspended(decision.getState())
         || Suspensions.isSuspended(decision.getState(), Suspensions.getStartId(baseRun))) {
       throw new ApiException(
@@ -223,6 +232,8 @@ public final class ResetHandler {
         TransitionRecord.newBuilder()
             .setRunStarted(
                 createOrigin(decision, baseRun, runId, requestId)
+                    .addAllEarlierOriginRunIds(
+                        keepsUpdates ? Updates.listOriginRunIds(baseRun) : List.of())
                     .setBaseRunId(baseRun.getRunId())
                     .setBaseEventId(inheritedEvents.size())));
     for (HistoryEvent event : inheritedEvents) {

@@ -18,6 +18,7 @@ import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.RunStateOrBuilder;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -30,26 +31,36 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Handles signals from clients. The caller looks up {@link InputIds#forSignal} of the request ID on
- * the branch, and passes the result as {@code isDuplicate}.
+ * the branch, and passes the result as {@code earlier}.
  */
 public final class SignalHandler {
   private SignalHandler() {}
 
-  /** A duplicate succeeds without effect, even if the run has closed since. */
+  /**
+   * A duplicate succeeds without effect, even if the run has closed since. That of a late signal
+   * delivers it if its run is open.
+   */
   public static void signalWorkflow(
-      Decision decision, SignalWorkflowExecutionRequest request, boolean isDuplicate) {
+      Decision decision,
+      SignalWorkflowExecutionRequest request,
+      @Nullable InputOccurrence earlier) {
     checkRequest(request, decision.getLimits());
-    if (isDuplicate) {
+    String runId = request.getWorkflowExecution().getRunId();
+    boolean isRunOpen =
+        decision.hasOpenRun() && (runId.isEmpty() || runId.equals(decision.getRun().getRunId()));
+    if (earlier != null && !(isLate(earlier) && isRunOpen)) {
       return;
     }
-    RunState run = decision.requireOpenRun(request.getWorkflowExecution().getRunId());
+    RunState run = decision.requireOpenRun(runId);
     HistoryEvent.Builder event = createEvent(decision, request);
     checkSignalable(decision, run, event);
-    EventBuffer.deliverInput(decision, event, createReceipt(decision, request).build());
+    EventBuffer.deliverInput(decision, event, createReceipt(decision, request, earlier).build());
   }
 
   public static StartResult signalWithStart(
-      Decision decision, SignalWithStartWorkflowExecutionRequest request, boolean isDuplicate) {
+      Decision decision,
+      SignalWithStartWorkflowExecutionRequest request,
+      @Nullable InputOccurrence earlier) {
     SignalWorkflowExecutionRequest signal = SignalWithStartRequests.toSignalRequest(request);
     StartWorkflowExecutionRequest start =
         StartRequests.validateRequest(decision, SignalWithStartRequests.toStartRequest(request));
@@ -60,7 +71,7 @@ public final class SignalHandler {
           "Invalid WorkflowIDConflictPolicy: WORKFLOW_ID_CONFLICT_POLICY_FAIL is not supported for"
               + " this operation.");
     }
-    if (isDuplicate) {
+    if (earlier != null && !isLate(earlier)) {
       RunState deletedRun = decision.getState().getDeletedRun();
       boolean isDeleted =
           !decision.hasRun() || StartHandler.isStartedBy(deletedRun, request.getRequestId());
@@ -75,7 +86,7 @@ public final class SignalHandler {
       checkSignalable(decision, decision.getRun(), event);
     }
     EventBuffer.deliverInput(
-        decision, event, createReceipt(decision, signal).setStart(start).build());
+        decision, event, createReceipt(decision, signal, earlier).setStart(start).build());
     if (!startsRun) {
       WorkflowTaskScheduler.skipFirstTaskBackoff(decision);
     }
@@ -89,11 +100,16 @@ public final class SignalHandler {
 
   /** Returns whether {@code run} has received as many signals as the limit allows. */
   public static boolean isAtSignalLimit(RunState run, WorkflowLimits limits) {
+    return countSignals(run) >= limits.maxSignalCount();
+  }
+
+  /** Returns how many signals {@code run} has received, buffered ones included. */
+  public static int countSignals(RunStateOrBuilder run) {
     long bufferedCount =
         run.getBufferedEventsList().stream()
             .filter(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
             .count();
-    return run.getSignalCount() + bufferedCount >= limits.maxSignalCount();
+    return run.getSignalCount() + (int) bufferedCount;
   }
 
   /** Throws a retryable error while the run retries a close, so that signals cannot starve it. */
@@ -147,10 +163,14 @@ public final class SignalHandler {
   }
 
   private static InputReceipt.Builder createReceipt(
-      Decision decision, SignalWorkflowExecutionRequest request) {
+      Decision decision,
+      SignalWorkflowExecutionRequest request,
+      @Nullable InputOccurrence earlier) {
     String requestId =
         request.getRequestId().isEmpty() ? decision.generateUuid() : request.getRequestId();
-    return InputReceipt.newBuilder().setInputId(InputIds.forSignal(requestId));
+    InputReceipt.Builder receipt =
+        InputReceipt.newBuilder().setInputId(InputIds.forSignal(requestId));
+    return earlier == null ? receipt : receipt.setOriginId(earlier.getTransitionId());
   }
 
   private static HistoryEvent.Builder createEvent(

@@ -1,13 +1,16 @@
 package dev.anabranch.engine.state;
 
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.state.RunStateOrBuilder;
 import dev.anabranch.protocol.transition.InputReceipt;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The permanent IDs of inputs (R7). A prefix keeps the kinds of input apart. */
 public final class InputIds {
   private static final String SIGNAL_PREFIX = "signal/";
   private static final String MESSAGE_PREFIX = "message/";
+  private static final String SEND_PREFIX = "send/";
   private static final String CANCEL_PREFIX = "cancel/";
   private static final String TERMINATION_PREFIX = "terminate/";
   private static final String UPDATE_PREFIX = "update/";
@@ -60,6 +63,16 @@ public final class InputIds {
     return MESSAGE_PREFIX + messageId;
   }
 
+  /** The ID under which a workflow records that it sent the signal {@code messageId}. */
+  public static String forSend(String messageId) {
+    return SEND_PREFIX + messageId;
+  }
+
+  /** Returns the message ID in a result of {@link #forSend}, and null for any other input ID. */
+  public static @Nullable String findSentMessageId(String inputId) {
+    return inputId.startsWith(SEND_PREFIX) ? inputId.substring(SEND_PREFIX.length()) : null;
+  }
+
   /** The ID under which a parent records that it initiated a child. */
   public static String forChild(String messageId) {
     return "child/" + messageId;
@@ -83,6 +96,17 @@ public final class InputIds {
     return InputReceipt.newBuilder()
         .setInputId(inputId)
         .setFirstRunId(Runs.getFirstRunId(run))
+        .setStartRequestId(run.getOrigin().getRequestId())
         .build();
+  }
+
+  /** Returns whether {@code run} can receive the input of {@code receipt}, a chain's receipt. */
+  public static boolean isForRun(InputReceipt receipt, RunStateOrBuilder run) {
+    String requestId = receipt.getStartRequestId();
+    boolean isSameChain =
+        Runs.getFirstRunId(run).equals(receipt.getFirstRunId())
+            || (!requestId.isEmpty() && requestId.equals(run.getOrigin().getRequestId()));
+    return isSameChain
+        && (receipt.getRunId().isEmpty() || receipt.getRunId().equals(run.getRunId()));
   }
 }

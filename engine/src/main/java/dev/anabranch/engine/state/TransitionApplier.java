@@ -6,7 +6,10 @@ import dev.anabranch.engine.activity.ActivityApplier;
 import dev.anabranch.engine.activity.CompletedInputs;
 import dev.anabranch.engine.child.ChildApplier;
 import dev.anabranch.engine.child.Suspensions;
+import dev.anabranch.engine.message.LostSends;
 import dev.anabranch.engine.message.MessageApplier;
+import dev.anabranch.engine.reconciliation.InputsAfterClose;
+import dev.anabranch.engine.reconciliation.SalvageConditions;
 import dev.anabranch.engine.run.RunApplier;
 import dev.anabranch.engine.task.WorkflowTaskApplier;
 import dev.anabranch.engine.timer.TimerApplier;
@@ -101,11 +104,13 @@ public final class TransitionApplier {
   void applyRecord(TransitionRecord record) {
     TransitionId id = state.getTipId();
     long timeMillis = state.getTimestampMillis();
+    SalvageConditions.applyRecord(state, record);
     if (record.getStep().hasInputKey()) {
       CompletedInputs.addInput(state, record.getStep().getInputKey());
     }
     if (record.hasInput()) {
       VersioningApplier.applyReceipt(state, record.getInput());
+      LostSends.applyReceipt(state, record);
     }
     switch (record.getKindCase()) {
       case EVENT -> appendEvent(record.getEvent());
@@ -158,7 +163,8 @@ public final class TransitionApplier {
       case SUSPENSION_CHANGED -> Suspensions.applyChanged(state, record.getSuspensionChanged());
       case CHILDREN_RESTORED -> Suspensions.applyRestored(state, record.getChildrenRestored());
       case CHILD_DETACHED -> Suspensions.applyDetached(state, record.getChildDetached());
-      case UNDELIVERED_EVENT, VERSION_CLAIMED, SCHEDULE_ACTION_STARTED -> {}
+      case UNDELIVERED_EVENT -> InputsAfterClose.applyUndelivered(state, record);
+      case VERSION_CLAIMED, SCHEDULE_ACTION_STARTED -> {}
       case KIND_NOT_SET ->
           throw new IllegalStateException(
               "Workflow %s has a record of a kind that this release does not know"

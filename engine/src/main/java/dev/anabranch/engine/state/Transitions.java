@@ -69,21 +69,27 @@ public final class Transitions {
     return inputIds;
   }
 
-  /** Returns the steps whose results {@code transition} saves, buffered or not. */
+  /** Returns the steps whose results or failures {@code transition} saves, buffered or not. */
   public static List<CompletedStep> getCompletedSteps(Transition transition) {
     List<CompletedStep> steps = new ArrayList<>();
     visitRecords(
         transition,
         (runId, record) -> {
-          if (record.hasStep()) {
-            steps.add(
-                CompletedStep.newBuilder()
-                    .setRunId(runId)
-                    .setReceipt(record.getStep())
-                    .setFailoverVersion(transition.getId().getFailoverVersion())
-                    .setCompletion(getEvent(record).getActivityTaskCompletedEventAttributes())
-                    .build());
+          if (!record.hasStep() && !record.hasFailedStep()) {
+            return;
           }
+          CompletedStep.Builder step =
+              CompletedStep.newBuilder()
+                  .setRunId(runId)
+                  .setFailoverVersion(transition.getId().getFailoverVersion())
+                  .setOriginSequence(transition.getId().getOriginSequence());
+          if (record.hasStep()) {
+            step.setReceipt(record.getStep())
+                .setCompletion(getEvent(record).getActivityTaskCompletedEventAttributes());
+          } else {
+            step.setReceipt(record.getFailedStep()).setFailureEvent(getEvent(record));
+          }
+          steps.add(step.build());
         });
     return steps;
   }

@@ -5,23 +5,29 @@ import static io.temporal.api.enums.v1.UpdateAdmittedEventOrigin.UPDATE_ADMITTED
 
 import com.google.protobuf.Any;
 import dev.anabranch.engine.state.InputIds;
+import dev.anabranch.engine.state.InputIndex;
 import dev.anabranch.engine.state.Runs;
+import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.CompletedUpdate;
 import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunStateOrBuilder;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.RunStarted;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.history.v1.WorkflowExecutionUpdateAdmittedEventAttributes;
 import io.temporal.api.protocol.v1.Message;
 import io.temporal.api.update.v1.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Views of the updates of a run. */
 public final class Updates {
   static final int MAX_IN_FLIGHT_COUNT = 10;
   static final int MAX_TOTAL_COUNT = 2_000;
+  private static final int MAX_ORIGIN_COUNT = 32;
 
   private Updates() {}
 
@@ -77,7 +83,10 @@ public final class Updates {
             Message.newBuilder()
                 .setId(update.getUpdateId() + "/request")
                 .setProtocolInstanceId(update.getUpdateId())
-                .setEventId(run.getWorkflowTask().getStartedEventId() - 1)
+                .setEventId(
+                    update.getSequencingEventId() != 0
+                        ? update.getSequencingEventId()
+                        : run.getWorkflowTask().getStartedEventId() - 1)
                 .setBody(Any.pack(update.getRequest()))
                 .build());
       }
@@ -107,5 +116,44 @@ public final class Updates {
   /** Returns the permanent ID of an update to the chain of {@code run}. */
   public static String getInputId(RunState run, String updateId) {
     return InputIds.forUpdate(run.getOrigin().getLineage().getOriginRunId(), updateId);
+  }
+
+  /** Returns the IDs under which the chain of {@code run} can have an update, newest first. */
+  public static List<String> listInputIds(RunState run, String updateId) {
+    return listOriginRunIds(run).stream()
+        .map(originRunId -> InputIds.forUpdate(originRunId, updateId))
+        .toList();
+  }
+
+  /**
+   * Returns the runs from which the input IDs of the updates of {@code run} and its predecessors
+   * derive.
+   */
+  public static List<String> listOriginRunIds(RunState run) {
+    RunStarted origin = run.getOrigin();
+    return Stream.concat(
+            Stream.of(origin.getLineage().getOriginRunId()),
+            origin.getEarlierOriginRunIdsList().stream())
+        .limit(MAX_ORIGIN_COUNT)
+        .toList();
+  }
+
+  /** Returns the record with which the chain of {@code run} took an update, if it has one. */
+  public static @Nullable InputOccurrence findDelivery(
+      RunState run, String updateId, InputIndex inputs) {
+    for (String inputId : listInputIds(run, updateId)) {
+      InputOccurrence occurrence = inputs.findInput(inputId);
+      if (occurrence != null
+          && occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_DELIVERED) {
+        return occurrence;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether {@code run} itself has accepted the update. */
+  public static boolean hasAccepted(RunState run, String updateId) {
+    PendingUpdate pending = findPendingUpdate(run, updateId);
+    return pending == null ? findCompletedUpdate(run, updateId) != null : isAccepted(pending);
   }
 }

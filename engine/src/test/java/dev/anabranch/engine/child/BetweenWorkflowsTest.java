@@ -25,6 +25,7 @@ import io.temporal.api.enums.v1.ParentClosePolicy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BetweenWorkflowsTest {
   private static final Command START_CHILD = startChild("leg", PARENT_CLOSE_POLICY_TERMINATE);
@@ -185,6 +186,26 @@ class BetweenWorkflowsTest {
 
     assertThat(child.getSignalNames()).containsExactly("depart", "load", "depart");
     assertThat(winner.getRun().getExternalRequestsList()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversASignalOnceWhenOnlyOneBranchOfItsSenderContinuesAsNew(boolean isWinnerAhead) {
+    child.start(_ -> {});
+    TestBranch winner = parent.fork();
+    (isWinnerAhead ? winner : parent).completeTask(continueAsNew());
+    parent.completeTask(signalWorkflow("leg", "depart"));
+    parent.deliverMessagesTo(child);
+    winner.reinjectFrom(parent);
+
+    winner.completeTask(signalWorkflow("leg", "depart"));
+    winner.deliverMessagesTo(child);
+    assertThat(child.getSignalNames()).containsExactly("depart");
+
+    winner.completeTask(continueAsNew());
+    winner.completeTask(signalWorkflow("leg", "depart"));
+    winner.deliverMessagesTo(child);
+    assertThat(child.getSignalNames()).containsExactly("depart", "depart");
   }
 
   @Test

@@ -14,11 +14,15 @@ import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAI
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.rpc.Code;
+import dev.anabranch.engine.run.DeletionHandler;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.WorkflowInput;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReinjectionTest {
   private final TestBranch loser = TestBranch.createStarted();
@@ -99,6 +103,50 @@ class ReinjectionTest {
   }
 
   @Test
+  void retryOfALateSignalDeliversItOnceARunIsOpen() {
+    TestBranch winner = loser.fork();
+    loser.signal("scan");
+    winner.terminate();
+    winner.reinjectFrom(loser);
+    winner.signal("scan");
+    winner.start(_ -> {});
+
+    winner.signal("scan");
+    winner.signal("scan");
+
+    assertThat(winner.getSignalNames()).containsExactly("scan");
+  }
+
+  @Test
+  void retryOfALateSignalWithStartIsDecidedAgain() {
+    TestBranch winner = loser.fork();
+    loser.signal("scan");
+    winner.terminate();
+    winner.reinjectFrom(loser);
+
+    assertThat(winner.signalWithStart("scan").started()).isTrue();
+    assertThat(winner.getSignalNames()).containsExactly("scan");
+  }
+
+  @Test
+  void deliveryOfALateSignalWithoutARunNamesTheRemedy() {
+    TestBranch winner = loser.fork();
+    loser.signal("scan");
+    winner.execute(decision -> DeletionHandler.deleteRun(decision, ""));
+    winner.reinjectFrom(loser);
+
+    assertThat(
+            assertFailsWith(
+                Code.FAILED_PRECONDITION,
+                () ->
+                    winner.execute(
+                        decision ->
+                            ReinjectionHandler.deliverLateSignal(
+                                decision, winner.getInputs().getLast(), List.of()))))
+        .hasMessageContaining("Start a workflow with that ID");
+  }
+
+  @Test
   void startsARunForASignalWithStart() {
     TestBranch winner = loser.fork();
     loser.signalWithStart("scan");
@@ -126,6 +174,50 @@ class ReinjectionTest {
   }
 
   @Test
+  void cancelOfARunWhoseCloseRollsBackIsCarriedOver() {
+    TestBranch winner = loser.fork();
+    loser.completeTask(completeRun("done"));
+    loser.requestCancel();
+
+    assertThat(winner.reinjectFrom(loser)).containsExactly(INPUT_DISPOSITION_DELIVERED);
+    assertThat(winner.getRun().getCancelRequested()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reopenedRunGetsTheCancelThatFoundItClosed(boolean isCancelStranded) {
+    TestBranch winner = loser.fork();
+    winner.completeTask(completeRun("done"));
+    (isCancelStranded ? loser : winner).requestCancel();
+    loser.signal("scan");
+
+    winner.reinjectFrom(loser);
+
+    assertThat(winner.getEventTypes(5))
+        .containsExactlyInAnyOrder(
+            "WorkflowExecutionCancelRequested",
+            "WorkflowExecutionSignaled",
+            "WorkflowTaskScheduled");
+    assertThat(winner.getInputs())
+        .filteredOn(input -> input.getReceipt().getInputId().startsWith("cancel/"))
+        .last()
+        .matches(input -> input.getReceipt().getDisposition() == INPUT_DISPOSITION_DELIVERED);
+  }
+
+  @Test
+  void retriedStartGetsTheCancelAndTerminationOfItsFirstAttempt() {
+    TestBranch first = new TestBranch("shipment");
+    TestBranch retried = first.fork();
+    first.start(request -> request.setRequestId("start"));
+    first.requestCancel();
+    first.terminate();
+    retried.start(request -> request.setRequestId("start"));
+
+    assertThat(retried.reinjectFrom(first))
+        .containsExactly(INPUT_DISPOSITION_DELIVERED, INPUT_DISPOSITION_DELIVERED);
+  }
+
+  @Test
   void carriesAnAcceptedUpdateOverOnceAndHoldsTheCloseForIt() {
     TestBranch winner = loser.fork();
     loser.admitUpdate("u");
@@ -136,6 +228,29 @@ class ReinjectionTest {
     assertThat(winner.completeTask(completeRun("done")).rejection()).hasMessage("UnhandledCommand");
     winner.completeTask(request -> request.addMessages(acceptUpdate("u")));
     assertThat(winner.getInputIds()).isEqualTo(loser.getInputIds());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sequencesAnUpdateBetweenTheSignalsThatSurroundedIt(boolean hasStartedTask) {
+    TestBranch winner = loser.fork();
+    loser.signal("open");
+    loser.admitUpdate("u");
+    loser.completeTask(request -> request.addMessages(acceptUpdate("u")));
+    loser.signal("check out");
+    if (hasStartedTask) {
+      winner.startTask();
+    }
+
+    winner.reinjectFrom(loser);
+    if (hasStartedTask) {
+      winner.completeTask();
+    }
+
+    int eventId = (int) winner.startTask().response().getMessages(0).getEventId();
+    assertThat(List.of(winner.getEvent(eventId), winner.getEvent(eventId + 1)))
+        .map(event -> event.getWorkflowExecutionSignaledEventAttributes().getSignalName())
+        .containsExactly("open", "check out");
   }
 
   @Test

@@ -1,18 +1,29 @@
 package dev.anabranch.engine.reconciliation;
 
+import static dev.anabranch.engine.testing.Commands.recordMarker;
 import static dev.anabranch.engine.testing.Commands.scheduleActivity;
+import static dev.anabranch.engine.testing.Commands.startTimer;
 import static dev.anabranch.engine.testing.Commands.toPayloads;
 import static dev.anabranch.engine.testing.Commands.toText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.engine.activity.CompletedInputs;
 import dev.anabranch.engine.run.DeletionHandler;
+import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.protocol.namespace.NamespaceSettings;
 import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.protocol.transition.CompletedStep;
+import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.ActivityType;
+import io.temporal.api.history.v1.HistoryEvent;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SalvageTest {
   private final TestBranch loser = TestBranch.createStarted();
@@ -45,6 +56,87 @@ class SalvageTest {
         scheduleActivity("book"));
 
     assertThat(winner.salvageFrom(loser)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void salvagesTheFailureThatLedToACompensation(boolean isTimeout) {
+    TestBranch winner = loser.fork();
+    runStep(loser, "reserve");
+    Command charge =
+        scheduleActivity(
+            "charge", command -> command.getRetryPolicyBuilder().setMaximumAttempts(1));
+    loser.completeTask(charge);
+    TaskToken token = loser.startActivity(loser.getRun().getNextEventId() - 1);
+    if (isTimeout) {
+      loser.advanceTime(60_000);
+    } else {
+      loser.failActivity(token, "Declined");
+    }
+    runStep(loser, "release");
+
+    for (Command command :
+        List.of(scheduleActivity("reserve"), charge, scheduleActivity("release"))) {
+      winner.completeTask(command);
+      salvageSteps(winner);
+    }
+
+    assertThat(winner.getEventTypes(1)).isEqualTo(loser.getEventTypes(1));
+  }
+
+  @Test
+  void salvagesParallelStepsInTheOrderOfTheirOutcomes() {
+    loser.completeTask(scheduleActivity("road"), scheduleActivity("rail"));
+    TestBranch winner = loser.fork();
+    loser.completeActivity(loser.startActivity(6), "rail");
+    loser.completeActivity(loser.startActivity(5), "road");
+
+    salvageSteps(winner);
+
+    assertThat(winner.getHistory())
+        .filteredOn(HistoryEvent::hasActivityTaskCompletedEventAttributes)
+        .map(event -> toText(event.getActivityTaskCompletedEventAttributes().getResult()))
+        .containsExactly("rail", "road");
+  }
+
+  @Test
+  void attemptOfTheWinnerEndsOnlyIfTheLoserHasActedOnItsFailure() {
+    loser.completeTask(
+        scheduleActivity(
+            "charge", command -> command.getRetryPolicyBuilder().setMaximumAttempts(1)));
+    TestBranch winner = loser.fork();
+    loser.failActivity(loser.startActivity(5), "Declined");
+    winner.startActivity(5);
+    salvageSteps(winner);
+    assertThat(winner.getRun().getActivitiesList()).hasSize(1);
+
+    runStep(loser, "release");
+    salvageSteps(winner);
+    assertThat(winner.getEventTypes(6)).contains("ActivityTaskFailed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false,true", "false,true,false", "true,false,false"})
+  void repeatsAStepWhoseCompensationTheWinnerCanMiss(
+      boolean isLocalActivity, boolean hasNewSignal, boolean isSalvaged) {
+    loser.completeTask(scheduleActivity("reserve"));
+    TestBranch winner = loser.fork();
+    loser.completeActivity(loser.startActivity(5), "reserved");
+    if (isLocalActivity) {
+      loser.completeTask(recordMarker("LocalActivity"), scheduleActivity("release"));
+    } else {
+      loser.completeTask(startTimer("payment", 1_000));
+      loser.advanceTime(1_000);
+      loser.completeTask(scheduleActivity("release"));
+    }
+    loser.completeActivity(loser.startActivity(loser.getRun().getNextEventId() - 1), "released");
+    if (hasNewSignal) {
+      winner.signal("paid");
+    }
+
+    salvageSteps(winner);
+
+    assertThat(winner.getRun().getActivitiesList()).hasSize(isSalvaged ? 0 : 1);
   }
 
   @Test
@@ -92,6 +184,15 @@ class SalvageTest {
         });
 
     assertThat(loser.getState().getCompletedInputsList()).isEmpty();
+  }
+
+  /** Offers {@code winner} all outcomes of the loser at once. */
+  private void salvageSteps(TestBranch winner) {
+    Map<Long, CompletedStep> stepsByKey =
+        loser.getTransitions().stream()
+            .flatMap(transition -> Transitions.getCompletedSteps(transition).stream())
+            .collect(Collectors.toMap(step -> step.getReceipt().getStepKey(), step -> step));
+    winner.execute(decision -> SalvageHandler.salvageSteps(decision, stepsByKey));
   }
 
   private static void scheduleCharge(TestBranch branch, String input) {

@@ -54,7 +54,7 @@ class SignalBackpressureTest {
     for (int index = 0; index < signalCount; index++) {
       try {
         branch.execute(
-            decision -> SignalHandler.signalWorkflow(decision, request, /* isDuplicate= */ false));
+            decision -> SignalHandler.signalWorkflow(decision, request, /* earlier= */ null));
         acceptedCount++;
       } catch (ApiException refusal) {
         assertThat(refusal.getCode()).isEqualTo(Code.RESOURCE_EXHAUSTED);

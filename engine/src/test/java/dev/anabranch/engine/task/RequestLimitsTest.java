@@ -162,7 +162,9 @@ class RequestLimitsTest {
                 decision -> {
                   for (int index = 0; index < 40; index++) {
                     SignalHandler.signalWorkflow(
-                        decision, signal.setRequestId("request-" + index).build(), false);
+                        decision,
+                        signal.setRequestId("request-" + index).build(),
+                        /* earlier= */ null);
                   }
                 }));
   }
@@ -236,7 +238,7 @@ class RequestLimitsTest {
         () ->
             branch.execute(
                 decision -> {
-                  SignalHandler.signalWorkflow(decision, signal, false);
+                  SignalHandler.signalWorkflow(decision, signal, /* earlier= */ null);
                   StateSizeLimit.checkStoredSize(decision);
                 }));
     branch.execute(

@@ -170,8 +170,8 @@ public final class TestBranch {
   public void signal(String name) {
     var request =
         SignalWorkflowExecutionRequest.newBuilder().setSignalName(name).setRequestId(name);
-    boolean isDuplicate = getInputIds().contains(InputIds.forSignal(name));
-    execute(decision -> SignalHandler.signalWorkflow(decision, request.build(), isDuplicate));
+    InputOccurrence earlier = findInput(InputIds.forSignal(name));
+    execute(decision -> SignalHandler.signalWorkflow(decision, request.build(), earlier));
   }
 
   public StartResult signalWithStart(String name) {
@@ -182,9 +182,8 @@ public final class TestBranch {
             .setTaskQueue(Runs.toNormalQueue("shipments"))
             .setSignalName(name)
             .setRequestId(name);
-    boolean isDuplicate = getInputIds().contains(InputIds.forSignal(name));
-    return decide(
-        decision -> SignalHandler.signalWithStart(decision, request.build(), isDuplicate));
+    InputOccurrence earlier = findInput(InputIds.forSignal(name));
+    return decide(decision -> SignalHandler.signalWithStart(decision, request.build(), earlier));
   }
 
   public void requestCancel() {

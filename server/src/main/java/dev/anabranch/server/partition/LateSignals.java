@@ -7,6 +7,7 @@ import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
+import dev.anabranch.engine.signal.SignalHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.ApiException;
@@ -22,6 +23,7 @@ import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.store.WorkflowRows;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -70,8 +72,8 @@ public final class LateSignals {
     return store
         .getWriteGate()
         .awaitWritable(key.namespaceId())
-        .thenCompose(
-            _ -> store.getHistoryReader().readRunEvents(key, "", (run, _) -> !Runs.isOpen(run)))
+        .thenCompose(_ -> store.readWorkflow(key))
+        .thenCompose(snapshot -> readClosedRun(store, snapshot))
         .thenCompose(
             history ->
                 store
@@ -85,6 +87,16 @@ public final class LateSignals {
         .thenApply(runId -> DeliverLateSignalResponse.newBuilder().setRunId(runId).build());
   }
 
+  private static CompletableFuture<Optional<RunHistory>> readClosedRun(
+      WorkflowStore store, WorkflowSnapshot snapshot) {
+    return snapshot.state().getRun().hasCloseEvent()
+        ? store
+            .getHistoryReader()
+            .readRunEvents(snapshot.key(), "", (run, _) -> !Runs.isOpen(run))
+            .thenApply(Optional::of)
+        : CompletableFuture.completedFuture(Optional.empty());
+  }
+
   private static WorkflowInput requireLateSignal(WorkflowRows rows, String inputId) {
     WorkflowInput input = rows.findLateSignal(inputId);
     if (input == null) {
@@ -94,16 +106,18 @@ public final class LateSignals {
   }
 
   private static String deliverSignal(
-      WorkflowTransaction update, WorkflowInput input, RunHistory history) {
+      WorkflowTransaction update, WorkflowInput input, Optional<RunHistory> history) {
     String inputId = input.getReceipt().getInputId();
-    if (!isLate(update.findInput(inputId))) {
+    if (!SignalHandler.isLate(update.findInput(inputId))) {
       throw createNotLateError(update.getKey(), inputId);
     }
     Decision decision = update.getDecision();
-    if (!decision.hasOpenRun() && !history.isCurrent(update)) {
+    if (decision.getRun().hasCloseEvent()
+        && history.filter(each -> each.isCurrent(update)).isEmpty()) {
       throw new ApiException(Code.ABORTED, "The workflow changed during the request. Repeat it.");
     }
-    ReinjectionHandler.deliverLateSignal(decision, input, history.events());
+    ReinjectionHandler.deliverLateSignal(
+        decision, input, history.map(RunHistory::events).orElse(List.of()));
     return decision.getRun().getRunId();
   }
 
@@ -127,11 +141,6 @@ public final class LateSignals {
     return occurrence == null ? null : occurrence.getDisposition();
   }
 
-  private static boolean isLate(@Nullable InputOccurrence occurrence) {
-    return occurrence != null
-        && occurrence.getDisposition() == InputDisposition.INPUT_DISPOSITION_LATE;
-  }
-
   /**
    * Returns whether the row of {@code inputId} must outlive the transitions before {@code
    * boundaryId}: its signal is late, or its last record is not before the boundary and can lose.
@@ -140,7 +149,8 @@ public final class LateSignals {
       WorkflowRows rows, String inputId, Branch winner, TransitionId boundaryId) {
     InputOccurrence last = InputLookup.selectOccurrence(rows.readInputOccurrences(inputId), winner);
     return last != null
-        && (isLate(last) || !TransitionIds.isAfter(boundaryId, last.getTransitionId()));
+        && (SignalHandler.isLate(last)
+            || !TransitionIds.isAfter(boundaryId, last.getTransitionId()));
   }
 
   /**
@@ -154,7 +164,7 @@ public final class LateSignals {
           InputOccurrence last =
               InputLookup.selectOccurrence(
                   rows.readInputOccurrences(input.getReceipt().getInputId()), branch);
-          return last == null || !isLate(last) || visitor.test(input, last);
+          return last == null || !SignalHandler.isLate(last) || visitor.test(input, last);
         });
   }
 

@@ -75,7 +75,7 @@ public final class WorkflowTransaction {
     if (entry.hasSalvageableSteps()) {
       SalvageHandler.salvageSteps(decision, entry.getSalvageableStepsByKey());
     }
-    if (decision.getContext().settings().getSalvageByInputActivityTypesCount() > 0
+    if (SalvageHandler.canPostponeSteps(decision)
         && gate.hasPartialTail(getKey().namespaceId(), entry.getTree().getSegments())) {
       SalvageHandler.postponeSteps(decision);
     }

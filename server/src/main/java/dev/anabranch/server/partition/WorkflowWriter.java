@@ -169,6 +169,14 @@ public final class WorkflowWriter {
       return;
     }
     long stepKey = step.getReceipt().getStepKey();
+    CompletedStep known = entry.getSalvageableStepsByKey().get(stepKey);
+    if (known != null && known.hasFailureEvent() != step.hasFailureEvent()) {
+      // Of two losing branches, the one with the result counts: the step has had its effect.
+      if (step.hasFailureEvent()) {
+        return;
+      }
+      removeSalvageableStep(entry, known);
+    }
     session.put(WorkflowRows.getSalvageableStepKey(entry.getKey(), stepKey), step.toByteArray());
     entry.addSalvageableStep(step);
     heads.writeHead(entry);
@@ -292,7 +300,8 @@ public final class WorkflowWriter {
       if (step.getReceipt().getSalvaged()) {
         context.getMetrics().salvagedSteps().increment();
       }
-      SalvageHandler.findReplacedStep(entry.getSalvageableStepsByKey(), step.getReceipt())
+      SalvageHandler.findReplacedStep(
+              entry.getState().getRun(), entry.getSalvageableStepsByKey(), step.getReceipt())
           .ifPresent(replaced -> removeSalvageableStep(entry, replaced));
     }
   }

@@ -14,7 +14,6 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.partition.InputLookup;
-import dev.anabranch.server.partition.OperationQueues;
 import dev.anabranch.server.partition.PartitionMetrics;
 import dev.anabranch.server.partition.PendingInputs;
 import dev.anabranch.server.partition.RunHistory;
@@ -26,6 +25,7 @@ import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -100,19 +100,35 @@ final class Reinjection {
   }
 
   private CompletableFuture<Boolean> submitPage(PendingInputs.Page page) {
-    List<String> inputIds = page.inputs().stream().map(Reinjection::getInputId).toList();
-    store.getPacer().chargeCost(inputIds.size());
-    OperationQueues.Action<Boolean> action = (entry, lookup) -> processPage(entry, lookup, page);
-    OperationQueues queues = store.getQueues();
-    return queues.submitOperation(
-        key,
-        List.of(),
-        (entry, _) -> {
-          InputLookup lookup = pendingInputs.findLookupWithoutRead(entry, inputIds);
-          return lookup == null
-              ? queues.submitOperation(key, inputIds, action)
-              : action.apply(entry, lookup);
-        });
+    store.getPacer().chargeCost(page.inputs().size());
+    return store.getQueues().submitOperation(key, List.of(), (entry, _) -> lookUpPage(entry, page));
+  }
+
+  /** The IDs to look up depend on the state, which can change during the lookup. */
+  private CompletableFuture<Boolean> lookUpPage(WorkflowEntry entry, PendingInputs.Page page) {
+    List<String> inputIds = listInputIds(entry, page);
+    InputLookup knownLookup = pendingInputs.findLookupWithoutRead(entry, inputIds);
+    if (knownLookup != null) {
+      return processPage(entry, knownLookup, page);
+    }
+    return store
+        .getQueues()
+        .submitOperation(
+            key,
+            inputIds,
+            (current, lookup) ->
+                listInputIds(current, page).equals(inputIds)
+                    ? processPage(current, lookup, page)
+                    : lookUpPage(current, page));
+  }
+
+  private static List<String> listInputIds(WorkflowEntry entry, PendingInputs.Page page) {
+    Set<String> inputIds = new LinkedHashSet<>();
+    for (WorkflowInput input : page.inputs()) {
+      inputIds.add(getInputId(input));
+      inputIds.addAll(ReinjectionHandler.listAliases(entry.getState().getRun(), input));
+    }
+    return List.copyOf(inputIds);
   }
 
   /** Completes with whether the pass continues. */
@@ -179,7 +195,8 @@ final class Reinjection {
     Set<String> reinjectedIds = new HashSet<>();
     for (WorkflowInput input : inputs) {
       // A client's retry at another site gives one input two origins, and so two rows.
-      if (!reinjectedIds.add(getInputId(input))) {
+      if (!reinjectedIds.add(getInputId(input))
+          || ReinjectionHandler.tryRecordAsAccepted(decision, input, update::findInput)) {
         continue;
       }
       List<HistoryEvent> events = List.of();

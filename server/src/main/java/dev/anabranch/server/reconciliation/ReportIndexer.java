@@ -44,6 +44,7 @@ final class ReportIndexer {
   private void indexInput(WorkflowKey key, WorkflowInput input) {
     InputReceipt receipt = input.getReceipt();
     if (receipt.getDisposition() == InputDisposition.INPUT_DISPOSITION_REFUSED
+        && !receipt.getFoundClosedRun()
         && (InputIds.isChainRequest(receipt.getInputId())
             || ScheduleEditIds.isEditId(receipt.getInputId()))) {
       session.put(WorkflowRows.getLateSignalKey(key, receipt.getInputId()), input.toByteArray());

@@ -42,7 +42,10 @@ final class RolledBackRecords {
           input.getReceipt().getInputId(), InputLookup.createOccurrence(transition, input));
     }
     for (CompletedStep step : Transitions.getCompletedSteps(transition)) {
-      stepDescriptions.add(RollbackLog.describeStep(step));
+      // The report finds a failed step among the executions.
+      if (!step.hasFailureEvent()) {
+        stepDescriptions.add(RollbackLog.describeStep(step));
+      }
       stepBytes += step.getSerializedSize();
       steps.add(step);
       if (hasTooManyResults()) {

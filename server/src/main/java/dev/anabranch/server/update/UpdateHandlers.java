@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class UpdateHandlers {
   private sealed interface AdmissionAttempt {}
 
-  private record InputLookupRequired(String inputId) implements AdmissionAttempt {}
+  private record InputLookupRequired(List<String> inputIds) implements AdmissionAttempt {}
 
   /** {@code originalId} is the transition in which an earlier run took the update, if one did. */
   private record Admission(StartResult run, @Nullable TransitionId originalId)
@@ -158,15 +158,16 @@ final class UpdateHandlers {
             update -> {
               RunState run = update.getDecision().getRun();
               String firstRunId = request.getFirstExecutionRunId();
-              if (run.getOrigin().getLineage().getRunIndex() > 0
+              if ((run.getOrigin().getLineage().getRunIndex() > 0
+                      || run.getOrigin().getEarlierOriginRunIdsCount() > 0)
                   && (firstRunId.isEmpty() || firstRunId.equals(Runs.getFirstRunId(run)))
                   && !Updates.hasUpdate(run, updateId)) {
-                String inputId = Updates.getInputId(run, updateId);
-                if (!loadedInputIds.contains(inputId)) {
-                  return new InputLookupRequired(inputId);
+                List<String> inputIds = Updates.listInputIds(run, updateId);
+                if (!loadedInputIds.equals(inputIds)) {
+                  return new InputLookupRequired(inputIds);
                 }
-                InputOccurrence original = update.findInput(inputId);
-                if (original != null && original.getDisposition() == INPUT_DISPOSITION_DELIVERED) {
+                InputOccurrence original = Updates.findDelivery(run, updateId, update::findInput);
+                if (original != null) {
                   return new Admission(
                       StartResult.fromRun(run, /* started= */ false), original.getTransitionId());
                 }
@@ -178,7 +179,7 @@ final class UpdateHandlers {
                 switch (attempt) {
                   case Admission admission -> completedFuture(admission);
                   case InputLookupRequired lookup ->
-                      admitOnce(call, request, List.of(lookup.inputId()), handler);
+                      admitOnce(call, request, lookup.inputIds(), handler);
                 });
   }
 

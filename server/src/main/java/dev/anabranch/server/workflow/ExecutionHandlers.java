@@ -106,7 +106,7 @@ final class ExecutionHandlers {
     return call.updateWorkflow(
         List.of(inputId),
         update -> {
-          SignalHandler.signalWorkflow(update.getDecision(), request, update.hasInput(inputId));
+          SignalHandler.signalWorkflow(update.getDecision(), request, update.findInput(inputId));
           return SignalWorkflowExecutionResponse.getDefaultInstance();
         });
   }
@@ -120,7 +120,7 @@ final class ExecutionHandlers {
             update ->
                 new Attempt(
                     SignalHandler.signalWithStart(
-                        update.getDecision(), request, update.hasInput(inputId)),
+                        update.getDecision(), request, update.findInput(inputId)),
                     update.findInput(inputId)))
         .thenCompose(
             attempt ->
@@ -202,7 +202,11 @@ final class ExecutionHandlers {
             run ->
                 Runs.isOpen(run)
                     ? CompletableFuture.failedFuture(failure)
-                    : completedFuture(RequestCancelWorkflowExecutionResponse.getDefaultInstance()));
+                    : call.makeDecision(
+                        decision -> {
+                          CancelHandler.recordCancelOfClosedRun(decision, request, run);
+                          return RequestCancelWorkflowExecutionResponse.getDefaultInstance();
+                        }));
   }
 
   private static CompletableFuture<TerminateWorkflowExecutionResponse> terminateWorkflow(

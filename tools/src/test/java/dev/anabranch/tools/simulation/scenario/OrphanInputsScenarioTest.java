@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients have sent to an orphan reaches its replacement, or is reported. */
 final class OrphanInputsScenarioTest {
@@ -62,6 +64,27 @@ final class OrphanInputsScenarioTest {
         .isEqualTo(signalIds);
     assertThat(listUndeliveredInputs().getSignalsList()).isEmpty();
     assertThat(listUndeliveredInputs().getDroppedInputsList()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void closedOrphanKeepsItsSignalsUnlessItIsReplaced(boolean isReplaced) {
+    west.terminateWorkflow(CHILD_ID);
+    ManualTasks.completeTask(
+        west,
+        "parent",
+        List.of(
+            isReplaced
+                ? ManualTasks.createChildStart(CHILD_ID, "replacement")
+                : ManualTasks.createContinueAsNew()));
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(listUndeliveredInputs().getSignalsList()).isEmpty();
+    assertThat(west.describeRun(CHILD_ID, "").getWorkflowExecutionInfo().getType().getName())
+        .isEqualTo(isReplaced ? "replacement" : "orphan");
+    assertThat(west.getHistory(CHILD_ID, ""))
+        .filteredOn(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
+        .hasSize(signalIds.size() - (isReplaced ? 0 : 1));
   }
 
   @Test

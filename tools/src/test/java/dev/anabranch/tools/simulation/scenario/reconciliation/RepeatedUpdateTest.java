@@ -1,0 +1,101 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.protocol.reconciliation.InputOutcome;
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
+import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A chain of runs applies an update ID once, although resets and repeated starts change its input
+ * ID.
+ */
+class RepeatedUpdateTest extends ThreeSiteFixture {
+  private static final Step[] STEPS = {
+    AWAIT_RELEASE, new Step.ContinueAsNew(), new Step.AwaitSignal("end")
+  };
+
+  private final UpdateWorkflowExecutionRequest update =
+      scenario.getRequests().createUpdate(WORKFLOW_ID, "reroute");
+
+  @Test
+  void strandedUpdateThatIsRepeatedAfterAResetIsAccepted() {
+    startReplicatedWithWorker(STEPS);
+    east.holdReplication();
+    sendUpdate(east);
+    central.getClient().failOverByForce();
+    central.startWorker();
+    resetToLastTask(central);
+    sendUpdate(central);
+    continueAsNew(central);
+
+    finishScenario();
+
+    assertThat(listInputOutcomes(west)).containsExactly(InputOutcome.INPUT_OUTCOME_ACCEPTED);
+    assertThat(getEvents(central, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).isEmpty();
+  }
+
+  @Test
+  void strandedUpdateThatIsRepeatedWithItsStartIsAccepted() {
+    var start =
+        scenario
+            .getRequests()
+            .createStart(WORKFLOW_ID, scenario.getScripts().registerScript(List.of(STEPS)));
+    east.holdReplication();
+    east.startWorker();
+    east.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
+    sendUpdate(east);
+    central.getClient().failOverByForce();
+    central.startWorker();
+    central.getClient().call(WorkflowServiceGrpc.getStartWorkflowExecutionMethod(), start);
+    sendUpdate(central);
+
+    finishScenario();
+
+    assertThat(listInputOutcomes(west)).containsExactly(InputOutcome.INPUT_OUTCOME_ACCEPTED);
+    assertThat(getStatus(west).getDroppedInputCount()).isZero();
+  }
+
+  @Test
+  void updateThatAResetInheritedIsRecognizedInTheNextRun() {
+    startReplicatedWithWorker(STEPS);
+    sendUpdate(east);
+    sendSignal(east, "adds a workflow task");
+    awaitEvents(east, EVENT_TYPE_WORKFLOW_TASK_COMPLETED, 3);
+    resetToLastTask(east);
+    continueAsNew(east);
+
+    assertThat(sendUpdate(east).getOutcome().hasSuccess()).isTrue();
+
+    assertThat(getEvents(east, EVENT_TYPE_WORKFLOW_EXECUTION_UPDATE_ACCEPTED)).isEmpty();
+  }
+
+  private UpdateWorkflowExecutionResponse sendUpdate(SimulatedSite site) {
+    return site.getClient().call(WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(), update);
+  }
+
+  private void resetToLastTask(SimulatedSite site) {
+    long eventId = getEvents(site, EVENT_TYPE_WORKFLOW_TASK_COMPLETED).getLast().getEventId();
+    site.getClient()
+        .call(
+            WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+            scenario
+                .getRequests()
+                .createReset(RequestFactory.createExecution(WORKFLOW_ID, ""), eventId));
+  }
+
+  private static void continueAsNew(SimulatedSite site) {
+    String runId = getCurrentRunId(site);
+    sendSignal(site, "release");
+    site.getClient()
+        .pollUntil("the next run", () -> getCurrentRunId(site), id -> !id.equals(runId));
+  }
+}
