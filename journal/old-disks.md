@@ -142,3 +142,25 @@ A copy then passes only within 800 ms of the last mark that any reachable witnes
 The case still waits for the dead node if no remote witness attests, as in a deployment of one site.
 
 Copies of a majority of the disks are the subject of [restarts.md](restarts.md).
+
+## Proof instead of witnesses
+
+The sections above describe the default until release 0.2.0. A tester showed that every copy of a stopped node lies in the blind interval, because the
+witness can miss a whole later run. The requirement became: count only on proof, and still resume when one node is down and another restarts.
+
+| Option | Outcome |
+| --- | --- |
+| Let an observation lapse when its witness is cut off | Closes the missed run, but not the copy from the moment of a cut. A closed connection does not prove a stop. |
+| A running voter announces each later run to its witnesses first | A cut witness then blocks the restart, and the blind interval remains |
+| An arbiter at another site | Exact, but absent in a deployment of one site. With several sites a failover gives the same availability. |
+| Log the exclusion of an absent voter, as with Kafka's in-sync replicas | Chosen. It needs no timing, and accepts any disk on the restarted node. |
+
+With three nodes, two cases exclude each other. Let A be silent. In the first, B restarts and resumes with C. In the second, C fails, and B resumes with A, which
+was only cut off. If both are allowed, then B can write with A behind a cut, return on a copy, and resume with C. The first case was required, so the second
+now waits for C. Three things keep that rare: followers report a voter that they still hear, silence must last 3 s, and the silence of a whole site must last 30 s.
+
+Two restarted voters do not resume on an exclusion alone, because both disks can be copies from a time when the third was down. The global group does, because its
+remaining voters are at two sites.
+
+Without attestation, the 4.5 s before the admission of a global voter became a window in which the loss of another site stopped the group. The leader now
+skips that delay if every other voter answers, since none of them can then hold an older ballot.

@@ -103,6 +103,7 @@ final class NamespacePrinter {
         Math.max(FormatVersions.VERSION_1, response.getDeploymentFormatVersion()));
     printField(output, "Site lease", describeLease(response));
     printField(output, "Partitions", describePartitions(response));
+    response.getNodeWaitsList().forEach(wait -> printField(output, "Awaited nodes", wait));
     if (namespace.getDetachment().getComplete()) {
       printField(output, "Detached site", namespace.getDetachment().getSite());
     }

@@ -45,6 +45,12 @@ public final class ServerCommand implements Callable<Integer> {
   private boolean restored;
 
   @Option(
+      names = "--accept-data-loss",
+      description =
+          "Let groups that have lost most of their disks resume from the data that is left. Pass it for one start only.")
+  private boolean acceptDataLoss;
+
+  @Option(
       names = "--restore-from",
       paramLabel = "DIR",
       description =
@@ -67,7 +73,8 @@ public final class ServerCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     NodeConfig config = ConfigFile.readConfig(configFile, System.getenv());
     ServerOptions options =
-        new ServerOptions(restored, insecure, backupDirectory, allSitesLost, configFile);
+        new ServerOptions(
+            restored, insecure, backupDirectory, allSitesLost, configFile, acceptDataLoss);
     if (checkOnly) {
       ServerProcess.checkConfig(config, options);
       command

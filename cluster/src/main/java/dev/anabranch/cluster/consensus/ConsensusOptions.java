@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param restored whether the operator has declared that the disk is an old copy
  * @param initialState the rows with which this node founds groups, or null for none
  * @param unreplicated whether the site is configured with one replica of each partition
+ * @param trustsDisks whether a restarted replica counts without proof, unless a witness objects. It
+ *     lets a site resume from a power cut that one node does not survive. It is off by default,
+ *     because a disk copy can then lose acknowledged writes: turn it on only if disks are never
+ *     reverted. See journal/old-disks.md.
+ * @param acceptsDataLoss whether the operator has given up the data that this node's empty replicas
+ *     had
  */
 public record ConsensusOptions(
     int segmentBytes,
@@ -18,7 +24,9 @@ public record ConsensusOptions(
     long transferBytesPerSecond,
     boolean restored,
     @Nullable InitialState initialState,
-    boolean unreplicated) {
+    boolean unreplicated,
+    boolean trustsDisks,
+    boolean acceptsDataLoss) {
   public static final ConsensusOptions DEFAULT =
       new ConsensusOptions(64 << 20, 4L << 30, 64L << 20, false);
 
@@ -27,7 +35,15 @@ public record ConsensusOptions(
 
   public ConsensusOptions(
       int segmentBytes, long retainedLogBytes, long transferBytesPerSecond, boolean restored) {
-    this(segmentBytes, retainedLogBytes, transferBytesPerSecond, restored, null, false);
+    this(
+        segmentBytes,
+        retainedLogBytes,
+        transferBytesPerSecond,
+        restored,
+        null,
+        false,
+        false,
+        false);
   }
 
   /** Returns the most bytes of writes in one log entry, which bounds the delay of a heartbeat. */
@@ -42,12 +58,21 @@ public record ConsensusOptions(
         transferBytesPerSecond,
         isRestored,
         initialState,
-        unreplicated);
+        unreplicated,
+        trustsDisks,
+        acceptsDataLoss);
   }
 
   public ConsensusOptions withInitialState(InitialState state) {
     return new ConsensusOptions(
-        segmentBytes, retainedLogBytes, transferBytesPerSecond, restored, state, unreplicated);
+        segmentBytes,
+        retainedLogBytes,
+        transferBytesPerSecond,
+        restored,
+        state,
+        unreplicated,
+        trustsDisks,
+        acceptsDataLoss);
   }
 
   public ConsensusOptions withUnreplicated(boolean isUnreplicated) {
@@ -57,6 +82,32 @@ public record ConsensusOptions(
         transferBytesPerSecond,
         restored,
         initialState,
-        isUnreplicated);
+        isUnreplicated,
+        trustsDisks,
+        acceptsDataLoss);
+  }
+
+  public ConsensusOptions withTrustsDisks(boolean isTrusting) {
+    return new ConsensusOptions(
+        segmentBytes,
+        retainedLogBytes,
+        transferBytesPerSecond,
+        restored,
+        initialState,
+        unreplicated,
+        isTrusting,
+        acceptsDataLoss);
+  }
+
+  public ConsensusOptions withAcceptsDataLoss(boolean isAccepting) {
+    return new ConsensusOptions(
+        segmentBytes,
+        retainedLogBytes,
+        transferBytesPerSecond,
+        restored,
+        initialState,
+        unreplicated,
+        trustsDisks,
+        isAccepting);
   }
 }

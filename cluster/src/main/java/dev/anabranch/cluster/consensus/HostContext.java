@@ -5,6 +5,7 @@ import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.storage.KeyValueStore;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.cluster.wal.WriteAheadLog;
+import java.util.function.IntSupplier;
 
 /** What all replicas of a node share. Any loop can use it. */
 record HostContext(
@@ -15,4 +16,5 @@ record HostContext(
     StoreFlusher storeFlusher,
     TransferPacer transferPacer,
     DiskWitness witness,
-    ConsensusOptions options) {}
+    ConsensusOptions options,
+    IntSupplier deploymentFormat) {}

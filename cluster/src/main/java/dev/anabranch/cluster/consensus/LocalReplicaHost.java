@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 
 /** The {@link ReplicaHost} of a node. It passes each call and message to the group's loop. */
 public final class LocalReplicaHost implements ReplicaHost {
@@ -51,13 +52,17 @@ public final class LocalReplicaHost implements ReplicaHost {
   /**
    * Recovers the node's replicas. It blocks while it reads the write-ahead log. The host owns the
    * directory {@code wal} of {@code disk} and every key of {@code store}.
+   *
+   * @param deploymentFormat supplies the format version that all sites support, once the host has
+   *     started
    */
   public static ReplicaHost open(
       NodeRuntime runtime,
       Disk disk,
       KeyValueStore store,
       Transport transport,
-      ConsensusOptions options)
+      ConsensusOptions options,
+      IntSupplier deploymentFormat)
       throws IOException {
     DiskRecovery recovery = DiskRecovery.readDisk(disk, store, options.unreplicated());
     var writeAheadLog = WriteAheadLog.open(runtime, disk, options.segmentBytes(), recovery.scan());
@@ -71,8 +76,14 @@ public final class LocalReplicaHost implements ReplicaHost {
             new StoreFlusher(runtime, store),
             new TransferPacer(runtime.getClock(), options.transferBytesPerSecond()),
             new DiskWitness(
-                runtime, transport, writeAheadLog, recovery.witnessState(), isDiskSuspect),
-            options);
+                runtime,
+                transport,
+                writeAheadLog,
+                recovery.witnessState(),
+                isDiskSuspect,
+                options.trustsDisks()),
+            options,
+            deploymentFormat);
     return new LocalReplicaHost(host, recovery.replicas());
   }
 

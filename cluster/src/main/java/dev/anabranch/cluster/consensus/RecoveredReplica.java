@@ -18,7 +18,7 @@ record RecoveredReplica(
   static RecoveredReplica createEmpty(GroupId group) {
     return new RecoveredReplica(
         group,
-        HardState.getDefaultInstance(),
+        HardState.newBuilder().setCreatedEmpty(true).build(),
         new EntryIndex(),
         AppliedState.getDefaultInstance(),
         true);

@@ -11,6 +11,7 @@ import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.storage.StorageCorruptionException;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.consensus.EntryId;
 import dev.anabranch.protocol.consensus.HardState;
 import dev.anabranch.protocol.consensus.LogEntry;
@@ -60,6 +61,9 @@ final class Replica {
             host.writeAheadLog(), getLoop(), this::requestCycle, this::handleReadFailure);
     log = new ReplicaLog(recovered, host.writeAheadLog(), loader);
     recovered.reconcileDisk(log, rows);
+    if (host.options().acceptsDataLoss()) {
+      log.clearCreatedEmpty();
+    }
     truncator = new LogTruncator(log);
     applier = new EntryApplier(group, log, rows, this::requestCycle);
     transfer = new StateTransfer(host, this, log, rows);
@@ -71,7 +75,8 @@ final class Replica {
             (target, message) ->
                 replicaLoop.queueMessage(target, message.setGroup(group.getNumber()).build()),
             host.runtime().getClock(),
-            host.runtime().getRandom());
+            host.runtime().getRandom(),
+            host.options().trustsDisks());
     replicatedLog = new RaftReplica(context);
     sessions = new SessionController(this, replicatedLog, log, replicaLoop.getListener());
     // Without a status, a node whose loop has yet to run would seem to have no recovering replica.
@@ -193,6 +198,7 @@ final class Replica {
         && !host.witness().isLogDamaged()
         && log.getCurrentTerm() == 0
         && source.findAppliedIndex(group).isPresent()) {
+      log.clearCreatedEmpty();
       transfer.startImport(source, source.findAppliedIndex(group).getAsLong(), members);
     } else if (log.getLastIndex() == 0) {
       checkState(
@@ -200,10 +206,20 @@ final class Replica {
           "the only replica of %s has lost data; restore the data directory from a backup",
           group);
       if (!hasLostData) {
+        log.clearCreatedEmpty();
         log.appendEntry(LogEntry.newBuilder().setIndex(1).setMembers(members.encode()).build());
       }
     }
     requestCycle();
+  }
+
+  /**
+   * The nodes of one site run one release. Only the global group can have members of an older one.
+   */
+  boolean allowsExclusion() {
+    return !host.options().trustsDisks()
+        && (group.kind() != GroupKind.GLOBAL_METADATA
+            || host.deploymentFormat().getAsInt() >= FormatVersions.VERSION_3);
   }
 
   int getMaxEntryBytes() {
@@ -295,7 +311,10 @@ final class Replica {
         && log.getHardState().getAdmittedIncarnationId() != incarnationId) {
       host.witness().startIncarnation();
       log.saveHardState(
-          log.getHardState().toBuilder().setAdmittedIncarnationId(incarnationId).build());
+          log.getHardState().toBuilder()
+              .setAdmittedIncarnationId(incarnationId)
+              .clearCreatedEmpty()
+              .build());
     }
   }
 
@@ -309,7 +328,8 @@ final class Replica {
         members.learners(),
         replicatedLog.getLaggingMembers(),
         isCatchingUp(),
-        getAppliedIndex());
+        getAppliedIndex(),
+        replicatedLog.findElectionWait().orElse(null));
   }
 
   private boolean isCatchingUp() {

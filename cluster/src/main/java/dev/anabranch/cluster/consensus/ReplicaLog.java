@@ -86,6 +86,17 @@ final class ReplicaLog implements RaftStorage {
   }
 
   @Override
+  public boolean isCreatedEmpty() {
+    return hardState.getCreatedEmpty();
+  }
+
+  void clearCreatedEmpty() {
+    if (isCreatedEmpty()) {
+      saveHardState(hardState.toBuilder().clearCreatedEmpty().build());
+    }
+  }
+
+  @Override
   public long getBaseIndex() {
     return index.getBaseIndex();
   }

@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.consensus;
 
+import dev.anabranch.cluster.consensus.raft.ElectionWait;
 import dev.anabranch.cluster.transport.NodeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param laggingMembers on the leader, the members that are unreachable, recovering or far behind
  * @param recovering whether the replica has yet to catch up since it started, or is copying the
  *     state
+ * @param electionWait set on a voter that has had no leader for several seconds
  */
 public record ReplicaStatus(
     GroupId group,
@@ -22,4 +24,5 @@ public record ReplicaStatus(
     List<NodeId> learners,
     List<NodeId> laggingMembers,
     boolean recovering,
-    long appliedIndex) {}
+    long appliedIndex,
+    @Nullable ElectionWait electionWait) {}

@@ -75,8 +75,17 @@ final class SessionController {
         barrierTerm = storage.getCurrentTerm();
         barrierIndex = replicatedLog.proposeWrites(ByteString.EMPTY);
       }
-    } else if (session.hasStagedWork() && !storage.isBacklogged()) {
+      return;
+    }
+    if (session.hasStagedWork() && !storage.isBacklogged()) {
       session.proposeStagedWrites(replicatedLog);
+    }
+    if (memberChange == null && transfer == null && replicatedLog.canPropose()) {
+      GroupMembers members = replicatedLog.planExclusionStep(replica.allowsExclusion());
+      if (members != null) {
+        memberChange =
+            new MemberChange(replicatedLog.proposeMembers(members), new CompletableFuture<>());
+      }
     }
   }
 
@@ -121,7 +130,9 @@ final class SessionController {
     }
     List<NodeId> laggingMembers = replicatedLog.getLaggingMembers();
     long availableVoterCount =
-        members.voters().stream().filter(voter -> !laggingMembers.contains(voter)).count();
+        members.getCountedVoters().stream()
+            .filter(voter -> !laggingMembers.contains(voter))
+            .count();
     if (availableVoterCount < members.getMajority()) {
       throw createFailure(
           "voters " + members.voters() + " would have no majority without " + laggingMembers);

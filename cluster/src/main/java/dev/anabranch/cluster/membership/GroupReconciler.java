@@ -10,6 +10,7 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.membership.ReconcileGroupRequest;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -22,7 +23,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>New members join as learners and vote once they have caught up. An old voter leaves only after
  * that, and only if the group keeps as many healthy voters as its placement asks for or the old
- * voter is not healthy either.
+ * voter is not healthy either. Additions and removals alternate, so that one site never has half of
+ * the global voters.
  */
 final class GroupReconciler implements GroupLeader {
   /**
@@ -75,6 +77,11 @@ final class GroupReconciler implements GroupLeader {
         return replicaHost.removeMember(group, learner);
       }
     }
+    List<NodeId> surplusVoters = status.voters().stream().filter(isSurplus).toList();
+    List<NodeId> votingTargets = targets.stream().filter(status.voters()::contains).toList();
+    if (votingTargets.size() + surplusVoters.size() > targets.size() && !votingTargets.isEmpty()) {
+      return removeSurplusVoter(status, surplusVoters, votingTargets);
+    }
     for (NodeId target : targets) {
       if (!status.voters().contains(target)) {
         return status.learners().contains(target)
@@ -82,10 +89,7 @@ final class GroupReconciler implements GroupLeader {
             : replicaHost.addLearner(group, target);
       }
     }
-    List<NodeId> surplusVoters = status.voters().stream().filter(isSurplus).toList();
-    if (!surplusVoters.isEmpty()) {
-      return removeSurplusVoter(status, surplusVoters, targets);
-    }
+
     NodeId leader = request.hasLeader() ? WireNames.decodeNode(request.getLeader()) : localNode;
     return leader.equals(localNode) ? skipStep() : replicaHost.transferLeadership(group, leader);
   }
@@ -93,10 +97,14 @@ final class GroupReconciler implements GroupLeader {
   private CompletableFuture<Void> removeSurplusVoter(
       ReplicaStatus status, List<NodeId> surplusVoters, List<NodeId> targets) {
     boolean targetsHealthy = Collections.disjoint(targets, status.laggingMembers());
-    for (NodeId voter : surplusVoters) {
-      if (!voter.equals(localNode) && (targetsHealthy || status.laggingMembers().contains(voter))) {
-        return changeVoters(() -> replicaHost.removeMember(group, voter), "Removed", voter);
-      }
+    NodeId voter =
+        surplusVoters.stream()
+            .filter(node -> !node.equals(localNode))
+            .filter(node -> targetsHealthy || status.laggingMembers().contains(node))
+            .min(Comparator.comparing(node -> !status.laggingMembers().contains(node)))
+            .orElse(null);
+    if (voter != null) {
+      return changeVoters(() -> replicaHost.removeMember(group, voter), "Removed", voter);
     }
     return targetsHealthy ? replicaHost.transferLeadership(group, targets.getFirst()) : skipStep();
   }

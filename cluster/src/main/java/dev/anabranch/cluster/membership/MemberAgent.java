@@ -41,6 +41,9 @@ final class MemberAgent {
 
   private static final Duration DISCONNECTION_TIMEOUT = HEARTBEAT_INTERVAL.plus(HEARTBEAT_TIMEOUT);
 
+  /** Bounds the wait for the global group, so that a node of an isolated site becomes ready. */
+  private static final Duration GLOBAL_ADMISSION_TIMEOUT = Duration.ofSeconds(3);
+
   private final MembershipOptions options;
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -52,6 +55,7 @@ final class MemberAgent {
   private final NodeId localNode;
   private final NodeClock clock;
   private final PerformanceProbe probe;
+  private long joinNanos;
   private volatile long lastRemoteResponseNanos;
   private volatile boolean formed;
   private volatile boolean ready;
@@ -169,6 +173,7 @@ final class MemberAgent {
       bootstrapGroup(GroupId.GLOBAL_METADATA, WireNames.decodeNodes(state.getGlobalFoundersList()));
     }
     lastRemoteResponseNanos = clock.getMonotonicNanos();
+    joinNanos = lastRemoteResponseNanos;
     probe.scheduleRound();
     runHeartbeats();
   }
@@ -273,14 +278,15 @@ final class MemberAgent {
     boolean joined =
         !view.getState().getFounding() && response.getLiveNodesList().contains(localNode.name());
     if (!ready && joined && !response.getLacksReplica()) {
-      ready = replicaHost.getStatuses().stream().noneMatch(this::isRecoveringSiteVoter);
+      ready = replicaHost.getStatuses().stream().noneMatch(this::isRecoveringVoter);
     }
   }
 
-  /** The global group does not count, so that a node of an isolated site becomes ready. */
-  private boolean isRecoveringSiteVoter(ReplicaStatus status) {
+  /** Once a node is ready, operators expect that another node or site can fail. */
+  private boolean isRecoveringVoter(ReplicaStatus status) {
     return status.recovering()
-        && status.group().kind() != GroupKind.GLOBAL_METADATA
+        && (status.group().kind() != GroupKind.GLOBAL_METADATA
+            || clock.getMonotonicNanos() - joinNanos < GLOBAL_ADMISSION_TIMEOUT.toNanos())
         && !status.learners().contains(localNode)
         && getPlacedNodes(status.group()).contains(localNode);
   }

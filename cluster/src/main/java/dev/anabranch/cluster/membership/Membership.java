@@ -16,6 +16,7 @@ import dev.anabranch.protocol.membership.SiteStatus;
 import dev.anabranch.protocol.membership.TakeOverRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -30,6 +31,7 @@ public final class Membership {
   private final ClusterView view;
   private final LeaderRouter router;
   private final MemberAgent agent;
+  private final ElectionWaits electionWaits;
 
   /** Blocks while it reads the stored site state from {@code disk}. */
   public Membership(
@@ -52,6 +54,7 @@ public final class Membership {
             router,
             view,
             new SiteStateFile(runtime, disk));
+    electionWaits = new ElectionWaits(loop, transport, replicaHost, view);
     hostController(
         new SiteController.Context(
             options, runtime.getClock(), runtime.getRandom(), transport, router, view));
@@ -74,6 +77,7 @@ public final class Membership {
   public void start() {
     replicaHost.start(router);
     loop.execute(agent::start);
+    loop.execute(electionWaits::logWaits);
   }
 
   /** Returns whether this node has joined a founded site and its replicas have caught up. */
@@ -114,7 +118,16 @@ public final class Membership {
                     awaitNextHeartbeats()));
   }
 
+  /** Says which nodes the local site's groups without a leader wait for. It takes up to 1 s. */
+  public CompletableFuture<List<String>> describeElectionWaits() {
+    return electionWaits.describeSiteWaits();
+  }
+
   public CompletableFuture<SiteStatus> getSiteStatus(String site) {
+    return getSiteStatus(router, site);
+  }
+
+  public static CompletableFuture<SiteStatus> getSiteStatus(GroupRouter router, String site) {
     return router.callLeader(
         site,
         GroupId.SITE_METADATA,

@@ -11,6 +11,7 @@ import dev.anabranch.protocol.membership.DescribeSiteRequest;
 import dev.anabranch.protocol.membership.DescribeSiteResponse;
 import dev.anabranch.protocol.membership.FindLeaderRequest;
 import dev.anabranch.protocol.membership.FindLeaderResponse;
+import dev.anabranch.protocol.membership.GroupWaitList;
 import dev.anabranch.protocol.membership.HeartbeatRequest;
 import dev.anabranch.protocol.membership.HeartbeatResponse;
 import dev.anabranch.protocol.membership.LeaderAnnouncement;
@@ -42,6 +43,9 @@ final class MembershipMethods {
 
   static final PeerMethod<TakeOverRequest, Empty> TAKE_OVER =
       createMethod("TakeOver", TakeOverRequest.parser(), Empty.parser());
+
+  static final PeerMethod<Empty, GroupWaitList> LIST_WAITS =
+      createMethod("ListWaits", Empty.parser(), GroupWaitList.parser());
 
   static final PeerMethod<Empty, Empty> PING = createMethod("Ping", Empty.parser(), Empty.parser());
 

@@ -88,7 +88,7 @@ class CatchUpTest {
 
   @Test
   void resumesWithMemberThatMustCopyStateAfterOtherFollowerDied() {
-    var cluster = ReplicaCluster.startCluster(1, SLOW_TRANSFER, NODES, 1);
+    var cluster = ReplicaCluster.startCluster(1, SLOW_TRANSFER.withTrustsDisks(true), NODES, 1);
     cluster.getLedger(GROUP).setLoad(Duration.ofMillis(40), VALUE_BYTES);
     cluster.waitUntilCaughtUp();
     var cut = cluster.getNetwork().cutRoutes(Route.matchNode(ABSENT));
@@ -108,7 +108,7 @@ class CatchUpTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void resumesAfterPowerCutDuringCopyThatAnotherNodeDoesNotSurvive(boolean hasLostDisk) {
-    ReplicaCluster cluster = startClusterAfterLongAbsence();
+    ReplicaCluster cluster = startClusterAfterLongAbsence(SLOW_TRANSFER.withTrustsDisks(true));
     if (hasLostDisk) {
       cluster.getMachine(ABSENT).getDisk().wipe();
     }
@@ -121,6 +121,20 @@ class CatchUpTest {
     cluster.waitForWrites(50);
 
     cluster.startNode(LEADER);
+    cluster.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void resumesAfterAnotherNodeDiesDuringCopy(int deadIndex) {
+    ReplicaCluster cluster = startClusterAfterLongAbsence();
+    cluster.startNode(ABSENT);
+    waitForTransferredBytes(cluster, STATE_BYTES / 4);
+
+    cluster.getMachine(NODES.get(deadIndex)).cutPower();
+    cluster.waitForWrites(50);
+
+    cluster.startNode(NODES.get(deadIndex));
     cluster.verifyConvergence();
   }
 
@@ -230,7 +244,11 @@ class CatchUpTest {
   }
 
   private static ReplicaCluster startClusterAfterLongAbsence() {
-    var cluster = ReplicaCluster.startCluster(1, SLOW_TRANSFER, NODES, 1);
+    return startClusterAfterLongAbsence(SLOW_TRANSFER);
+  }
+
+  private static ReplicaCluster startClusterAfterLongAbsence(ConsensusOptions options) {
+    var cluster = ReplicaCluster.startCluster(1, options, NODES, 1);
     cluster.getLedger(GROUP).setLoad(Duration.ofMillis(40), VALUE_BYTES);
     cluster.waitUntilCaughtUp();
     cluster.getMachine(ABSENT).killProcess();

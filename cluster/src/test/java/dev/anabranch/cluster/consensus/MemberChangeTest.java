@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.tools.simulation.environment.Route;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MemberChangeTest {
   private static final List<NodeId> NODES = ReplicaCluster.createNodeIds("east", 6);
@@ -52,6 +55,33 @@ class MemberChangeTest {
       awaitResult(cluster.getHost(removed).createGroup(GROUP, NODES.subList(0, 3)));
     }
     cluster.startNode(outdated);
+    cluster.getScheduler().runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.findStatus(outdated, GROUP).orElseThrow().leader()).isNull();
+    cluster.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsEmptyFormerMembersFromElectingOutdatedOne(boolean isPaused) {
+    NodeId outdated = NODES.get(0);
+    if (isPaused) {
+      cluster.getMachine(outdated).pauseProcess();
+    } else {
+      cluster.getNetwork().cutRoutes(Route.matchNode(outdated));
+    }
+    cluster.getScheduler().runFor(Duration.ofSeconds(10));
+    awaitResult(getLeaderHost().removeMember(GROUP, outdated));
+    replaceMember(NODES.get(1), NODES.get(3));
+    replaceMember(NODES.get(2), NODES.get(4));
+    for (NodeId removed : NODES.subList(1, 3)) {
+      cluster.getMachine(removed).killProcess();
+      cluster.getMachine(removed).getDisk().wipe();
+      cluster.startNode(removed);
+    }
+
+    cluster.getMachine(outdated).resumeProcess();
+    cluster.getNetwork().healAll();
     cluster.getScheduler().runFor(Duration.ofSeconds(30));
 
     assertThat(cluster.findStatus(outdated, GROUP).orElseThrow().leader()).isNull();

@@ -3,6 +3,7 @@ package dev.anabranch.cluster.consensus;
 import static dev.anabranch.cluster.consensus.ReplicaCluster.SMALL_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.cluster.consensus.raft.ElectionWait;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
@@ -27,6 +28,8 @@ class OldDiskTest {
   private static final List<NodeId> CENTRAL_NODES = ReplicaCluster.createNodeIds("central", 3);
   private static final List<NodeId> WEST_NODES = ReplicaCluster.createNodeIds("west", 3);
   private static final Duration WITNESS_WINDOW = Duration.ofSeconds(2);
+  private static final Duration EXCLUSION_TIME = Duration.ofSeconds(4);
+  private static final ConsensusOptions TRUSTED_DISKS = SMALL_LOG.withTrustsDisks(true);
 
   enum Absence {
     CUT_OFF,
@@ -42,6 +45,7 @@ class OldDiskTest {
   }
 
   private ReplicaCluster cluster;
+  private ConsensusOptions options = SMALL_LOG;
 
   static Stream<Arguments> getHardCases() {
     return Stream.of(Absence.values())
@@ -50,7 +54,7 @@ class OldDiskTest {
 
   @BeforeEach
   void startCluster() {
-    cluster = ReplicaCluster.startCluster(1, SMALL_LOG, NODES, 3);
+    cluster = ReplicaCluster.startCluster(1, options, NODES, 3);
     cluster.waitUntilCaughtUp();
   }
 
@@ -125,6 +129,7 @@ class OldDiskTest {
 
   @Test
   void resumesAfterPowerCutThatOneNodeDoesNotSurvive() {
+    trustDisks();
     for (int round = 0; round < 3; round++) {
       cluster.getScheduler().runFor(WITNESS_WINDOW);
       NODES.stream()
@@ -141,6 +146,7 @@ class OldDiskTest {
 
   @Test
   void resumesAfterRestartWhileAnotherNodeIsDead() {
+    trustDisks();
     cluster.getMachine(INTACT).cutPower();
     cluster.waitForWrites(100);
     cluster.getMachine(FORGETFUL).killProcess();
@@ -152,6 +158,7 @@ class OldDiskTest {
 
   @Test
   void resumesIfBothWitnessesSawNodeGoSilentBeforeOneDied() {
+    trustDisks();
     cluster.getScheduler().runFor(WITNESS_WINDOW);
     cluster.getMachine(FORGETFUL).cutPower();
     cluster.getScheduler().runFor(WITNESS_WINDOW.multipliedBy(2));
@@ -183,6 +190,7 @@ class OldDiskTest {
 
   @Test
   void attestsNodeWhoseDiskWasStalledAtPowerCut() {
+    trustDisks();
     cluster.getScheduler().runFor(WITNESS_WINDOW);
     cluster.getMachine(INTACT).cutPower();
     cluster.getMachine(FORGETFUL).getDisk().setSyncLatency(Duration.ofMinutes(10));
@@ -199,9 +207,12 @@ class OldDiskTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1200, false", "2500, true"})
-  void remoteWitnessesCoverShortStallOfLocalWitness(int stallMillis, boolean expectsRecovering) {
-    startGlobalCluster();
+  @CsvSource({"1200, true", "2500, true", "1200, false", "2500, false"})
+  void resumesAfterPowerCutDuringStallOfWitness(int stallMillis, boolean hasRemoteWitnesses) {
+    trustDisks();
+    if (hasRemoteWitnesses) {
+      startGlobalCluster();
+    }
     VirtualDisk witnessDisk = cluster.getMachine(BYSTANDER).getDisk();
     witnessDisk.setSyncLatency(Duration.ofMinutes(10));
     cluster.getScheduler().runFor(Duration.ofMillis(stallMillis));
@@ -211,7 +222,7 @@ class OldDiskTest {
     cluster.startNode(BYSTANDER);
     cluster.getScheduler().runFor(Duration.ofSeconds(7));
 
-    assertThat(isRecovering(FORGETFUL, GroupId.forPartition(0))).isEqualTo(expectsRecovering);
+    assertThat(isRecovering(FORGETFUL, GroupId.forPartition(0))).isFalse();
     cluster.startNode(INTACT);
     cluster.verifyConvergence();
   }
@@ -241,9 +252,10 @@ class OldDiskTest {
 
   @Test
   void neverAttestsDiskThatWasDeclaredRestored() {
+    trustDisks();
     cluster.getScheduler().runFor(WITNESS_WINDOW);
     NODES.forEach(node -> cluster.getMachine(node).cutPower());
-    cluster.startNode(FORGETFUL, SMALL_LOG.withRestored(true));
+    cluster.startNode(FORGETFUL, options.withRestored(true));
     cluster.startNode(BYSTANDER);
     assertNoWritesFor(Duration.ofSeconds(15));
 
@@ -257,6 +269,7 @@ class OldDiskTest {
 
   @Test
   void refusesOldDiskThatOnlyWitnessAtAnotherSiteHasSeenRunOn() {
+    trustDisks();
     var observer = new NodeId("west", "west-1");
     cluster.declareGroup(GroupId.GLOBAL_METADATA, List.of(FORGETFUL, INTACT, observer));
     NODES.forEach(node -> cluster.getMachine(node).killProcess());
@@ -283,6 +296,7 @@ class OldDiskTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 4})
   void attestsGlobalVotersThatRestartAgainBeforeTheirAdmission(int restartCount) {
+    trustDisks();
     startGlobalCluster();
     for (int restart = 0; restart < restartCount; restart++) {
       NODES.forEach(node -> cluster.getMachine(node).killProcess());
@@ -305,6 +319,7 @@ class OldDiskTest {
   @ParameterizedTest
   @EnumSource(names = {"COPIED_WHILE_RUNNING", "COPIED_WHILE_STOPPED"})
   void neverAttestsGlobalVoterWhoseDiskWasOldBeforeAnEarlierRestart(DiskLoss loss) {
+    trustDisks();
     startGlobalCluster();
     VirtualMachine forgetful = cluster.getMachine(FORGETFUL);
     if (loss == DiskLoss.COPIED_WHILE_STOPPED) {
@@ -336,11 +351,231 @@ class OldDiskTest {
     cluster.verifyConvergence();
   }
 
+  @Test
+  void trustedDisksResumeIfOneSurvivorLostPowerEarlier() {
+    trustDisks();
+    cluster.getMachine(BYSTANDER).cutPower();
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+    NODES.forEach(node -> cluster.getMachine(node).cutPower());
+    cluster.startNode(FORGETFUL);
+    cluster.startNode(BYSTANDER);
+    cluster.waitForWrites(20);
+
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  /** No witness has seen anything after the copy. */
+  @ParameterizedTest
+  @EnumSource
+  void refusesCopyFromTheMomentAtWhichOnlyWitnessLeft(Absence absence) {
+    VirtualDisk.Image image = cluster.getMachine(FORGETFUL).getDisk().copyImage();
+    cluster.getNetwork().resetConnections(Route.matchNode(BYSTANDER));
+    Runnable bystanderReturn = removeBystander(absence);
+    cluster.waitForWrites(50);
+
+    verifyWaitOnCopy(image, bystanderReturn);
+  }
+
+  @Test
+  void refusesCopyOfStoppedNodeThatRanAgainWithoutItsWitness() {
+    cluster.getMachine(FORGETFUL).killProcess();
+    cluster.getScheduler().runFor(EXCLUSION_TIME);
+    VirtualDisk.Image image = cluster.getMachine(FORGETFUL).getDisk().copyImage();
+    Runnable bystanderReturn = removeBystander(Absence.CUT_OFF);
+    cluster.startNode(FORGETFUL);
+    cluster.getScheduler().runFor(Duration.ofSeconds(10));
+
+    verifyWaitOnCopy(image, bystanderReturn);
+  }
+
+  @Test
+  void refusesCopyOfStoppedSite() {
+    NODES.forEach(node -> cluster.getMachine(node).killProcess());
+    VirtualDisk.Image image = cluster.getMachine(FORGETFUL).getDisk().copyImage();
+    cluster.startNode(FORGETFUL);
+    cluster.startNode(INTACT);
+    cluster.getScheduler().runFor(Duration.ofSeconds(10));
+
+    verifyWaitOnCopy(image, () -> cluster.startNode(BYSTANDER));
+  }
+
+  /** The copies say that the intact node is excluded, but it has been included since. */
+  @Test
+  void refusesTwoCopiesFromWhileTheThirdNodeWasDown() {
+    cluster.getMachine(INTACT).killProcess();
+    cluster.getScheduler().runFor(EXCLUSION_TIME);
+    VirtualDisk.Image firstImage = cluster.getMachine(FORGETFUL).getDisk().copyImage();
+    VirtualDisk.Image secondImage = cluster.getMachine(BYSTANDER).getDisk().copyImage();
+    cluster.startNode(INTACT);
+    cluster.waitUntilCaughtUp();
+    NODES.forEach(node -> cluster.getMachine(node).killProcess());
+    cluster.getMachine(BYSTANDER).getDisk().restoreImage(secondImage);
+
+    verifyWaitOnCopy(firstImage, () -> cluster.startNode(BYSTANDER));
+  }
+
+  static Stream<Arguments> getRestartCases() {
+    return Stream.of(Absence.values())
+        .flatMap(
+            absence -> Stream.of("own", "old", "empty").map(disk -> Arguments.of(absence, disk)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("getRestartCases")
+  void resumesWithAnyDiskWhileAnotherNodeIsAbsent(Absence absence, String disk) {
+    VirtualMachine forgetful = cluster.getMachine(FORGETFUL);
+    VirtualDisk.Image image = forgetful.getDisk().copyImage();
+    Runnable bystanderReturn = removeBystander(absence);
+    cluster.getScheduler().runFor(EXCLUSION_TIME.plus(WITNESS_WINDOW));
+
+    // No connection closes, as when the kernel takes long to free a killed process's memory.
+    forgetful.cutPower();
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+    if (disk.equals("old")) {
+      forgetful.getDisk().restoreImage(image);
+    } else if (disk.equals("empty")) {
+      forgetful.getDisk().wipe();
+    }
+    cluster.startNode(FORGETFUL);
+    cluster.waitForWrites(50);
+    cluster.getMachine(INTACT).killProcess();
+    cluster.startNode(INTACT);
+    cluster.waitForWrites(50);
+
+    bystanderReturn.run();
+    cluster.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void electsLeaderWithNodeThatIsStillCatchingUp(boolean trustsDisks) {
+    if (trustsDisks) {
+      trustDisks();
+    }
+    cluster.getMachine(BYSTANDER).killProcess();
+    cluster.getScheduler().runFor(EXCLUSION_TIME);
+    VirtualDisk slowDisk = cluster.getMachine(BYSTANDER).getDisk();
+    cluster.startNode(BYSTANDER);
+    slowDisk.setSyncLatency(Duration.ofSeconds(1));
+    cluster.getScheduler().runFor(Duration.ofMillis(900));
+    assertThat(cluster.getHost(BYSTANDER).getStatuses()).allMatch(ReplicaStatus::recovering);
+
+    cluster.getMachine(FORGETFUL).killProcess();
+    slowDisk.setSyncLatency(Duration.ofMillis(1));
+    cluster.waitForWrites(50);
+
+    cluster.startNode(FORGETFUL);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void countsVoterThatOnlyTheFailedLeaderCouldNotReach() {
+    cluster = ReplicaCluster.startCluster(1, options, NODES, 1);
+    cluster.waitUntilCaughtUp();
+    cluster.getNetwork().cutRoutes(Route.matchOneWay(FORGETFUL, BYSTANDER));
+    cluster.getNetwork().cutRoutes(Route.matchOneWay(BYSTANDER, FORGETFUL));
+    cluster.getScheduler().runFor(Duration.ofSeconds(10));
+
+    cluster.getMachine(FORGETFUL).cutPower();
+
+    cluster.waitForWrites(50);
+  }
+
+  @Test
+  void waitsAfterPowerCutThatOneNodeDoesNotSurviveUntilItIsReplaced() {
+    NODES.forEach(node -> cluster.getMachine(node).cutPower());
+    cluster.startNode(FORGETFUL);
+    cluster.startNode(BYSTANDER);
+    assertNoWritesFor(Duration.ofSeconds(30));
+    assertThat(cluster.getHost(BYSTANDER).getStatuses())
+        .extracting(ReplicaStatus::electionWait)
+        .containsOnly(new ElectionWait(List.of(INTACT), List.of()));
+
+    cluster.getMachine(INTACT).getDisk().wipe();
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void resumesWithTwoEmptyDisksOnlyOnTheOperatorsDecision() {
+    cluster.getLedgers().forEach(ledger -> ledger.setWriting(false));
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+    for (NodeId node : List.of(FORGETFUL, BYSTANDER)) {
+      cluster.getMachine(node).killProcess();
+      cluster.getMachine(node).getDisk().wipe();
+      cluster.startNode(node);
+    }
+    cluster.getLedgers().forEach(ledger -> ledger.setWriting(true));
+    assertNoWritesFor(Duration.ofSeconds(30));
+    assertThat(cluster.getHost(INTACT).getStatuses())
+        .allSatisfy(
+            status ->
+                assertThat(status.electionWait().emptyVoters())
+                    .containsExactlyInAnyOrder(FORGETFUL, BYSTANDER));
+
+    cluster.getMachine(FORGETFUL).killProcess();
+    cluster.startNode(FORGETFUL, options.withAcceptsDataLoss(true));
+    cluster.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void globalGroupSurvivesRestartOfBothSitesWhileTheThirdIsDown(boolean isSilent) {
+    startGlobalCluster();
+    WEST_NODES.stream()
+        .map(cluster::getMachine)
+        .forEach(isSilent ? VirtualMachine::cutPower : VirtualMachine::killProcess);
+    cluster.getScheduler().runFor(EXCLUSION_TIME.plusSeconds(isSilent ? 30 : 0));
+
+    List<NodeId> survivors = Stream.concat(NODES.stream(), CENTRAL_NODES.stream()).toList();
+    survivors.forEach(node -> cluster.getMachine(node).cutPower());
+    survivors.forEach(cluster::startNode);
+    cluster.waitForWrites(20);
+
+    WEST_NODES.forEach(cluster::startNode);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void globalGroupSurvivesLossOfASiteSoonAfterAnotherHasRestarted() {
+    startGlobalCluster();
+    WEST_NODES.forEach(node -> cluster.getMachine(node).killProcess());
+    cluster.getScheduler().runFor(EXCLUSION_TIME);
+    WEST_NODES.forEach(cluster::startNode);
+    cluster.getScheduler().runFor(Duration.ofMillis(1500));
+
+    CENTRAL_NODES.forEach(node -> cluster.getMachine(node).killProcess());
+    cluster.waitForWrites(20);
+
+    CENTRAL_NODES.forEach(cluster::startNode);
+    cluster.verifyConvergence();
+  }
+
+  private void verifyWaitOnCopy(VirtualDisk.Image image, Runnable bystanderReturn) {
+    cluster.getMachine(INTACT).killProcess();
+    cluster.getMachine(FORGETFUL).killProcess();
+    cluster.getScheduler().runFor(Duration.ofMillis(10));
+    cluster.getMachine(FORGETFUL).getDisk().restoreImage(image);
+    cluster.startNode(FORGETFUL);
+    bystanderReturn.run();
+    assertNoWritesFor(Duration.ofSeconds(30));
+
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  /** Replaces the cluster with one that has {@code membership.trust-restarted-disks} on. */
+  private void trustDisks() {
+    options = TRUSTED_DISKS;
+    startCluster();
+  }
+
   /** Replaces the cluster with one partition on {@code NODES} and a global group of nine voters. */
   private void startGlobalCluster() {
     List<NodeId> voters =
         Stream.of(CENTRAL_NODES, WEST_NODES, NODES).flatMap(List::stream).toList();
-    cluster = new ReplicaCluster(1, SMALL_LOG);
+    cluster = new ReplicaCluster(1, options);
     cluster.declareGroup(GroupId.forPartition(0), NODES);
     cluster.declareGroup(GroupId.GLOBAL_METADATA, voters);
     voters.forEach(cluster::startNode);

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 
 /**
  * Injects overlapping faults and changes of members. It keeps to the documented fault model: one
- * disk loses data at a time, and a disk is copied while its witnesses can see it run on.
+ * disk loses data at a time. A disk can be copied at any moment.
  */
 final class RandomFaults {
   private enum Fault {
@@ -33,10 +33,9 @@ final class RandomFaults {
     LEADERSHIP_TRANSFER,
     LEADERSHIP_TAKEOVER,
     MEMBER_CHANGE,
+    DISK_COPY,
     DATA_LOSS
   }
-
-  private static final Duration WITNESS_WINDOW = Duration.ofSeconds(2);
 
   private final ReplicaCluster cluster;
   private final List<NodeId> nodes;
@@ -56,7 +55,7 @@ final class RandomFaults {
     cluster.waitUntilCaughtUp();
     NodeId copiedNode = pickElement(nodes);
     oldImages.put(copiedNode, cluster.getMachine(copiedNode).getDisk().copyImage());
-    cluster.getScheduler().runFor(WITNESS_WINDOW);
+
     hasLostData = false;
     for (int index = 0; index < faultCount; index++) {
       injectFault(pickElement(List.of(Fault.values())), pickElement(nodes));
@@ -99,6 +98,7 @@ final class RandomFaults {
         repairs.add(() -> machine.getDisk().setSyncLatency(Duration.ofMillis(1)));
       }
       case LEADERSHIP_TRANSFER, LEADERSHIP_TAKEOVER, MEMBER_CHANGE -> changeGroups(fault, node);
+      case DISK_COPY -> oldImages.put(node, machine.getDisk().copyImage());
       case DATA_LOSS -> loseData(node);
     }
   }

@@ -1,21 +1,28 @@
 package dev.anabranch.server.admin;
 
+import com.google.rpc.Code;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.runtime.NodeRuntime;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.admin.ListNamespacesResponse;
 import dev.anabranch.server.failover.FailoverClient;
 import dev.anabranch.server.failover.FailoverModule;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.reconciliation.ReconciliationControl;
 import dev.anabranch.server.replication.ReplicationControl;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Registers the admin service, and Temporal's calls for namespaces and clusters. */
 public final class AdminModule {
   private final Topology topology;
   private final String deploymentName;
+  private final Supplier<CompletableFuture<List<String>>> nodeWaits;
   private final FailoverClient failoverClient;
   private final NamespaceOperations operations;
   private final NamespaceReporter reporter;
@@ -25,9 +32,11 @@ public final class AdminModule {
       NodeRuntime runtime,
       GroupRouter router,
       Topology topology,
+      Supplier<CompletableFuture<List<String>>> nodeWaits,
       FailoverModule failover,
       String deploymentName) {
     this.topology = topology;
+    this.nodeWaits = nodeWaits;
     this.deploymentName = deploymentName;
     failoverClient = failover.createFailoverClient();
     operations =
@@ -84,7 +93,9 @@ public final class AdminModule {
                 .resolveNamespace(request.getNamespace())
                 .thenCompose(
                     namespace ->
-                        reporter.describeNamespace(namespace, request.getIncludePartitions())));
+                        reporter.describeNamespace(namespace, request.getIncludePartitions()))
+                .thenCompose(this::addNodeWaits)
+                .exceptionallyCompose(this::explainFailure));
     api.register(
         AdminServiceGrpc.getFailoverNamespaceMethod(),
         (request, context) ->
@@ -98,5 +109,29 @@ public final class AdminModule {
     api.register(
         AdminServiceGrpc.getRetireSiteMethod(),
         (request, context) -> operations.retireSite(request.getSite(), context));
+  }
+
+  private CompletableFuture<DescribeNamespaceResponse> addNodeWaits(
+      DescribeNamespaceResponse response) {
+    return response.getUnavailablePartitionsCount() == 0
+        ? CompletableFuture.completedFuture(response)
+        : nodeWaits.get().thenApply(waits -> response.toBuilder().addAllNodeWaits(waits).build());
+  }
+
+  /** A node that has restarted knows no namespace while the metadata groups wait. */
+  private CompletableFuture<DescribeNamespaceResponse> explainFailure(Throwable failure) {
+    ApiException error = Futures.requireApiException(failure);
+    if (error.getCode() != Code.UNAVAILABLE) {
+      throw error;
+    }
+    return nodeWaits
+        .get()
+        .thenApply(
+            waits -> {
+              throw waits.isEmpty()
+                  ? error
+                  : new ApiException(
+                      Code.UNAVAILABLE, error.getMessage() + " " + String.join(" ", waits));
+            });
   }
 }

@@ -50,7 +50,8 @@ public record NodeConfig(
   /** A node, and the address at which the configured node reaches it. */
   public record SiteNode(String name, Address peerAddress, @Nullable String zone) {}
 
-  public record Membership(Duration deadNodeTimeout, Duration shutdownTimeout) {}
+  public record Membership(
+      Duration deadNodeTimeout, Duration shutdownTimeout, boolean trustRestartedDisks) {}
 
   /** Log shipping between sites. {@code logLimit} applies per partition and namespace. */
   public record Replication(ByteSize logLimit) {}

@@ -44,6 +44,7 @@ final class FailoverCoordinator {
   private final ReplicationProbe probe;
   private final SiteChangeCoordinator siteChanges;
   private final SiteDetacher detacher;
+  private final PartitionOutages outages;
 
   /** By namespace ID: the last attempt for which this session has called the partitions. */
   private final Map<String, Long> startedAttemptIds = new HashMap<>();
@@ -67,7 +68,9 @@ final class FailoverCoordinator {
       FailoverEditor editor,
       ReplicationProbe probe,
       SiteChangeCoordinator siteChanges,
-      SiteDetacher detacher) {
+      SiteDetacher detacher,
+      PartitionOutages outages) {
+    this.outages = outages;
     this.loop = loop;
     this.writer = writer;
     this.monitor = monitor;
@@ -83,7 +86,10 @@ final class FailoverCoordinator {
   void runTick() {
     monitor.pollVoters(writer.getCommitted());
     indexNamespaces();
-    if (hasPendingFailover || hasSiteChange || watchedLapses.stream().anyMatch(this::isDue)) {
+    if (hasPendingFailover
+        || hasSiteChange
+        || watchedLapses.stream()
+            .anyMatch(lapse -> isDue(lapse) || !listFailedPartitions(lapse).isEmpty())) {
       checkNamespaces();
       indexNamespaces();
     }
@@ -112,6 +118,8 @@ final class FailoverCoordinator {
     for (NamespaceRecord namespace : writer.getStaged().listLiveNamespaces()) {
       if (isAutomaticFailoverDue(namespace, lapses)) {
         probeStandbys(namespace);
+      } else {
+        probeForFailedPartitions(namespace);
       }
       if (namespace.hasPendingFailover()) {
         advanceAttempt(namespace);
@@ -176,6 +184,44 @@ final class FailoverCoordinator {
             .setKind(FAILOVER_KIND_AUTOMATIC)
             .setTargetSite(eligibleSites.getFirst())
             .setReason("the lease of site " + namespace.getActiveSite() + " lapsed");
+    writer.stageChange(change -> editor.startAttempt(change, namespace.getId(), attempt));
+  }
+
+  private List<Integer> listFailedPartitions(Lapse lapse) {
+    return outages.listLeaderlessPartitions(lapse.site(), Duration.ofMillis(lapse.delayMillis()));
+  }
+
+  private List<Integer> listFailedPartitions(NamespaceRecord namespace) {
+    return findLapse(namespace).map(this::listFailedPartitions).orElse(List.of());
+  }
+
+  private void probeForFailedPartitions(NamespaceRecord namespace) {
+    List<Integer> partitions = listFailedPartitions(namespace);
+    String namespaceId = namespace.getId();
+    if (!partitions.isEmpty() && probedNamespaceIds.add(namespaceId)) {
+      Futures.handleOnLoop(
+          loop,
+          probe.rankCompleteSites(namespace, partitions, listHealthyStandbys(namespace)),
+          sites -> leaveFailedPartitions(namespace, sites),
+          _ -> probedNamespaceIds.remove(namespaceId));
+    }
+  }
+
+  private void leaveFailedPartitions(NamespaceRecord namespace, List<String> completeSites) {
+    loop.schedule(REFUSAL_RETRY_INTERVAL, () -> probedNamespaceIds.remove(namespace.getId()));
+    List<Integer> partitions = listFailedPartitions(namespace);
+    if (completeSites.isEmpty()
+        || partitions.isEmpty()
+        || !Objects.equals(namespace, writer.getStaged().findById(namespace.getId()))) {
+      return;
+    }
+    FailoverRecord.Builder attempt =
+        FailoverRecord.newBuilder()
+            .setKind(FAILOVER_KIND_AUTOMATIC)
+            .setTargetSite(completeSites.getFirst())
+            .setReason(
+                "%d partitions of site %s had no leader"
+                    .formatted(partitions.size(), namespace.getActiveSite()));
     writer.stageChange(change -> editor.startAttempt(change, namespace.getId(), attempt));
   }
 

@@ -51,9 +51,11 @@ final class GlobalMetadataLeader implements GroupLeader {
     if (context.isMultiSite()) {
       SiteChangeCoordinator siteChanges = new SiteChangeCoordinator(context, loop, writer);
       SiteDetacher detacher = new SiteDetacher(sites, probe, writer, monitor, siteChanges);
+      PartitionOutages outages = new PartitionOutages(context, loop);
+      loop.execute(outages::start);
       loop.execute(
           new FailoverCoordinator(
-                  loop, writer, monitor, failoverEditor, probe, siteChanges, detacher)
+                  loop, writer, monitor, failoverEditor, probe, siteChanges, detacher, outages)
               ::runTick);
     }
   }

@@ -94,6 +94,41 @@ final class ReplicationProbe {
                     .toList());
   }
 
+  /**
+   * Ranks those of {@code sites} that can take over from an active site at which only some
+   * partitions have failed. All their partitions answer and have caught up. The list is empty if
+   * there is no such site, or if each of {@code partitionIndexes} answers at the active site after
+   * all.
+   */
+  CompletableFuture<List<String>> rankCompleteSites(
+      NamespaceRecord namespace, List<Integer> partitionIndexes, List<String> sites) {
+    String namespaceId = namespace.getId();
+    CompletableFuture<List<Boolean>> answers =
+        Futures.collectAll(
+            partitionIndexes.stream()
+                .map(
+                    index ->
+                        control
+                            .getStatus(
+                                namespace.getActiveSite(), index, namespaceId, TARGET_CHECK_TIMEOUT)
+                            .handle((_, failure) -> failure == null))
+                .toList());
+    return Futures.collectAll(
+            sites.stream()
+                .map(site -> measureProgress(namespaceId, site, TARGET_CHECK_TIMEOUT))
+                .toList())
+        .thenCombine(
+            answers,
+            (measurements, hasAnswered) ->
+                measurements.stream()
+                    .filter(_ -> hasAnswered.contains(false))
+                    .filter(progress -> progress.partitionCount() == partitionCount)
+                    .filter(progress -> progress.pendingSnapshotCount() == 0)
+                    .sorted(Comparator.comparingLong(SiteProgress::entryCount).reversed())
+                    .map(SiteProgress::site)
+                    .toList());
+  }
+
   /** Returns how many partitions of {@code site} report that they await a snapshot. */
   CompletableFuture<Long> countPendingSnapshots(String namespaceId, String site) {
     return measureProgress(namespaceId, site, TARGET_CHECK_TIMEOUT)

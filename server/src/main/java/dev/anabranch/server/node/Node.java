@@ -75,7 +75,8 @@ public final class Node implements AutoCloseable {
             environment.disk(),
             environment.store(),
             transport,
-            environment.consensusOptions().withUnreplicated(config.replicas() == 1));
+            environment.consensusOptions().withUnreplicated(config.replicas() == 1),
+            this::getDeploymentFormat);
     membership =
         new Membership(
             createMembershipOptions(config), runtime, environment.disk(), transport, replicaHost);
@@ -129,10 +130,21 @@ public final class Node implements AutoCloseable {
         .registerCalls(workflowApi, api);
     OutboxModule.attachTo(partitionHost, runtime, topology, router);
     wireJobs(runtime.getClock(), partitionHost);
-    new AdminModule(runtime, router, topology, failover, config.deployment()).registerCalls(api);
+    new AdminModule(
+            runtime,
+            router,
+            topology,
+            membership::describeElectionWaits,
+            failover,
+            config.deployment())
+        .registerCalls(api);
     new NodeApi(membership).registerHandlers(api);
     wireBackup(runtime, config);
     consoleGateway = new ConsoleGateway(runtime.getClock(), transport, topology, api);
+  }
+
+  private int getDeploymentFormat() {
+    return failover.getDirectory().getFormatVersion();
   }
 
   private void wireBackup(NodeRuntime runtime, NodeConfig config) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ServerMain {
   private static final List<String> SWITCHES =
-      List.of("--restored", "--insecure", "--all-sites-lost");
+      List.of("--restored", "--insecure", "--all-sites-lost", "--accept-data-loss");
 
   private ServerMain() {}
 
@@ -37,7 +37,8 @@ public final class ServerMain {
               argumentList.contains("--insecure"),
               backupDirectory,
               argumentList.contains("--all-sites-lost"),
-              configFile),
+              configFile,
+              argumentList.contains("--accept-data-loss")),
           _ -> {});
     } catch (IOException | ConfigException e) {
       System.err.println("error: " + e.getMessage());

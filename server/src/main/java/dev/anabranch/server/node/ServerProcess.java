@@ -285,10 +285,12 @@ public final class ServerProcess implements Closeable {
     NodeConfig.Resources resources = config.resources();
     var consensus =
         new ConsensusOptions(
-            (int) resources.logSegmentSize().bytes(),
-            resources.retainedLogSize().bytes(),
-            resources.transferRate().bytes(),
-            options.restored());
+                (int) resources.logSegmentSize().bytes(),
+                resources.retainedLogSize().bytes(),
+                resources.transferRate().bytes(),
+                options.restored())
+            .withAcceptsDataLoss(options.acceptDataLoss())
+            .withTrustsDisks(config.membership().trustRestartedDisks());
     if (options.backupDirectory() == null) {
       return consensus;
     }

@@ -37,7 +37,7 @@ final class ServerSupervisor {
   private static final Duration REPAIR_WINDOW = Duration.ofDays(1);
 
   private final NodeConfig config;
-  private final ServerOptions options;
+  private ServerOptions options;
   private final Deque<Long> repairNanos = new ArrayDeque<>();
   private volatile @Nullable ServerProcess runningServer;
 
@@ -82,6 +82,8 @@ final class ServerSupervisor {
     runningServer = server;
     CompletableFuture.anyOf(server.getReadiness(), corruption).join();
     if (!corruption.isDone()) {
+      // The backup can be deleted now, and a repair takes its data from peers.
+      options = options.withoutRecoveryOptions();
       readinessListener.accept(server);
     }
     corruption.join();

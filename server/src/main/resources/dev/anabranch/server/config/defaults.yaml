@@ -9,6 +9,7 @@ listen:
 namespaces: []
 membership:
   dead-node-timeout: 5m
+  trust-restarted-disks: false
   shutdown-timeout: 20s
 replication:
   log-limit: 1GiB

@@ -19,6 +19,7 @@ final class DeploymentGenerator {
   private static final List<Integer> NODE_COUNTS = List.of(1, 1, 1, 1, 1, 3, 3, 3, 3, 4);
 
   private static final String LOG_LIMIT_KEY = "replication.log-limit";
+  private static final String TRUST_DISKS_KEY = "membership.trust-restarted-disks";
   private static final String SMALL_LOG_LIMIT = "1KiB";
   private static final String TOMBSTONE_RETENTION_KEY = "reconciliation.tombstone-retention";
   private static final Duration SHORT_TOMBSTONE_RETENTION = Duration.ofSeconds(15);
@@ -41,6 +42,15 @@ final class DeploymentGenerator {
         ? options.withConfigValue(
             TOMBSTONE_RETENTION_KEY, SHORT_TOMBSTONE_RETENTION.toSeconds() + "s")
         : options;
+  }
+
+  /** Turns {@code membership.trust-restarted-disks} on for a quarter of the seeds, odd and even. */
+  static ScenarioOptions withDiskTrustOfSeed(ScenarioOptions options) {
+    return options.withConfigValue(TRUST_DISKS_KEY, Math.floorMod(options.seed(), 8) >= 6);
+  }
+
+  static boolean trustsRestartedDisks(ScenarioOptions options) {
+    return Boolean.TRUE.equals(options.configValues().get(TRUST_DISKS_KEY));
   }
 
   static boolean hasShortTombstoneRetention(ScenarioOptions options) {

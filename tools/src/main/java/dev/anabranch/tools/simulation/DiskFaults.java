@@ -27,8 +27,6 @@ import java.util.function.BiConsumer;
  * that another site stores.
  */
 final class DiskFaults {
-  /** Witnesses recognize an old copy only if they have run for this long since it was taken. */
-  static final Duration WITNESS_PERIOD = Duration.ofSeconds(3);
 
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
 
@@ -95,11 +93,11 @@ final class DiskFaults {
     restartLater(node, duration, disk::healFaults);
   }
 
-  /** Copies every disk. No fault may follow within {@link #WITNESS_PERIOD}. */
+  /** Copies the disks of the sites that have a ready node, also those of stopped nodes. */
   void copyImages() {
     for (SimulatedNode node : scenario.getNodes()) {
       if (scenario.getSite(node.getNodeId().site()).getNodes().stream()
-          .allMatch(SimulatedNode::isReady)) {
+          .anyMatch(SimulatedNode::isReady)) {
         images.put(node.getNodeId(), node.getMachine().getDisk().copyImage());
       }
     }
@@ -115,6 +113,9 @@ final class DiskFaults {
         image == null
             ? Damage.WIPED
             : WeightedChoice.drawUniformly(random, List.of(Damage.values()));
+    if (damage == Damage.OLD && node.trustsRestartedDisks()) {
+      damage = Damage.DECLARED_OLD;
+    }
     scheduler.getLog().logAction("the disk of " + node.getNodeId() + " is " + damage);
     coverage.addCount("disk." + Coverage.formatName(damage), 1);
     node.getMachine().killProcess();

@@ -44,7 +44,7 @@ final class FaultSchedule {
   private final WeightedChoice<FaultKind> kinds;
   private final int meanIntervalMillis;
   private Duration maxClockShift = Duration.ZERO;
-  private long lastActionNanos;
+
   private boolean isStopped;
   private boolean hasLargeClockShifts = true;
 
@@ -106,9 +106,10 @@ final class FaultSchedule {
 
   private void scheduleNextFault() {
     Duration delay = Duration.ofMillis(random.nextInt(2 * meanIntervalMillis));
-    Duration imageDelay = Duration.ofNanos(Math.max(0, lastActionNanos - scheduler.getNowNanos()));
-    if (imageDelay.plus(DiskFaults.WITNESS_PERIOD).compareTo(delay) < 0) {
-      scheduleAction(imageDelay, diskFaults::copyImages);
+    // Some copies directly precede the fault, so that no peer observes anything after them.
+    if (delay.toMillis() % 3 == 0) {
+      scheduleAction(
+          delay.toMillis() % 2 == 0 ? delay : delay.dividedBy(2), diskFaults::copyImages);
     }
     scheduleAction(delay, this::triggerFault);
   }
@@ -212,7 +213,7 @@ final class FaultSchedule {
   }
 
   private void scheduleAction(Duration delay, Runnable action) {
-    lastActionNanos = Math.max(lastActionNanos, scheduler.getNowNanos() + delay.toNanos());
+
     scheduler.schedule(
         delay,
         () -> {

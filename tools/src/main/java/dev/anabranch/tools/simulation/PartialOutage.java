@@ -29,9 +29,13 @@ import java.util.stream.Collectors;
 final class PartialOutage {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
 
   /** After this time the survivors have trimmed what a lost site lacks, so it needs a snapshot. */
   private static final Duration LOG_OVERFLOW_TIME = Duration.ofSeconds(65);
+
+  /** After this time the other voters have excluded a node that has lost power. */
+  private static final Duration EXCLUSION_TIME = Duration.ofSeconds(6);
 
   private final Scenario scenario;
   private final Coverage coverage;
@@ -50,7 +54,7 @@ final class PartialOutage {
     if (options.nodesPerSite() < 3 || random.nextBoolean()) {
       loseSite(namespaces);
     } else {
-      loseNodes();
+      loseNodes(DeploymentGenerator.trustsRestartedDisks(options));
     }
     for (String namespace : namespaces) {
       runProbe(namespace, options.settings().getAutomaticFailover());
@@ -69,7 +73,7 @@ final class PartialOutage {
   private void loseSite(List<String> namespaces) {
     SimulatedSite site = survivors.remove(random.nextInt(survivors.size()));
     NetworkFault replicationCut = cutReplication(site);
-    awaitRecovery(List.of());
+    awaitRecovery();
     if (survivors.stream().anyMatch(survivor -> isCatchingUp(survivor, namespaces))) {
       // A restarted site waits for a lost one by design: its disks could be old copies.
       replicationCut.heal();
@@ -82,7 +86,7 @@ final class PartialOutage {
                 isCatchingUp -> !isCatchingUp);
       }
       cutReplication(site);
-      awaitRecovery(List.of());
+      awaitRecovery();
     }
     // A restart that an earlier fault has scheduled must not end the outage.
     site.isolate();
@@ -102,15 +106,24 @@ final class PartialOutage {
         .anyMatch(description -> description.getRecoveringPartitionCount() > 0);
   }
 
-  /** One node of each site is lost, in some sites as the only casualty of a power cut. */
-  private void loseNodes() {
+  /**
+   * One node of each site is lost. In some sites it is the only casualty of a power cut if disks
+   * are trusted, and otherwise a second node restarts later.
+   */
+  private void loseNodes(boolean trustsDisks) {
     List<SimulatedSite> sitesWithPowerCut =
         survivors.stream().filter(_ -> random.nextInt(3) == 0).toList();
-    awaitRecovery(sitesWithPowerCut);
+    awaitRecovery();
     for (SimulatedSite site : survivors) {
       List<SimulatedNode> nodes = new ArrayList<>(site.getNodes());
       nodes.remove(random.nextInt(nodes.size())).getMachine().cutPower();
-      if (sitesWithPowerCut.contains(site)) {
+      if (sitesWithPowerCut.contains(site) && !trustsDisks) {
+        SimulatedNode node = nodes.get(random.nextInt(nodes.size()));
+        scenario.runFor(EXCLUSION_TIME);
+        node.getMachine().cutPower();
+        scenario.getScheduler().schedule(RETRY_INTERVAL, node::start);
+        scenario.runFor(EXCLUSION_TIME);
+      } else if (sitesWithPowerCut.contains(site)) {
         site.cutPower();
         scenario.getScheduler().schedule(RETRY_INTERVAL, () -> nodes.forEach(SimulatedNode::start));
       }
@@ -118,20 +131,13 @@ final class PartialOutage {
     coverage.addCount("outage.nodes", 1);
   }
 
-  /**
-   * A replica that has yet to recover waits for a lost voter by design: its disk could be old. So
-   * does a site after a power cut, if a stalled disk call has kept its witnesses' notes old.
-   */
-  private void awaitRecovery(List<SimulatedSite> sitesWithPowerCut) {
+  /** A replica that has yet to recover waits for a lost voter by design: its disk could be old. */
+  private void awaitRecovery() {
     scenario.runFor(RETRY_INTERVAL);
     scenario.waitUntil(
         "recovery of all replicas",
-        () ->
-            scenario.getNodes().stream().allMatch(SimulatedNode::hasRecovered)
-                && sitesWithPowerCut.stream()
-                    .flatMap(site -> site.getNodes().stream())
-                    .noneMatch(SimulatedNode::hasStalledDiskCall));
-    scenario.runFor(DiskFaults.WITNESS_PERIOD);
+        () -> scenario.getNodes().stream().allMatch(SimulatedNode::hasRecovered));
+    scenario.runFor(SETTLING_TIME);
   }
 
   private void runProbe(String namespace, boolean hasAutomaticFailover) {

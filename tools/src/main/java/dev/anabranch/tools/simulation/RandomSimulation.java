@@ -89,7 +89,8 @@ public final class RandomSimulation {
 
   private void runPhases() {
     ScenarioOptions options =
-        DeploymentGenerator.generateOptions(random).withSeed(scheduler.getSeed());
+        DeploymentGenerator.withDiskTrustOfSeed(
+            DeploymentGenerator.generateOptions(random).withSeed(scheduler.getSeed()));
     reclaimsTombstones =
         allowsShortTombstoneRetention && DeploymentGenerator.hasShortTombstoneRetention(options);
     if (!allowsShortTombstoneRetention) {

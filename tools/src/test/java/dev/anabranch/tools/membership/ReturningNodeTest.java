@@ -15,12 +15,15 @@ import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The founders of a site return after other nodes have replaced all of them. */
 final class ReturningNodeTest {
@@ -87,6 +90,36 @@ final class ReturningNodeTest {
                     .singleElement()
                     .asString()
                     .contains("another founding of site east"));
+  }
+
+  /** The founders reach only each other, so nothing tells them that they have been replaced. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptyFoundersElectNoOutdatedOne(boolean isPaused) {
+    runWorkflow("before-failure");
+    SimulatedNode outdated = founders.getFirst();
+    List<NetworkFault> cuts = new ArrayList<>();
+    replaceFounders(
+        node -> {
+          if (isPaused) {
+            node.getMachine().pauseProcess();
+          }
+          cuts.add(scenario.getNetwork().cutRoutes(Route.matchNode(node.getNodeId())));
+        });
+    NetworkFault cut = cutOffFounders();
+    cuts.forEach(NetworkFault::heal);
+    founders.subList(1, 3).forEach(ReturningNodeTest::startWithEmptyDisk);
+    outdated.getMachine().resumeProcess();
+
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(outdated.findNode().getReplicaHost().getStatuses())
+        .isNotEmpty()
+        .allSatisfy(status -> assertThat(status.leader()).isNull());
+    cut.heal();
+    waitUntilPlaced(Set.of());
+    runWorkflow("after-return");
+    scenario.finish();
   }
 
   private static void startWithEmptyDisk(SimulatedNode node) {

@@ -158,6 +158,31 @@ final class SiteResizeTest {
   }
 
   @Test
+  void aSiteWhoseVotersAreAllDrainedNeverHasMoreThanFourGlobalVoters() {
+    startWorkload(ScenarioOptions.DEFAULT);
+    IntStream.range(0, 3).forEach(_ -> east.addNode());
+    waitUntilSettled(status -> status.getNodesCount() == 6);
+    SimulatedNode observer = scenario.getSite("west").getNodes().getFirst();
+
+    east.getNodes()
+        .subList(0, 3)
+        .forEach(node -> changeNode(NodeServiceGrpc.getDrainNodeMethod(), node));
+
+    for (int second = 0; second < 120; second++) {
+      scenario.runFor(Duration.ofSeconds(1));
+      assertThat(listEastVoters(observer)).hasSizeBetween(3, 4);
+    }
+    assertThat(listEastVoters(observer)).containsExactly("east-4", "east-5", "east-6");
+  }
+
+  private static List<String> listEastVoters(SimulatedNode observer) {
+    return observer.findNode().getMembership().getTopology().getGlobalVoters().stream()
+        .filter(voter -> voter.site().equals("east"))
+        .map(NodeId::name)
+        .toList();
+  }
+
+  @Test
   void aFounderOfAGrownSiteRejoinsWithAnEmptyDisk() {
     startWorkload(ONE_SITE.withNodesPerSite(2).withConfigValue("replicas", 3));
     SimulatedNode founder = east.getNodes().getFirst();

@@ -15,7 +15,8 @@ import java.util.function.LongSupplier;
  * if it has not caught up.
  *
  * <p>With five voters or more, such a majority can miss a candidate that holds a vote which the
- * member has forgotten. Ballots therefore expire, and the leader first outwaits them.
+ * member has forgotten. Ballots therefore expire, and the leader first outwaits them, unless every
+ * other voter has answered it.
  */
 final class Admission {
   static final Duration VOTE_LIFETIME = Duration.ofSeconds(4);
@@ -28,6 +29,7 @@ final class Admission {
 
   private final AdmissionGrant grant;
   private long remainingTicks;
+  private long firstRound;
   private long round;
   private boolean isGranted;
 
@@ -58,15 +60,27 @@ final class Admission {
     remainingTicks--;
   }
 
-  /** Starts the confirmation when it is due. Returns true once, when it has succeeded. */
-  boolean advanceConfirmation(long confirmedRound, LongSupplier roundStarter) {
-    if (isGranted || remainingTicks > 0) {
+  /**
+   * Starts the confirmation when it is due. Returns true once, when it has succeeded.
+   *
+   * @param unanimousRound supplies the last round that every voter has answered
+   */
+  boolean advanceConfirmation(
+      long confirmedRound, LongSupplier unanimousRound, LongSupplier roundStarter) {
+    if (isGranted) {
       return false;
     }
-    if (round == 0) {
-      round = roundStarter.getAsLong();
+    if (remainingTicks > 0) {
+      if (firstRound == 0) {
+        firstRound = roundStarter.getAsLong();
+      }
+      isGranted = confirmedRound >= firstRound && unanimousRound.getAsLong() >= firstRound;
+    } else {
+      if (round == 0) {
+        round = roundStarter.getAsLong();
+      }
+      isGranted = confirmedRound >= round;
     }
-    isGranted = confirmedRound >= round;
     return isGranted;
   }
 }

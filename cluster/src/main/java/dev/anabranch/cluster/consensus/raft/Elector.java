@@ -5,6 +5,8 @@ import dev.anabranch.protocol.consensus.EntryId;
 import dev.anabranch.protocol.consensus.RaftMessage;
 import dev.anabranch.protocol.consensus.VoteRequest;
 import dev.anabranch.protocol.consensus.VoteResponse;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,7 @@ final class Elector {
   private final RaftState state;
   private final RaftContext context;
   private final RaftStorage storage;
+  private final Set<NodeId> remindedRivals = new HashSet<>();
   private int remainingTicks;
   private int leaderSilentTicks;
   private boolean hasYielded;
@@ -47,6 +50,7 @@ final class Elector {
 
   void handleTick() {
     leaderSilentTicks++;
+    remindedRivals.clear();
     // While its own disk delays an election, a replica must not start the next one.
     if (storage.isVoteDurable()) {
       remainingTicks--;
@@ -129,7 +133,7 @@ final class Elector {
       return;
     }
     if (response.getGranted()) {
-      ballot.addVote(voter, response.getRecoveryNonce(), response.getAttested());
+      ballot.addVote(voter, response);
     } else if (ballot == election) {
       int retryTicks = context.random().nextInt(1, MAX_RETRY_TICKS + 1);
       remainingTicks = Math.min(remainingTicks, retryTicks);
@@ -177,8 +181,12 @@ final class Elector {
       hasYielded = true;
       preElection = null;
       remainingTicks = MAX_RETRY_TICKS;
-    } else if (preElection != null && !isBetter(candidate, request)) {
-      // The rival may have ignored the first request, before it lost the leader too.
+    } else if (preElection != null
+        && !isBetter(candidate, request)
+        && remindedRivals.add(candidate)) {
+      // The rival may have ignored the first request, before it lost the leader too. Only once per
+      // tick,
+      // because it can answer in the same way.
       requestVote(candidate, preElection, VoteRequest.newBuilder().setPreVote(true));
     }
   }
@@ -237,12 +245,7 @@ final class Elector {
   }
 
   private void sendVote(NodeId candidate, long ballotId, boolean isGranted) {
-    VoteResponse.Builder response =
-        VoteResponse.newBuilder()
-            .setBallotId(ballotId)
-            .setGranted(isGranted)
-            .setRecoveryNonce(state.getRecoveryNonce())
-            .setAttested(state.isAttested());
+    VoteResponse.Builder response = state.createVote().setBallotId(ballotId).setGranted(isGranted);
     state.sendMessage(candidate, RaftMessage.newBuilder().setVoteResponse(response));
   }
 

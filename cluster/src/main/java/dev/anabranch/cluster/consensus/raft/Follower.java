@@ -8,6 +8,8 @@ import dev.anabranch.protocol.consensus.AppendRequest;
 import dev.anabranch.protocol.consensus.AppendResponse;
 import dev.anabranch.protocol.consensus.LogEntry;
 import dev.anabranch.protocol.consensus.RaftMessage;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Follows the leader of one term.
@@ -21,6 +23,7 @@ final class Follower {
   private final ReplicatedState replicatedState;
   private final NodeId leader;
   private final long term;
+  private final Set<NodeId> candidates = new TreeSet<>();
   private long verifiedIndex;
   private long reportedIndex;
   private long round;
@@ -46,6 +49,11 @@ final class Follower {
 
   long getReplicatedIndex() {
     return replicatedIndex;
+  }
+
+  /** Tells the leader of a node that runs, but does not hear it. */
+  void recordCandidate(NodeId candidate) {
+    candidates.add(candidate);
   }
 
   void handleAppend(AppendRequest request) {
@@ -149,6 +157,10 @@ final class Follower {
 
   private void sendToLeader(AppendResponse.Builder response) {
     response.setRound(round).setRecoveryNonce(state.getRecoveryNonce());
+    if (!candidates.isEmpty()) {
+      response.addAllCandidates(GroupMembers.encodeMembers(candidates));
+      candidates.clear();
+    }
     if (!replicatedState.isComplete()) {
       response.setCommittedEntry(replicatedState.getNewestEntry());
     }

@@ -3,22 +3,40 @@ package dev.anabranch.cluster.consensus.raft;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.consensus.Member;
 import dev.anabranch.protocol.consensus.MemberList;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The voters and learners of a group. */
-public record GroupMembers(List<NodeId> voters, List<NodeId> learners) {
+/**
+ * The voters and learners of a group. {@link VoterExclusion} describes the last two lists.
+ *
+ * @param suspendedVoters the voters that count towards no majority
+ * @param excludedVoters the suspended voters whose suspension is known to be committed
+ */
+public record GroupMembers(
+    List<NodeId> voters,
+    List<NodeId> learners,
+    List<NodeId> suspendedVoters,
+    List<NodeId> excludedVoters) {
   public static final GroupMembers NONE = new GroupMembers(List.of(), List.of());
 
   public GroupMembers {
     voters = List.copyOf(voters);
     learners = List.copyOf(learners);
+    suspendedVoters = List.copyOf(suspendedVoters);
+    excludedVoters = List.copyOf(excludedVoters);
+  }
+
+  public GroupMembers(List<NodeId> voters, List<NodeId> learners) {
+    this(voters, learners, List.of(), List.of());
   }
 
   public static GroupMembers decode(MemberList members) {
     return new GroupMembers(
-        members.getVotersList().stream().map(GroupMembers::decodeMember).toList(),
-        members.getLearnersList().stream().map(GroupMembers::decodeMember).toList());
+        decodeMembers(members.getVotersList()),
+        decodeMembers(members.getLearnersList()),
+        decodeMembers(members.getSuspendedVotersList()),
+        decodeMembers(members.getExcludedVotersList()));
   }
 
   public static NodeId decodeMember(Member member) {
@@ -31,8 +49,10 @@ public record GroupMembers(List<NodeId> voters, List<NodeId> learners) {
 
   public MemberList encode() {
     return MemberList.newBuilder()
-        .addAllVoters(voters.stream().map(GroupMembers::encodeMember).toList())
-        .addAllLearners(learners.stream().map(GroupMembers::encodeMember).toList())
+        .addAllVoters(encodeMembers(voters))
+        .addAllLearners(encodeMembers(learners))
+        .addAllSuspendedVoters(encodeMembers(suspendedVoters))
+        .addAllExcludedVoters(encodeMembers(excludedVoters))
         .build();
   }
 
@@ -44,22 +64,47 @@ public record GroupMembers(List<NodeId> voters, List<NodeId> learners) {
     return Stream.concat(voters.stream(), learners.stream()).toList();
   }
 
+  /** Returns the voters that count towards a majority. */
+  public List<NodeId> getCountedVoters() {
+    return voters.stream().filter(voter -> !suspendedVoters.contains(voter)).toList();
+  }
+
+  /** Returns the voters among which every majority since these members has formed. */
+  List<NodeId> getIncludedVoters() {
+    return voters.stream().filter(voter -> !excludedVoters.contains(voter)).toList();
+  }
+
   public boolean isMember(NodeId node) {
     return voters.contains(node) || learners.contains(node);
   }
 
   public GroupMembers withLearner(NodeId node) {
-    return isMember(node) ? this : new GroupMembers(voters, addNode(learners, node));
+    return isMember(node)
+        ? this
+        : new GroupMembers(voters, addNode(learners, node), suspendedVoters, excludedVoters);
   }
 
   public GroupMembers withVoter(NodeId node) {
     return voters.contains(node)
         ? this
-        : new GroupMembers(addNode(voters, node), removeNode(learners, node));
+        : new GroupMembers(
+            addNode(voters, node), removeNode(learners, node), suspendedVoters, excludedVoters);
   }
 
   public GroupMembers withoutMember(NodeId node) {
-    return new GroupMembers(removeNode(voters, node), removeNode(learners, node));
+    return new GroupMembers(
+        removeNode(voters, node),
+        removeNode(learners, node),
+        removeNode(suspendedVoters, node),
+        removeNode(excludedVoters, node));
+  }
+
+  static List<NodeId> decodeMembers(List<Member> members) {
+    return members.stream().map(GroupMembers::decodeMember).toList();
+  }
+
+  static List<Member> encodeMembers(Collection<NodeId> nodes) {
+    return nodes.stream().map(GroupMembers::encodeMember).toList();
   }
 
   private static List<NodeId> addNode(List<NodeId> nodes, NodeId node) {

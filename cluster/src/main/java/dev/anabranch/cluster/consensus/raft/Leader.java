@@ -5,12 +5,14 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.consensus.AppendResponse;
 import dev.anabranch.protocol.consensus.EntryId;
 import dev.anabranch.protocol.consensus.LogEntry;
+import dev.anabranch.protocol.consensus.Member;
 import dev.anabranch.protocol.consensus.RaftMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Leads a group for one term.
  *
  * <p>Entries are sent while the leader's own write is in progress. An entry of this term commits
- * when it is durable on a majority of the newest voters in the log, with or without the leader.
- * Members change by one node at a time, so the old and the new majority intersect.
+ * when it is durable on a majority of the newest voters in the log, with or without the leader, and
+ * without suspended voters. Members change by one node at a time, so the old and the new majority
+ * intersect.
  */
 final class Leader {
   private static final int HEARTBEAT_TICKS = 2;
@@ -34,6 +37,8 @@ final class Leader {
   private final long term;
   private final Map<NodeId, Replicator> replicators = new LinkedHashMap<>();
   private final List<Replicator> remoteVoters = new ArrayList<>();
+  private final List<Replicator> countedRemoteVoters = new ArrayList<>();
+  private boolean isLocalVoterCounted;
   private long round;
   private long confirmedRound;
 
@@ -62,8 +67,8 @@ final class Leader {
     }
     replicators.forEach(
         (member, replicator) -> {
-          long recoveryNonce = election.getVotes().getOrDefault(member, 0L);
-          if (recoveryNonce != 0 && election.admitsVoter(member)) {
+          long recoveryNonce = election.getAdmittedNonce(member);
+          if (recoveryNonce != 0) {
             replicator.grantAdmission(recoveryNonce);
           }
         });
@@ -99,6 +104,9 @@ final class Leader {
 
   void handleTick(long tickNumber) {
     replicators.values().forEach(Replicator::handleTick);
+    for (Replicator voter : remoteVoters) {
+      voter.getAbsence().handleTick(isSiteReachable(voter.getMember().site()));
+    }
     if (tickNumber % HEARTBEAT_TICKS == 0) {
       replicators.values().forEach(Replicator::requestHeartbeat);
       olderCommitIndex = recentCommitIndex;
@@ -115,12 +123,42 @@ final class Leader {
     if (replicator != null) {
       replicator.handleResponse(response);
     }
+    for (Member candidate : response.getCandidatesList()) {
+      recordCandidate(GroupMembers.decodeMember(candidate));
+    }
     // A member that is copying the state may need a commit that only it still knows of.
     EntryId committed = response.getCommittedEntry();
     if (response.hasCommittedEntry()
         && state.containsEntry(committed.getIndex(), committed.getTerm())) {
       state.raiseCommitIndex(committed.getIndex());
     }
+  }
+
+  /** Records that {@code candidate} runs, although it may not hear this leader. */
+  void recordCandidate(NodeId candidate) {
+    Replicator replicator = replicators.get(candidate);
+    if (replicator != null) {
+      replicator.getAbsence().recordContact();
+      replicator.requestHeartbeat();
+    }
+  }
+
+  /** Returns the members after the next step of {@link VoterExclusion}, or null if none is due. */
+  @Nullable GroupMembers planExclusionStep(boolean allowsExclusion) {
+    GroupMembers members = storage.getMembers();
+    Predicate<NodeId> isAbsent = voter -> allowsExclusion && isAbsent(voter);
+    for (NodeId voter : members.voters()) {
+      if (isAbsent.test(voter)
+          ? !members.excludedVoters().contains(voter)
+          : members.suspendedVoters().contains(voter)) {
+        NodeId localNode = state.getContext().localNode();
+        GroupMembers next =
+            VoterExclusion.planStep(
+                members, isAbsent, node -> node.equals(localNode) || isCaughtUp(node));
+        return next.equals(members) ? null : next;
+      }
+    }
+    return null;
   }
 
   void handleDisconnect(NodeId member) {
@@ -159,7 +197,8 @@ final class Leader {
       confirmedRound = Math.max(confirmedRound, getQuorumValue(round, Replicator::getQuorumRound));
     }
     for (Replicator replicator : replicators.values()) {
-      replicator.advanceAdmission(confirmedRound, this::startConfirmationRound);
+      replicator.advanceAdmission(
+          confirmedRound, this::getUnanimousRound, this::startConfirmationRound);
     }
   }
 
@@ -194,6 +233,24 @@ final class Leader {
     }
   }
 
+  /** With trusted disks, witnesses admit a voter about as soon as the delay does. */
+  private long getUnanimousRound() {
+    return state.getContext().trustsDisks()
+        ? 0
+        : remoteVoters.stream().mapToLong(Replicator::getAnsweredRound).min().orElse(round);
+  }
+
+  private boolean isAbsent(NodeId voter) {
+    Replicator replicator = replicators.get(voter);
+    return replicator != null && replicator.getAbsence().isAbsent();
+  }
+
+  private boolean isSiteReachable(String site) {
+    return site.equals(state.getContext().localNode().site())
+        || remoteVoters.stream()
+            .anyMatch(voter -> voter.getMember().site().equals(site) && voter.isReachable());
+  }
+
   private boolean isCaughtUp(NodeId member) {
     Replicator replicator = replicators.get(member);
     return replicator != null && replicator.isCaughtUp(olderCommitIndex);
@@ -203,12 +260,18 @@ final class Leader {
     GroupMembers members = storage.getMembers();
     replicators.keySet().removeIf(member -> !members.isMember(member));
     remoteVoters.clear();
+    countedRemoteVoters.clear();
+    List<NodeId> countedVoters = members.getCountedVoters();
+    isLocalVoterCounted = countedVoters.contains(state.getContext().localNode());
     for (NodeId member : members.getAllMembers()) {
       if (!member.equals(state.getContext().localNode())) {
         Replicator replicator =
             replicators.computeIfAbsent(member, _ -> new Replicator(state, member));
         if (members.voters().contains(member)) {
           remoteVoters.add(replicator);
+        }
+        if (countedVoters.contains(member)) {
+          countedRemoteVoters.add(replicator);
         }
       }
     }
@@ -217,10 +280,13 @@ final class Leader {
   /** Returns the greatest value that a majority of the voters has reached. */
   private long getQuorumValue(long localValue, ToLongFunction<Replicator> remoteValue) {
     long[] values = new long[remoteVoters.size() + 1];
-    for (int index = 0; index < remoteVoters.size(); index++) {
-      values[index] = remoteValue.applyAsLong(remoteVoters.get(index));
+    Arrays.fill(values, Integer.MIN_VALUE);
+    for (int index = 0; index < countedRemoteVoters.size(); index++) {
+      values[index] = remoteValue.applyAsLong(countedRemoteVoters.get(index));
     }
-    values[remoteVoters.size()] = localValue;
+    if (isLocalVoterCounted) {
+      values[remoteVoters.size()] = localValue;
+    }
     Arrays.sort(values);
     return values[(values.length - 1) / 2];
   }

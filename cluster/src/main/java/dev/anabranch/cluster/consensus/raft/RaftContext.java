@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
  * What a replica's protocol code uses from outside.
  *
  * @param sender queues a message for a peer. It can be lost, duplicated or reordered.
+ * @param trustsDisks whether witnesses can end a recovery without proof
  */
 public record RaftContext(
     NodeId localNode,
@@ -17,4 +18,5 @@ public record RaftContext(
     ReplicatedState replicatedState,
     BiConsumer<NodeId, RaftMessage.Builder> sender,
     NodeClock clock,
-    RandomGenerator random) {}
+    RandomGenerator random,
+    boolean trustsDisks) {}

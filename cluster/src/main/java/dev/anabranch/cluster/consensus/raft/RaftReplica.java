@@ -11,6 +11,7 @@ import dev.anabranch.protocol.consensus.AppendResponse;
 import dev.anabranch.protocol.consensus.LogEntry;
 import dev.anabranch.protocol.consensus.RaftMessage;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,9 +26,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>It has caught up with a leader that the other voters confirm ({@link Admission}).
- *   <li>All voters have compared their logs in an election ({@link Ballot}).
- *   <li>The caller has evidence that the disk is current ({@link #finishRecovery}, {@link
- *       #attestStorage}).
+ *   <li>All voters that are not excluded have compared their logs in an election ({@link Ballot}).
+ *   <li>The caller trusts the disk ({@link #finishRecovery}, {@link #attestStorage}).
  * </ul>
  *
  * <p>The first two lose nothing as long as one replica of each majority has kept its data. A leader
@@ -38,16 +38,19 @@ public final class RaftReplica implements ReplicatedLog {
 
   private final RaftState state;
   private final Elector elector;
+  private final ElectionWaitTracker waitTracker;
   private @Nullable Leader leader;
   private @Nullable Follower follower;
 
   public RaftReplica(RaftContext context) {
     state = new RaftState(context);
     elector = new Elector(state);
+    waitTracker = new ElectionWaitTracker(state);
   }
 
   @Override
   public void handleTick(long tickNumber) {
+    waitTracker.handleTick();
     if (leader == null) {
       elector.handleTick();
     } else if (leader.hasQuorum()) {
@@ -60,6 +63,7 @@ public final class RaftReplica implements ReplicatedLog {
 
   @Override
   public void handleMessage(NodeId source, RaftMessage message) {
+    waitTracker.handleMessage(source, message);
     long term = message.getTerm();
     if (message.hasVoteRequest()) {
       elector.handleVoteRequest(source, term, message.getVoteRequest());
@@ -88,7 +92,7 @@ public final class RaftReplica implements ReplicatedLog {
         }
       }
       case VOTE_RESPONSE -> elector.handleVoteResponse(source, message.getVoteResponse());
-      case VOTE_REQUEST -> {}
+      case VOTE_REQUEST -> recordCandidate(source);
       case BODY_NOT_SET ->
           LOGGER.error("Refused a message from {}", source, UnknownKinds.createError(message));
     }
@@ -166,6 +170,16 @@ public final class RaftReplica implements ReplicatedLog {
   }
 
   @Override
+  public @Nullable GroupMembers planExclusionStep(boolean allowsExclusion) {
+    return getLeaderRole().planExclusionStep(allowsExclusion);
+  }
+
+  @Override
+  public Optional<ElectionWait> findElectionWait() {
+    return waitTracker.findWait();
+  }
+
+  @Override
   public long startConfirmationRound() {
     return getLeaderRole().startConfirmationRound();
   }
@@ -224,6 +238,14 @@ public final class RaftReplica implements ReplicatedLog {
   @Override
   public void attestStorage() {
     state.markAttested();
+  }
+
+  private void recordCandidate(NodeId candidate) {
+    if (leader != null) {
+      leader.recordCandidate(candidate);
+    } else if (follower != null) {
+      follower.recordCandidate(candidate);
+    }
   }
 
   private void handleAppend(NodeId source, AppendRequest request) {

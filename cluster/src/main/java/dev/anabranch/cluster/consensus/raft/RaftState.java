@@ -3,6 +3,7 @@ package dev.anabranch.cluster.consensus.raft;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.consensus.EntryId;
 import dev.anabranch.protocol.consensus.RaftMessage;
+import dev.anabranch.protocol.consensus.VoteResponse;
 import org.jspecify.annotations.Nullable;
 
 /** The volatile state that a replica's roles share. */
@@ -87,6 +88,15 @@ final class RaftState {
 
   void markVoteSafe() {
     isVoteSafe = true;
+  }
+
+  /** Returns a vote that says what this replica may have forgotten. */
+  VoteResponse.Builder createVote() {
+    return VoteResponse.newBuilder()
+        .setRecoveryNonce(recoveryNonce)
+        .setAttested(isAttested)
+        .setHasAdmissionFloor(isVoteSafe && !isAttested)
+        .setCreatedEmpty(storage.isCreatedEmpty());
   }
 
   EntryId getLastEntry() {

@@ -26,6 +26,9 @@ public interface RaftStorage {
   /** Raises the vote floor to the {@code committed} entry, which this log may not have yet. */
   void saveAdmissionFloor(EntryId committed);
 
+  /** Returns whether a message created this replica, and no leader has admitted it since. */
+  boolean isCreatedEmpty();
+
   /** Returns the index that precedes the oldest stored entry. It is committed. */
   long getBaseIndex();
 

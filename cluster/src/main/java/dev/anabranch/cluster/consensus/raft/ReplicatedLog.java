@@ -5,6 +5,7 @@ import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.consensus.RaftMessage;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,15 @@ public interface ReplicatedLog {
    * current members, and an entry of the current term, must be committed.
    */
   long proposeMembers(GroupMembers members);
+
+  /**
+   * On the leader, returns the members to propose next so that absent voters are excluded and
+   * others count, or null for none. Without {@code allowsExclusion}, no voter is absent.
+   */
+  @Nullable GroupMembers planExclusionStep(boolean allowsExclusion);
+
+  /** Returns why the group has had no leader for several seconds, as far as this voter can tell. */
+  Optional<ElectionWait> findElectionWait();
 
   /** Asks a quorum whether this replica still leads. Returns the number of that round. */
   long startConfirmationRound();

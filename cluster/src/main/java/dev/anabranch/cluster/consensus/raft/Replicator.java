@@ -31,6 +31,8 @@ final class Replicator {
   private final RaftStorage storage;
   private final NodeId member;
   private final Deque<SentRequest> window = new ArrayDeque<>();
+  private final AbsenceDetector absence;
+  private long answeredRound;
   private long windowBytes;
   private long nextIndex;
   private long matchIndex;
@@ -51,6 +53,20 @@ final class Replicator {
     this.member = member;
     storage = state.getContext().storage();
     nextIndex = storage.getLastIndex() + 1;
+    absence = new AbsenceDetector(storage.getMembers().suspendedVoters().contains(member));
+  }
+
+  NodeId getMember() {
+    return member;
+  }
+
+  AbsenceDetector getAbsence() {
+    return absence;
+  }
+
+  /** Returns the last round that the member has answered, even while recovering. */
+  long getAnsweredRound() {
+    return answeredRound;
   }
 
   long getMatchIndex() {
@@ -95,6 +111,7 @@ final class Replicator {
   }
 
   void handleDisconnect() {
+    absence.handleDisconnect();
     isHeartbeatDue |= isReachable();
     silentTicks = UNREACHABLE_TICKS;
   }
@@ -104,14 +121,18 @@ final class Replicator {
     admission = new Admission(recoveryNonce, storage, true);
   }
 
-  void advanceAdmission(long confirmedRound, LongSupplier roundStarter) {
-    if (admission != null && admission.advanceConfirmation(confirmedRound, roundStarter)) {
+  void advanceAdmission(
+      long confirmedRound, LongSupplier unanimousRound, LongSupplier roundStarter) {
+    if (admission != null
+        && admission.advanceConfirmation(confirmedRound, unanimousRound, roundStarter)) {
       isHeartbeatDue = true;
     }
   }
 
   void handleResponse(AppendResponse response) {
     hasResponded = true;
+    absence.recordContact();
+    answeredRound = Math.max(answeredRound, response.getRound());
     silentTicks = 0;
     trackRecovery(response.getRecoveryNonce());
     isCopyingState = response.hasCommittedEntry();
@@ -158,7 +179,7 @@ final class Replicator {
     }
   }
 
-  private boolean isReachable() {
+  boolean isReachable() {
     return silentTicks < UNREACHABLE_TICKS;
   }
 

@@ -1,6 +1,5 @@
 package dev.anabranch.cluster.consensus.witness;
 
-import com.google.common.collect.SetMultimap;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
@@ -10,7 +9,6 @@ import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.cluster.transport.Transport;
 import dev.anabranch.cluster.wal.WriteAheadLog;
 import dev.anabranch.protocol.consensus.DiskClassification;
-import dev.anabranch.protocol.consensus.DiskClassification.Result;
 import dev.anabranch.protocol.consensus.DiskHeartbeat;
 import dev.anabranch.protocol.consensus.DiskHeartbeatReport;
 import dev.anabranch.protocol.consensus.DiskQuery;
@@ -20,30 +18,27 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The last resort for replicas that no leader can admit while a voter is down, as after a power cut
- * that one node does not survive. It runs on the control loop.
+ * Detects old disks, and with trusted disks ends the recovery of the replicas that no leader can
+ * admit while a voter is down. It runs on the control loop.
  *
  * <p>An <em>incarnation</em> is the life of a process from the moment at which one of its replicas
  * counts towards a majority. During an incarnation the node writes a numbered disk heartbeat to its
  * log every 200 ms and, once that is durable, sends it to its witnesses, which store it in their
- * own logs. After a restart the node asks them about the last heartbeat on its disk. If one finds
- * it current and none finds it old, the replicas that counted in that heartbeat's incarnation count
- * again. The same holds for the few incarnations before it; see {@link RecoveredIncarnations}.
+ * own logs. After a restart the node asks them about the last heartbeat on its disk. If disks are
+ * trusted, one witness answers and none finds it old, the replicas that counted in that heartbeat's
+ * incarnation count again. The same holds for the few incarnations before it; see {@link
+ * RecoveredIncarnations}.
  *
- * <p>Assumption: no disk is replaced by a copy that was taken within 800 ms of the moment at which
- * the last of its reachable witnesses stopped, or stopped hearing from it. Nothing distinguishes
- * that from a power cut.
+ * <p>That is no proof: a witness that was down or cut off has not seen the node's last heartbeats.
  */
 public final class DiskWitness {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskWitness.class);
 
-  /** A witness attests a disk that is less than four intervals ahead of its observation. */
   static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
 
   /** Gives the safer ways of recovery, and witnesses that would object, five seconds. */
@@ -79,6 +74,7 @@ public final class DiskWitness {
   private final PeerObservations peerObservations;
   private final long incarnationId;
   private final boolean isLogDamaged;
+  private final boolean trustsDisks;
   private final DiskHeartbeat recoveredHeartbeat;
   private final AtomicBoolean isIncarnationRequested = new AtomicBoolean();
   private final RecoveredIncarnations recoveredIncarnations;
@@ -96,7 +92,9 @@ public final class DiskWitness {
       Transport transport,
       WriteAheadLog writeAheadLog,
       WitnessState recovered,
-      boolean isDiskSuspect) {
+      boolean isDiskSuspect,
+      boolean trustsDisks) {
+    this.trustsDisks = trustsDisks;
     this.transport = transport;
     this.writeAheadLog = writeAheadLog;
     loop = runtime.getControlLoop();
@@ -139,12 +137,7 @@ public final class DiskWitness {
     transport.subscribe(
         CLASSIFICATION,
         (peer, classification) -> loop.execute(() -> handleClassification(peer, classification)));
-    transport.addDisconnectListener(
-        (peer, trafficClass) -> {
-          if (trafficClass == TrafficClass.CONTROL) {
-            loop.execute(() -> peerObservations.recordDisconnect(peer));
-          }
-        });
+
     loop.execute(() -> handleTick(replicas));
   }
 
@@ -181,11 +174,7 @@ public final class DiskWitness {
 
   private void handleTick(Replicas replicas) {
     witnesses = WitnessSelection.selectWitnesses(transport.getLocalNode(), replicas.getMembers());
-    peerObservations.handleTick();
-    if (isSyncRunning) {
-      // A stalled disk must not look like a network cut, which would make the observations lapse.
-      sendDurableHeartbeat();
-    } else if (!witnesses.isEmpty() || !peerObservations.isEmpty()) {
+    if (!isSyncRunning && (!witnesses.isEmpty() || !peerObservations.isEmpty())) {
       writeHeartbeat();
     }
     if (recoveredIncarnations.hasUndecidedIncarnation()) {
@@ -216,16 +205,14 @@ public final class DiskWitness {
   private void sendDurableHeartbeat() {
     if (durableHeartbeat.getIncarnationId() == incarnationId) {
       DiskHeartbeatReport report =
-          DiskHeartbeatReport.newBuilder()
-              .setHeartbeat(durableHeartbeat)
-              .addAllSilentNodes(peerObservations.encodeSilentNodes())
-              .build();
+          DiskHeartbeatReport.newBuilder().setHeartbeat(durableHeartbeat).build();
+
       witnesses.forEach(witness -> transport.send(witness, HEARTBEAT, report));
     }
   }
 
   private void handleHeartbeat(NodeId peer, DiskHeartbeatReport report) {
-    report.getSilentNodesList().forEach(peerObservations::confirmHeartbeatTimeout);
+
     if (peerObservations.recordHeartbeat(peer, report.getHeartbeat())) {
       appendState();
       writeAheadLog.sync(() -> {});
@@ -250,29 +237,13 @@ public final class DiskWitness {
         return;
       }
       for (long attestedIncarnationId :
-          recoveredIncarnations.pollAttestedIncarnationIds(this::isAttested)) {
+          recoveredIncarnations.pollAttestedIncarnationIds(
+              witnessCount -> trustsDisks && witnessCount > 0)) {
         LOGGER.info("Witnesses attest this node's disk for incarnation {}", attestedIncarnationId);
         replicas.trustIncarnation(attestedIncarnationId);
       }
     }
     DiskQuery query = recoveredIncarnations.createQuery(incarnationId);
     witnesses.forEach(witness -> transport.send(witness, QUERY, query));
-  }
-
-  /**
-   * A connection between sites can close while both nodes run, so a local witness must show that
-   * this node stopped. If its observation lags, a remote witness can show at which heartbeat.
-   */
-  private boolean isAttested(SetMultimap<Result, NodeId> witnessesByResult) {
-    Set<NodeId> attestingWitnesses = witnessesByResult.get(Result.CURRENT);
-    boolean hasLocalEvidence =
-        attestingWitnesses.stream().anyMatch(this::isLocal)
-            || witnessesByResult.get(Result.RECENT).stream().anyMatch(this::isLocal);
-    return !attestingWitnesses.isEmpty()
-        && (hasLocalEvidence || witnesses.stream().noneMatch(this::isLocal));
-  }
-
-  private boolean isLocal(NodeId node) {
-    return node.site().equals(transport.getLocalNode().site());
   }
 }

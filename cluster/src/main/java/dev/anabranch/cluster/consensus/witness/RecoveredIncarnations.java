@@ -1,8 +1,6 @@
 package dev.anabranch.cluster.consensus.witness;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.TreeMultimap;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.consensus.DiskClassification;
 import dev.anabranch.protocol.consensus.DiskClassification.Result;
@@ -10,7 +8,9 @@ import dev.anabranch.protocol.consensus.DiskHeartbeat;
 import dev.anabranch.protocol.consensus.DiskQuery;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
 
 /**
  * The last consecutive incarnations on this node's disk, and the witnesses' classifications of
@@ -26,7 +26,7 @@ final class RecoveredIncarnations {
 
   private static final class Incarnation {
     private final DiskHeartbeat lastHeartbeat;
-    private final SetMultimap<Result, NodeId> witnessesByResult = TreeMultimap.create();
+    private final Set<NodeId> consentingWitnesses = new TreeSet<>();
     private boolean isTrusted;
 
     Incarnation(DiskHeartbeat lastHeartbeat) {
@@ -89,20 +89,20 @@ final class RecoveredIncarnations {
       if (result == Result.OLD) {
         excludedCount = index + 1;
       } else {
-        incarnations.get(index).witnessesByResult.put(result, witness);
+        incarnations.get(index).consentingWitnesses.add(witness);
       }
     }
     return excludedCount > previousExcludedCount;
   }
 
   /**
-   * Returns, once each, the incarnations whose witnesses and all later incarnations' pass {@code
-   * isSufficient}.
+   * Returns, once each, the incarnations whose count of witnesses without an objection, and that of
+   * all later incarnations, passes {@code isSufficient}.
    */
-  List<Long> pollAttestedIncarnationIds(Predicate<SetMultimap<Result, NodeId>> isSufficient) {
+  List<Long> pollAttestedIncarnationIds(IntPredicate isSufficient) {
     List<Long> incarnationIds = new ArrayList<>();
     for (Incarnation incarnation : getAttestableIncarnations().reversed()) {
-      if (!isSufficient.test(incarnation.witnessesByResult)) {
+      if (!isSufficient.test(incarnation.consentingWitnesses.size())) {
         break;
       }
       if (!incarnation.isTrusted) {

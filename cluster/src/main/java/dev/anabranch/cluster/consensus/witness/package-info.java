@@ -1,6 +1,4 @@
-/**
- * Peers that durably record each other's disks, and attest that a restarted node's disk is current.
- */
+/** Peers that durably record each other's disks, and object if a restarted node's disk is old. */
 @NullMarked
 package dev.anabranch.cluster.consensus.witness;
 

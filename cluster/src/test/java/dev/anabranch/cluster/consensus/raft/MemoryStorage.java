@@ -68,6 +68,11 @@ final class MemoryStorage implements RaftStorage, ReplicatedState {
   }
 
   @Override
+  public boolean isCreatedEmpty() {
+    return false;
+  }
+
+  @Override
   public long getBaseIndex() {
     return 0;
   }

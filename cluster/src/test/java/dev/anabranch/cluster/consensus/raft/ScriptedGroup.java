@@ -70,7 +70,8 @@ final class ScriptedGroup implements NodeClock {
                 (target, message) ->
                     queuedMessages.add(new Envelope(index, nodes.indexOf(target), message.build())),
                 this,
-                random));
+                random,
+                false));
   }
 
   long proposeEntry(int index) {

@@ -15,16 +15,8 @@ final class PeerObservationsTest {
   private static final NodeId PEER = new NodeId("east", "east-1");
 
   @ParameterizedTest
-  @CsvSource({
-    "-1, OLD",
-    "0, CURRENT",
-    "799, CURRENT",
-    "800, RECENT",
-    "1999, RECENT",
-    "2000, UNKNOWN"
-  })
-  void attestsOnlyADiskFromWithin800MillisOfTheLastObservation(
-      long offsetMillis, Result expectedResult) {
+  @CsvSource({"-1, OLD", "0, UNKNOWN", "2000, UNKNOWN"})
+  void objectsOnlyToADiskFromBeforeTheLastObservation(long offsetMillis, Result expectedResult) {
     Duration observationTime = Duration.ofSeconds(10);
     var beforePowerCut = new PeerObservations(List.of());
     beforePowerCut.recordHeartbeat(PEER, createHeartbeat(observationTime));

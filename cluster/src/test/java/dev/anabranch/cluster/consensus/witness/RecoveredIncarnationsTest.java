@@ -3,7 +3,6 @@ package dev.anabranch.cluster.consensus.witness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.cluster.transport.NodeId;
-import dev.anabranch.protocol.consensus.DiskClassification.Result;
 import dev.anabranch.protocol.consensus.DiskHeartbeat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -54,8 +53,7 @@ class RecoveredIncarnationsTest {
   }
 
   @Test
-  void attestsNoEarlierIncarnationWhileTheLastIncarnationIsUnknown() {
-    queryWitness(FIRST_WITNESS, FIRST_HEARTBEAT);
+  void attestsNoIncarnationBeforeAWitnessAnswers() {
 
     assertThat(pollAttestedIncarnationIds()).isEmpty();
   }
@@ -73,7 +71,6 @@ class RecoveredIncarnationsTest {
     var observations = new PeerObservations(List.of());
     for (DiskHeartbeat heartbeat : observedHeartbeats) {
       observations.recordHeartbeat(NODE, heartbeat);
-      observations.recordDisconnect(NODE);
     }
     var recoveredObservations = new PeerObservations(observations.encodeObservations());
     incarnations.recordClassification(
@@ -82,8 +79,7 @@ class RecoveredIncarnationsTest {
   }
 
   private List<Long> pollAttestedIncarnationIds() {
-    return incarnations.pollAttestedIncarnationIds(
-        witnesses -> witnesses.containsKey(Result.CURRENT));
+    return incarnations.pollAttestedIncarnationIds(witnessCount -> witnessCount > 0);
   }
 
   private static DiskHeartbeat createHeartbeat(long incarnationId, long sequence) {

@@ -2,12 +2,10 @@ package dev.anabranch.tools.check.scenario;
 
 import dev.anabranch.tools.check.CheckRun;
 import dev.anabranch.tools.cluster.LocalCluster;
-import dev.anabranch.tools.cluster.Polling;
 import dev.anabranch.tools.link.LinkFault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -19,12 +17,6 @@ import java.util.Set;
 record NodeFaultInjector(LocalCluster cluster, CheckRun run, String site) {
   /** Longer than an election, so that the other nodes take over during the fault. */
   static final int OUTAGE_MILLIS = 4_000;
-
-  /**
-   * A copy from the last 2 s before all reachable witnesses stopped looks like a power cut, which
-   * docs/guarantees.md excludes. With one site, the lagging node is the only such witness.
-   */
-  private static final Duration MIN_WITNESSED_COPY_AGE = Duration.ofSeconds(2);
 
   private static final Set<NodeFault> PROCESS_PRESERVING_FAULTS =
       EnumSet.of(NodeFault.PAUSE, NodeFault.ISOLATION, NodeFault.ONE_WAY_CUT, NodeFault.SLOW_DISK);
@@ -104,12 +96,9 @@ record NodeFaultInjector(LocalCluster cluster, CheckRun run, String site) {
   private void loseMajorityDisk(String damagedNode, String witnessNode, String laggingNode)
       throws IOException {
     suspendNode(damagedNode);
-    long copyNanos = System.nanoTime();
+
     Path copy = copyDiskAndResume(damagedNode);
-    Duration remainingTime = MIN_WITNESSED_COPY_AGE.minusNanos(System.nanoTime() - copyNanos);
-    if (run.getDeployment().getSites().size() == 1 && remainingTime.isPositive()) {
-      Polling.sleepFor(remainingTime);
-    }
+
     cluster.kill(laggingNode);
     run.runWorkloadFor(2_000);
     run.waitForActiveSite();

@@ -102,7 +102,6 @@ final class TaskQueue implements EventLoop {
     scheduler.setCurrentQueue(null);
     if (blockedNanos > 0) {
       scheduler.scheduleNanos(blockedNanos, drainTask);
-      process.noteBlockedTime(blockedNanos);
       blockedNanos = 0;
     } else {
       isDrainScheduled = false;

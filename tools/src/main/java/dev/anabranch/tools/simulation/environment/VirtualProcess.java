@@ -38,7 +38,6 @@ public final class VirtualProcess implements NodeRuntime {
   private @Nullable KeyValueStore store;
   private boolean isAlive = true;
   private boolean isPaused;
-  private long blockedUntilNanos;
 
   VirtualProcess(VirtualMachine machine, Scheduler scheduler) {
     this.machine = machine;
@@ -87,11 +86,6 @@ public final class VirtualProcess implements NodeRuntime {
   /** Runs {@code listener} outside the process, just after the process has ended. */
   public void addTerminationListener(Runnable listener) {
     terminationListeners.add(listener);
-  }
-
-  /** Returns how long the slowest disk call that is in progress has yet to take. */
-  public Duration getRemainingBlockedTime() {
-    return Duration.ofNanos(Math.max(0, blockedUntilNanos - scheduler.getNowNanos()));
   }
 
   public boolean isAlive() {
@@ -157,10 +151,6 @@ public final class VirtualProcess implements NodeRuntime {
     if (isAlive) {
       machine.handleHalt(reason, cause);
     }
-  }
-
-  void noteBlockedTime(long durationNanos) {
-    blockedUntilNanos = Math.max(blockedUntilNanos, scheduler.getNowNanos() + durationNanos);
   }
 
   long getRemainingThrottledNanos() {

@@ -19,14 +19,12 @@ import dev.anabranch.tools.simulation.environment.VirtualProcess;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs the production {@link Node}. Inject faults through {@link #getMachine}. */
 public final class SimulatedNode {
-  private static final Duration MAX_HEALTHY_BLOCKED_TIME = Duration.ofMillis(50);
 
   private final VirtualMachine machine;
   private final ConsensusOptions consensus;
@@ -38,6 +36,7 @@ public final class SimulatedNode {
   private @Nullable Node node;
   private @Nullable ApiEndpoint endpoint;
   private boolean isDecommissioned;
+  private boolean hasTrustOverride;
   private int maxFormatVersion = FormatVersions.CURRENT;
 
   SimulatedNode(
@@ -100,12 +99,6 @@ public final class SimulatedNode {
                 .noneMatch(ReplicaStatus::recovering));
   }
 
-  public boolean hasStalledDiskCall() {
-    return machine.isRunning()
-        && requireNonNull(process).getRemainingBlockedTime().compareTo(MAX_HEALTHY_BLOCKED_TIME)
-            >= 0;
-  }
-
   /** Sets the configuration with which the next process starts. */
   void setConfig(NodeConfig config) {
     this.config = config;
@@ -119,6 +112,23 @@ public final class SimulatedNode {
   /** Starts a process as {@code server --restored} does, unless one is running. */
   public void startRestored() {
     startProcess(consensus.withRestored(true));
+  }
+
+  /** Starts a process as {@code server --accept-data-loss} does, unless one is running. */
+  public void startAcceptingDataLoss() {
+    startProcess(consensus.withAcceptsDataLoss(true));
+  }
+
+  /**
+   * Acts as {@code membership.trust-restarted-disks: true} for the processes that start from now
+   * on.
+   */
+  public void trustRestartedDisks() {
+    hasTrustOverride = true;
+  }
+
+  public boolean trustsRestartedDisks() {
+    return hasTrustOverride || config.membership().trustRestartedDisks();
   }
 
   /** Starts a process as {@code server --restore-from} does, unless one is running. */
@@ -189,7 +199,7 @@ public final class SimulatedNode {
                         process.getDisk(),
                         process.getStore(),
                         process.getPeerNetwork(),
-                        options,
+                        options.withTrustsDisks(trustsRestartedDisks()),
                         partition,
                         maxFormatVersion);
                 node = Node.start(config, environment);

@@ -17,6 +17,7 @@ import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedBackup;
+import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,6 +41,7 @@ class LastSiteTest extends ThreeSiteFixture {
   @ParameterizedTest
   @ValueSource(strings = {"east", "central"})
   void returningSitesHandOverTheStrandedTail(String firstSite) {
+    scenario.getNodes().forEach(SimulatedNode::trustRestartedDisks);
     startReplicated(AWAIT_RELEASE);
     east.holdReplication();
     String stranded = sendSignal(east, "stranded");

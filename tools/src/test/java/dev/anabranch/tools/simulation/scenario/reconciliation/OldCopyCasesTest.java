@@ -99,6 +99,7 @@ class OldCopyCasesTest extends ThreeSiteFixture {
 
   @Test
   void standbyOnRecentCopiesIsNotTheSecondSiteOfAFailover() {
+    scenario.getNodes().forEach(SimulatedNode::trustRestartedDisks);
     holdReplication(east, central);
     Map<SimulatedNode, VirtualDisk.Image> images = copyDisks(west.getNodes());
     String confirmed = sendShippedSignal();
@@ -134,6 +135,7 @@ class OldCopyCasesTest extends ThreeSiteFixture {
 
   @Test
   void activeSiteOnCopiesResumesWithoutADetachedSite() {
+    scenario.getNodes().forEach(SimulatedNode::trustRestartedDisks);
     west.cutPower();
     awaitDetachment(east);
     Map<SimulatedNode, VirtualDisk.Image> images = copyDisks(east.getNodes());
@@ -176,6 +178,7 @@ class OldCopyCasesTest extends ThreeSiteFixture {
 
   @Test
   void restartedActiveSiteWaitsForASiteThatFailedWithItUntilThatIsRetired() {
+    scenario.getNodes().forEach(SimulatedNode::trustRestartedDisks);
     west.cutPower();
     east.cutPower();
     east.startNodes();
@@ -216,6 +219,7 @@ class OldCopyCasesTest extends ThreeSiteFixture {
 
   @Test
   void reattachedSiteFencesTheVersionsThatWereReplacedWithoutIt() throws IOException {
+    scenario.getNodes().forEach(SimulatedNode::trustRestartedDisks);
     NetworkFault leaseCut = cutLeaseTraffic("west");
     awaitDetachment(east);
     east.cutPower();
@@ -235,6 +239,7 @@ class OldCopyCasesTest extends ThreeSiteFixture {
 
   @Test
   void bothRemainingSitesResumeAfterAPowerCutWithoutADetachedSite() {
+    scenario.getNodes().forEach(SimulatedNode::trustRestartedDisks);
     west.cutPower();
     awaitDetachment(east);
     String earlier = sendSignal(east, "earlier");
@@ -301,6 +306,8 @@ class OldCopyCasesTest extends ThreeSiteFixture {
     isolation.heal();
     site.getClient()
         .pollUntil("the stranded tail", () -> getSignals(site), List.of(stranded)::equals);
+    // The site sends the tail to the other one, which receives it only during the restart.
+    scenario.runFor(COPY_AGE);
     east.holdReplication();
 
     restartOnCopies(images);

@@ -1,0 +1,131 @@
+package dev.anabranch.tools.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.consensus.GroupKind;
+import dev.anabranch.cluster.consensus.ReplicaStatus;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.DescribeNamespaceRequest;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.scenario.SimulatedNode;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import dev.anabranch.tools.simulation.worker.Step;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Partitions wait for a node that can have the only copy of a write. */
+final class AwaitedNodeTest {
+  private static final ScenarioOptions FIVE_NODES =
+      ScenarioOptions.DEFAULT.withNodesPerSite(5).withPartitionCount(6).withAutomaticFailover(true);
+  private static final Duration WAIT_TIME = Duration.ofSeconds(40);
+
+  private Scenario scenario;
+  private SimulatedSite east;
+
+  @Test
+  void namesTheAwaitedNodeAndResumesOnceItIsGivenUp() {
+    startScenario(ScenarioOptions.DEFAULT.withSites(List.of("east")));
+    runWorkflows(east, "before");
+    SimulatedNode lostNode = east.getNodes().getLast();
+
+    east.cutPower();
+    east.getNodes().subList(0, 2).forEach(SimulatedNode::start);
+    scenario.runFor(WAIT_TIME);
+
+    assertThatThrownBy(
+            () ->
+                east.getClient()
+                    .callOnce(
+                        AdminServiceGrpc.getDescribeNamespaceMethod(),
+                        DescribeNamespaceRequest.newBuilder().setNamespace("default").build()))
+        .hasMessageContainingAll("partition 0", "Waiting for east-3", "--accept-data-loss");
+    lostNode.getMachine().getDisk().wipe();
+    lostNode.startAcceptingDataLoss();
+    runWorkflows(east, "after");
+    scenario.finish();
+  }
+
+  @Test
+  void failsOverIfTheWholeSiteWaits() {
+    startScenario(ScenarioOptions.DEFAULT.withAutomaticFailover(true));
+    runWorkflows(east, "before");
+
+    east.cutPower();
+    east.getNodes().subList(0, 2).forEach(SimulatedNode::start);
+
+    verifyFailover();
+  }
+
+  @Test
+  void failsOverIfOnlySomePartitionsWait() {
+    startScenario(FIVE_NODES);
+    runWorkflows(east, "before");
+
+    String awaitedNode = blockSomePartitions(east);
+
+    scenario.runFor(Duration.ofSeconds(6));
+    assertThat(east.getClient().describeNamespace().getNodeWaitsList())
+        .singleElement()
+        .asString()
+        .contains("Waiting for " + awaitedNode);
+    verifyFailover();
+  }
+
+  @Test
+  void staysIfPartitionsWaitAtEverySite() {
+    startScenario(FIVE_NODES);
+
+    scenario.getSites().forEach(this::blockSomePartitions);
+    scenario.runFor(WAIT_TIME);
+
+    assertThat(east.getClient().describeNamespace().getNamespace().getFailoversList()).isEmpty();
+  }
+
+  private void startScenario(ScenarioOptions options) {
+    scenario = Scenario.start(options);
+    east = scenario.getSite("east");
+    scenario.getSites().forEach(SimulatedSite::startWorker);
+    // Until a site has reported a lease, the voters wait 60 s for it.
+    scenario.runFor(Duration.ofSeconds(10));
+  }
+
+  /**
+   * Cuts the power of the two nodes without a metadata replica. Returns the one that stays down.
+   */
+  private String blockSomePartitions(SimulatedSite site) {
+    List<SimulatedNode> nodes =
+        site.getNodes().stream()
+            .filter(
+                node ->
+                    node.findNode().getReplicaHost().getStatuses().stream()
+                        .map(ReplicaStatus::group)
+                        .map(GroupId::kind)
+                        .allMatch(GroupKind.PARTITION::equals))
+            .toList();
+    assertThat(nodes).hasSize(2);
+    nodes.forEach(node -> node.getMachine().cutPower());
+    nodes.getFirst().start();
+    return nodes.getLast().getNodeId().name();
+  }
+
+  private void verifyFailover() {
+    scenario.runFor(WAIT_TIME);
+    String activeSite =
+        scenario.getSite("west").getClient().describeNamespace().getNamespace().getActiveSite();
+    assertThat(activeSite).isNotEqualTo("east");
+    runWorkflows(scenario.getSite(activeSite), "after");
+    east.startNodes();
+    scenario.finish();
+  }
+
+  private static void runWorkflows(SimulatedSite site, String prefix) {
+    List<String> workflowIds = IntStream.range(0, 20).mapToObj(index -> prefix + index).toList();
+    workflowIds.forEach(id -> site.getClient().startWorkflow(id, Step.runActivity()));
+    workflowIds.forEach(site.getClient()::awaitResult);
+  }
+}
