@@ -1,4 +1,8 @@
 package dev.anabranch.server.backup;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
+import java.util.stream.IntStream;
+import dev.anabranch.protocol.backup.SnapshotInfo;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -46,9 +50,10 @@ public final class BackupFiles {
 
   /** Completes the backup. Call it after the last chunk of every group. */
   public void writeManifest(BackupManifest manifest) throws IOException {
+    BackupManifest checked = manifest.toBuilder().setChecksum(computeManifestChecksum(manifest)).build();
     String temporaryPath = MANIFEST_PATH + ".tmp";
     try (DiskFile file = disk.openFile(temporaryPath)) {
-      file.write(0, UTF_8.encode(JsonFormat.printer().print(manifest) + "\n"));
+      file.write(0, UTF_8.encode(JsonFormat.printer().print(checked) + "\n"));
       file.sync();
     }
     disk.syncDirectory(ROOT_DIRECTORY);
@@ -56,21 +61,50 @@ public final class BackupFiles {
     disk.syncDirectory(ROOT_DIRECTORY);
   }
 
+  /** Throws unless the manifest is intact and lists every group. */
   public BackupManifest readManifest() throws IOException {
-    BackupManifest.Builder manifest = BackupManifest.newBuilder();
+    String json;
     try (DiskFile file = openExistingFile(MANIFEST_PATH)) {
-      byte[] json = readBytes(file, MANIFEST_PATH, 0, Math.toIntExact(file.getSize()));
-      JsonFormat.parser().ignoringUnknownFields().merge(new String(json, UTF_8), manifest);
+      json = new String(readBytes(file, MANIFEST_PATH, 0, Math.toIntExact(file.getSize())), UTF_8);
     }
-    if (!FormatVersions.isSupported(manifest.getFormatVersion())) {
+    // A later release can add keys, so the version is checked first.
+    int formatVersion = parseManifest(JsonFormat.parser().ignoringUnknownFields(), json).getFormatVersion();
+    if (!FormatVersions.isSupported(formatVersion)) {
       throw new IOException(
-          "the backup has format version %d, but this release reads versions %d to %d"
-              .formatted(
-                  manifest.getFormatVersion(),
-                  FormatVersions.OLDEST_SUPPORTED,
-                  FormatVersions.CURRENT));
+          "%s has format version %d, but this release reads versions %d to %d"
+              .formatted(MANIFEST_PATH, formatVersion, FormatVersions.OLDEST_SUPPORTED, FormatVersions.CURRENT));
+    }
+    BackupManifest manifest = parseManifest(JsonFormat.parser(), json);
+    if (manifest.hasChecksum() && manifest.getChecksum() != computeManifestChecksum(manifest)) {
+      throw new IOException(MANIFEST_PATH + " is corrupt: its checksum does not match");
+    }
+    checkGroups(manifest);
+    return manifest;
+  }
+
+  private static BackupManifest parseManifest(JsonFormat.Parser parser, String json) throws IOException {
+    BackupManifest.Builder manifest = BackupManifest.newBuilder();
+    try {
+      parser.merge(json, manifest);
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IOException(MANIFEST_PATH + " is corrupt: " + exception.getMessage(), exception);
     }
     return manifest.build();
+  }
+
+  private static void checkGroups(BackupManifest manifest) throws IOException {
+    List<SnapshotInfo> snapshots = manifest.getSnapshotsList();
+    int partitionCount = manifest.getPartitionCount();
+    boolean isComplete = snapshots.size() == partitionCount + 1
+        && snapshots.getLast().getId().hasGlobalMetadata()
+        && IntStream.range(0, partitionCount).allMatch(index -> snapshots.get(index).getId().hasPartition() && snapshots.get(index).getId().getPartition() == index);
+    if (!isComplete) {
+      throw new IOException("%s is corrupt: it does not list %d partitions and the namespaces".formatted(MANIFEST_PATH, partitionCount));
+    }
+  }
+
+  private static int computeManifestChecksum(BackupManifest manifest) {
+    return Hashing.crc32c().hashBytes(manifest.toBuilder().clearChecksum().build().toByteArray()).asInt();
   }
 
   /** Writes {@code chunk} at {@code position}, and returns the position after it. */

@@ -67,12 +67,6 @@ public final class RestoreSource implements InitialState {
     }
     if (restoresOnlyDirectory) {
       source.snapshots.keySet().retainAll(Set.of(GroupId.GLOBAL_METADATA));
-      return source;
-    }
-    for (int partition = 0; partition < config.partitions(); partition++) {
-      if (!source.snapshots.containsKey(GroupId.forPartition(partition))) {
-        throw new IOException("the backup's manifest lacks partition " + partition);
-      }
     }
     return source;
   }
