@@ -138,10 +138,13 @@ final class NamespaceCalls {
     }
     SettingsUpdate settings = NamespaceTranslator.readSettings(request, namespace.getSettings());
     String targetSite = request.getReplicationConfig().getActiveClusterName();
-    Set<String> expectedSites = Set.copyOf(NamespaceSites.completeChange(namespace).getSitesList());
-    boolean changesSites = !sites.isEmpty() && !Set.copyOf(sites).equals(expectedSites);
+    NamespaceRecord expected = NamespaceSites.completeChange(namespace);
+    boolean isFailover = !targetSite.isEmpty() && !targetSite.equals(namespace.getActiveSite());
+    // A failover can repeat the clusters that DescribeNamespace lists, which omit retired sites.
+    boolean repeatsSites = isFailover && Set.copyOf(sites).equals(Set.copyOf(expected.getSitesList()));
+    boolean changesSites = !sites.isEmpty() && !repeatsSites && !NamespaceSites.hasMembers(expected, sites);
     if (changesSites || !settings.equals(SettingsUpdate.getDefaultInstance())) {
-      if (!targetSite.isEmpty() && !targetSite.equals(namespace.getActiveSite())) {
+      if (isFailover) {
         throw Errors.createInvalidArgument(
             "A failover and a change of settings or clusters need separate calls.");
       }

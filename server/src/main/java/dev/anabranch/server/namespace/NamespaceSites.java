@@ -1,4 +1,6 @@
 package dev.anabranch.server.namespace;
+import java.util.Set;
+import java.util.stream.Stream;
 
 import com.google.rpc.Code;
 import dev.anabranch.engine.state.Errors;
@@ -26,6 +28,11 @@ public final class NamespaceSites {
   public static boolean isMember(NamespaceRecord namespace, String site) {
     return namespace.getSitesList().contains(site)
         || namespace.getRetiredSitesList().contains(site);
+  }
+
+  /** Returns whether {@code sites} are exactly the sites of {@code namespace}, retired or not. */
+  public static boolean hasMembers(NamespaceRecord namespace, List<String> sites) {
+    return Set.copyOf(sites).equals(Set.copyOf(listMembers(namespace)));
   }
 
   /** Returns whether no site but {@code site} can become active for {@code namespace}. */
@@ -68,34 +75,33 @@ public final class NamespaceSites {
   /**
    * Starts a change to {@code sites}, or cancels the pending change if they are the previous sites.
    *
-   * @param sites in the deployment's order
+   * @param sites in the deployment's order. A retired site that they omit leaves the namespace.
    */
   static NamespaceRecord requestSites(
       DirectoryChange change, NamespaceRecord namespace, List<String> sites) {
-    List<String> targetSites = completeChange(namespace).getSitesList();
-    if (sites.equals(targetSites)) {
+    if (hasMembers(completeChange(namespace), sites)) {
       return namespace;
     }
-    NamespaceRecord previous = cancelChange(namespace);
-    if (sites.equals(previous.getSitesList())) {
-      return previous;
-    }
     if (namespace.hasSiteChange()) {
+      NamespaceRecord previous = cancelChange(namespace);
+      if (subtractSites(sites, previous.getRetiredSitesList()).equals(previous.getSitesList())) {
+        return requestSites(change, previous, sites);
+      }
       throw new ApiException(
           Code.FAILED_PRECONDITION,
           "The sites of namespace %s are changing to %s. Wait, or cancel the change by setting them to %s."
-              .formatted(namespace.getName(), targetSites, previous.getSitesList()));
+              .formatted(namespace.getName(), listMembers(completeChange(namespace)), listMembers(previous)));
     }
     SiteChange siteChange =
         SiteChange.newBuilder()
             .setRevision(change.getRevision())
-            .addAllJoiningSites(subtractSites(sites, namespace.getSitesList()))
-            .addAllLeavingSites(subtractSites(namespace.getSitesList(), sites))
+            .addAllJoiningSites(subtractSites(sites, listMembers(namespace)))
+            .addAllLeavingSites(subtractSites(listMembers(namespace), sites))
             .build();
     validateChange(change.getBase(), namespace, siteChange);
     NamespaceRecord.Builder updated = namespace.toBuilder().setSiteChange(siteChange);
     if (siteChange.getJoiningSitesCount() > 0) {
-      updated.setReplicated(true).clearSites().addAllSites(sites);
+      updated.setReplicated(true).clearSites().addAllSites(subtractSites(sites, namespace.getRetiredSitesList()));
     }
     for (String site : siteChange.getJoiningSitesList()) {
       updated.putReplacementIncarnations(site, change.getRevision());
@@ -105,10 +111,11 @@ public final class NamespaceSites {
 
   private static void validateChange(
       DirectorySnapshot directory, NamespaceRecord namespace, SiteChange siteChange) {
-    if (siteChange.getJoiningSitesCount() > 0 && siteChange.getLeavingSitesCount() > 0) {
+    List<String> runningLeavers = subtractSites(siteChange.getLeavingSitesList(), namespace.getRetiredSitesList());
+    if (siteChange.getJoiningSitesCount() > 0 && !runningLeavers.isEmpty()) {
       throw Errors.createInvalidArgument(
           "One change cannot both add %s and remove %s. List all sites that must store the namespace, and add before you remove.",
-          siteChange.getJoiningSitesList(), siteChange.getLeavingSitesList());
+          siteChange.getJoiningSitesList(), runningLeavers);
     }
     for (String site : siteChange.getLeavingSitesList()) {
       if (site.equals(namespace.getActiveSite())
@@ -143,6 +150,10 @@ public final class NamespaceSites {
     return updated
         .setReplicated(updated.getSitesCount() + updated.getRetiredSitesCount() > 1)
         .build();
+  }
+
+  private static List<String> listMembers(NamespaceRecord namespace) {
+    return Stream.concat(namespace.getSitesList().stream(), namespace.getRetiredSitesList().stream()).toList();
   }
 
   private static List<String> subtractSites(List<String> sites, List<String> excludedSites) {
