@@ -141,8 +141,10 @@ final class NamespaceCalls {
     NamespaceRecord expected = NamespaceSites.completeChange(namespace);
     boolean isFailover = !targetSite.isEmpty() && !targetSite.equals(namespace.getActiveSite());
     // A failover can repeat the clusters that DescribeNamespace lists, which omit retired sites.
-    boolean repeatsSites = isFailover && Set.copyOf(sites).equals(Set.copyOf(expected.getSitesList()));
-    boolean changesSites = !sites.isEmpty() && !repeatsSites && !NamespaceSites.hasMembers(expected, sites);
+    boolean repeatsSites =
+        isFailover && Set.copyOf(sites).equals(Set.copyOf(expected.getSitesList()));
+    boolean changesSites =
+        !sites.isEmpty() && !repeatsSites && !NamespaceSites.hasMembers(expected, sites);
     if (changesSites || !settings.equals(SettingsUpdate.getDefaultInstance())) {
       if (isFailover) {
         throw Errors.createInvalidArgument(

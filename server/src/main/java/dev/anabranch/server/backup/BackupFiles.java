@@ -1,13 +1,10 @@
 package dev.anabranch.server.backup;
-import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.List;
-import java.util.stream.IntStream;
-import dev.anabranch.protocol.backup.SnapshotInfo;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.Zstd;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.util.JsonFormat;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.storage.Disk;
@@ -15,10 +12,13 @@ import dev.anabranch.cluster.storage.DiskFile;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.backup.BackupManifest;
 import dev.anabranch.protocol.backup.SnapshotId;
+import dev.anabranch.protocol.backup.SnapshotInfo;
 import dev.anabranch.protocol.consensus.StateChunk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 
 /**
  * The files of one backup: {@code manifest.json}, which is written last, and one file per group.
@@ -50,7 +50,8 @@ public final class BackupFiles {
 
   /** Completes the backup. Call it after the last chunk of every group. */
   public void writeManifest(BackupManifest manifest) throws IOException {
-    BackupManifest checked = manifest.toBuilder().setChecksum(computeManifestChecksum(manifest)).build();
+    BackupManifest checked =
+        manifest.toBuilder().setChecksum(computeManifestChecksum(manifest)).build();
     String temporaryPath = MANIFEST_PATH + ".tmp";
     try (DiskFile file = disk.openFile(temporaryPath)) {
       file.write(0, UTF_8.encode(JsonFormat.printer().print(checked) + "\n"));
@@ -68,11 +69,16 @@ public final class BackupFiles {
       json = new String(readBytes(file, MANIFEST_PATH, 0, Math.toIntExact(file.getSize())), UTF_8);
     }
     // A later release can add keys, so the version is checked first.
-    int formatVersion = parseManifest(JsonFormat.parser().ignoringUnknownFields(), json).getFormatVersion();
+    int formatVersion =
+        parseManifest(JsonFormat.parser().ignoringUnknownFields(), json).getFormatVersion();
     if (!FormatVersions.isSupported(formatVersion)) {
       throw new IOException(
           "%s has format version %d, but this release reads versions %d to %d"
-              .formatted(MANIFEST_PATH, formatVersion, FormatVersions.OLDEST_SUPPORTED, FormatVersions.CURRENT));
+              .formatted(
+                  MANIFEST_PATH,
+                  formatVersion,
+                  FormatVersions.OLDEST_SUPPORTED,
+                  FormatVersions.CURRENT));
     }
     BackupManifest manifest = parseManifest(JsonFormat.parser(), json);
     if (manifest.hasChecksum() && manifest.getChecksum() != computeManifestChecksum(manifest)) {
@@ -82,7 +88,8 @@ public final class BackupFiles {
     return manifest;
   }
 
-  private static BackupManifest parseManifest(JsonFormat.Parser parser, String json) throws IOException {
+  private static BackupManifest parseManifest(JsonFormat.Parser parser, String json)
+      throws IOException {
     BackupManifest.Builder manifest = BackupManifest.newBuilder();
     try {
       parser.merge(json, manifest);
@@ -95,16 +102,25 @@ public final class BackupFiles {
   private static void checkGroups(BackupManifest manifest) throws IOException {
     List<SnapshotInfo> snapshots = manifest.getSnapshotsList();
     int partitionCount = manifest.getPartitionCount();
-    boolean isComplete = snapshots.size() == partitionCount + 1
-        && snapshots.getLast().getId().hasGlobalMetadata()
-        && IntStream.range(0, partitionCount).allMatch(index -> snapshots.get(index).getId().hasPartition() && snapshots.get(index).getId().getPartition() == index);
+    boolean isComplete =
+        snapshots.size() == partitionCount + 1
+            && snapshots.getLast().getId().hasGlobalMetadata()
+            && IntStream.range(0, partitionCount)
+                .allMatch(
+                    index ->
+                        snapshots.get(index).getId().hasPartition()
+                            && snapshots.get(index).getId().getPartition() == index);
     if (!isComplete) {
-      throw new IOException("%s is corrupt: it does not list %d partitions and the namespaces".formatted(MANIFEST_PATH, partitionCount));
+      throw new IOException(
+          "%s is corrupt: it does not list %d partitions and the namespaces"
+              .formatted(MANIFEST_PATH, partitionCount));
     }
   }
 
   private static int computeManifestChecksum(BackupManifest manifest) {
-    return Hashing.crc32c().hashBytes(manifest.toBuilder().clearChecksum().build().toByteArray()).asInt();
+    return Hashing.crc32c()
+        .hashBytes(manifest.toBuilder().clearChecksum().build().toByteArray())
+        .asInt();
   }
 
   /** Writes {@code chunk} at {@code position}, and returns the position after it. */

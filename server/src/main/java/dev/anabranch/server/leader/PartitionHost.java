@@ -6,6 +6,7 @@ import dev.anabranch.cluster.membership.GroupLeader;
 import dev.anabranch.cluster.membership.LeaderEndpoint;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.transport.PeerMethod;
+import dev.anabranch.server.namespace.NamespaceDirectory;
 import dev.anabranch.server.partition.DiskCacheDirectory;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.PartitionContext;
@@ -26,10 +27,12 @@ public final class PartitionHost {
   private final List<Function<Partition, ? extends GroupLeader>> serviceFactories =
       new CopyOnWriteArrayList<>();
   private final LeaderEndpoint<PartitionLeader> endpoint;
+  private final NamespaceDirectory directory;
 
   /** Registers the partition service with the router. Call it before the node starts. */
   public PartitionHost(ReplicationContext node, PartitionOptions options, Disk disk)
       throws IOException {
+    directory = node.directory();
     var cacheDirectory =
         new DiskCacheDirectory(disk, options.diskCacheBytes(), node.runtime().getMeterRegistry());
     PartitionContext context =
@@ -43,6 +46,10 @@ public final class PartitionHost {
     PartitionReplication.registerMethods(endpoint, PartitionLeader::getReplication);
     ReconciliationControl.registerMethods(endpoint, PartitionLeader::getReconciliation);
     PartitionRetention.registerMethods(endpoint, PartitionLeader::getRetention);
+  }
+
+  public NamespaceDirectory getDirectory() {
+    return directory;
   }
 
   /**

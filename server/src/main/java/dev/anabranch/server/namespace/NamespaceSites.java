@@ -1,6 +1,4 @@
 package dev.anabranch.server.namespace;
-import java.util.Set;
-import java.util.stream.Stream;
 
 import com.google.rpc.Code;
 import dev.anabranch.engine.state.Errors;
@@ -9,6 +7,8 @@ import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.namespace.SiteChange;
 import dev.anabranch.protocol.namespace.SiteRecord;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** The state transitions of a {@link SiteChange} and of a detachment in a namespace record. */
 public final class NamespaceSites {
@@ -90,7 +90,10 @@ public final class NamespaceSites {
       throw new ApiException(
           Code.FAILED_PRECONDITION,
           "The sites of namespace %s are changing to %s. Wait, or cancel the change by setting them to %s."
-              .formatted(namespace.getName(), listMembers(completeChange(namespace)), listMembers(previous)));
+              .formatted(
+                  namespace.getName(),
+                  listMembers(completeChange(namespace)),
+                  listMembers(previous)));
     }
     SiteChange siteChange =
         SiteChange.newBuilder()
@@ -101,7 +104,10 @@ public final class NamespaceSites {
     validateChange(change.getBase(), namespace, siteChange);
     NamespaceRecord.Builder updated = namespace.toBuilder().setSiteChange(siteChange);
     if (siteChange.getJoiningSitesCount() > 0) {
-      updated.setReplicated(true).clearSites().addAllSites(subtractSites(sites, namespace.getRetiredSitesList()));
+      updated
+          .setReplicated(true)
+          .clearSites()
+          .addAllSites(subtractSites(sites, namespace.getRetiredSitesList()));
     }
     for (String site : siteChange.getJoiningSitesList()) {
       updated.putReplacementIncarnations(site, change.getRevision());
@@ -111,7 +117,8 @@ public final class NamespaceSites {
 
   private static void validateChange(
       DirectorySnapshot directory, NamespaceRecord namespace, SiteChange siteChange) {
-    List<String> runningLeavers = subtractSites(siteChange.getLeavingSitesList(), namespace.getRetiredSitesList());
+    List<String> runningLeavers =
+        subtractSites(siteChange.getLeavingSitesList(), namespace.getRetiredSitesList());
     if (siteChange.getJoiningSitesCount() > 0 && !runningLeavers.isEmpty()) {
       throw Errors.createInvalidArgument(
           "One change cannot both add %s and remove %s. List all sites that must store the namespace, and add before you remove.",
@@ -153,7 +160,9 @@ public final class NamespaceSites {
   }
 
   private static List<String> listMembers(NamespaceRecord namespace) {
-    return Stream.concat(namespace.getSitesList().stream(), namespace.getRetiredSitesList().stream()).toList();
+    return Stream.concat(
+            namespace.getSitesList().stream(), namespace.getRetiredSitesList().stream())
+        .toList();
   }
 
   private static List<String> subtractSites(List<String> sites, List<String> excludedSites) {

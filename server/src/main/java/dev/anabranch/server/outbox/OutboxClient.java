@@ -9,8 +9,11 @@ import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.outbox.AwaitReplicationRequest;
 import dev.anabranch.protocol.outbox.AwaitReplicationResponse;
+import dev.anabranch.protocol.outbox.CheckChildRequest;
+import dev.anabranch.protocol.outbox.CheckChildResponse;
 import dev.anabranch.protocol.outbox.DeliverMessageRequest;
 import dev.anabranch.protocol.outbox.DeliverMessageResponse;
+import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;
@@ -30,6 +33,12 @@ final class OutboxClient {
           TrafficClass.DATA,
           AwaitReplicationRequest.parser(),
           AwaitReplicationResponse.parser());
+  static final PeerMethod<CheckChildRequest, CheckChildResponse> CHECK_CHILD =
+      new PeerMethod<>(
+          "outbox.CheckChild",
+          TrafficClass.DATA,
+          CheckChildRequest.parser(),
+          CheckChildResponse.parser());
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(8);
 
@@ -48,7 +57,8 @@ final class OutboxClient {
             .setNamespaceId(namespaceId)
             .setFailoverVersion(failoverVersion)
             .setMessage(message);
-    return callTarget(namespaceId, message, DELIVER_MESSAGE, request.build());
+    return callTarget(
+        namespaceId, message.getTarget().getWorkflowId(), DELIVER_MESSAGE, request.build());
   }
 
   CompletableFuture<AwaitReplicationResponse> awaitReplication(
@@ -57,12 +67,22 @@ final class OutboxClient {
         AwaitReplicationRequest.newBuilder()
             .setNamespaceId(namespaceId)
             .setTransitionId(transitionId);
-    return callTarget(namespaceId, message, AWAIT_REPLICATION, request.build());
+    return callTarget(
+        namespaceId, message.getTarget().getWorkflowId(), AWAIT_REPLICATION, request.build());
+  }
+
+  CompletableFuture<CheckChildResponse> checkChild(String namespaceId, PendingChild child) {
+    var request =
+        CheckChildRequest.newBuilder()
+            .setNamespaceId(namespaceId)
+            .setWorkflowId(child.getWorkflowId())
+            .setStartMessageId(child.getMessageId());
+    return callTarget(namespaceId, child.getWorkflowId(), CHECK_CHILD, request.build());
   }
 
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callTarget(
-      String namespaceId, WorkflowMessage message, PeerMethod<Q, R> method, Q request) {
-    WorkflowKey target = new WorkflowKey(namespaceId, message.getTarget().getWorkflowId());
+      String namespaceId, String workflowId, PeerMethod<Q, R> method, Q request) {
+    WorkflowKey target = new WorkflowKey(namespaceId, workflowId);
     GroupId group = target.getGroupId(topology.getPartitionCount());
     return router.callLeader(topology.getLocalNode().site(), group, method, request, CALL_TIMEOUT);
   }

@@ -18,6 +18,10 @@ public final class OutboxModule {
     LeaderEndpoint<OutboxDispatcher> endpoint =
         partitionHost.attachService(
             partition -> OutboxDispatcher.attachTo(partition, client, runtime));
+    partitionHost
+        .attachService(
+            partition -> new PendingChildCheck(partition, client, partitionHost.getDirectory()))
+        .register(OutboxClient.CHECK_CHILD, PendingChildCheck::checkChild);
     endpoint.register(
         OutboxClient.DELIVER_MESSAGE,
         (dispatcher, request) ->

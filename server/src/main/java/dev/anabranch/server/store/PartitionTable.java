@@ -73,6 +73,8 @@ public enum PartitionTable {
    * (namespace ID, workflow ID): an outbox with a message that can suspend or terminate a child.
    */
   STOP_MESSAGE(0x32),
+  /** (namespace ID): how far the pending children were checked after a restore or a declaration. */
+  CHILD_CHECK(0x33),
   /** List and count indexes. */
   VISIBILITY(0x40),
   /** (namespace ID, workflow ID): the wake time of a schedule or a batch operation. */

@@ -21,8 +21,14 @@ class BackupFilesTest {
           .setFormatVersion(FormatVersions.VERSION_2)
           .setSite("east")
           .setPartitionCount(1)
-          .addSnapshots(SnapshotInfo.newBuilder().setId(SnapshotId.newBuilder().setPartition(0)).setAppliedIndex(17))
-          .addSnapshots(SnapshotInfo.newBuilder().setId(SnapshotId.newBuilder().setGlobalMetadata(true)).setAppliedIndex(5))
+          .addSnapshots(
+              SnapshotInfo.newBuilder()
+                  .setId(SnapshotId.newBuilder().setPartition(0))
+                  .setAppliedIndex(17))
+          .addSnapshots(
+              SnapshotInfo.newBuilder()
+                  .setId(SnapshotId.newBuilder().setGlobalMetadata(true))
+                  .setAppliedIndex(5))
           .build();
 
   @TempDir private Path directory;
@@ -54,7 +60,8 @@ class BackupFilesTest {
     Files.writeString(getManifestPath(), json.replace("appliedIndex", "appliedIndey"));
     assertThatThrownBy(() -> getFiles().readManifest()).hasMessageContaining("appliedIndey");
 
-    Files.writeString(getManifestPath(), JsonFormat.printer().print(MANIFEST.toBuilder().removeSnapshots(0)));
+    Files.writeString(
+        getManifestPath(), JsonFormat.printer().print(MANIFEST.toBuilder().removeSnapshots(0)));
     assertThatThrownBy(() -> getFiles().readManifest()).hasMessageContaining("does not list");
   }
 

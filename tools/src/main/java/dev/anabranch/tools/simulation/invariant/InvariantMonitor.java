@@ -2,6 +2,7 @@ package dev.anabranch.tools.simulation.invariant;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.VerifyException;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.anabranch.cluster.consensus.ReplicaStatus;
 import dev.anabranch.cluster.transport.NodeId;
@@ -49,7 +50,7 @@ public final class InvariantMonitor implements WorkerListener {
     this.dispatchInvariant = new WinningBranchDispatchInvariant(ledger);
     this.multiSiteInvariant = new MultiSiteInvariant(ledger, sites);
     this.invariants =
-        List.of(
+        Lists.newArrayList(
             new SavedStepInvariant(ledger),
             new SingleOpenRunInvariant(),
             new StableHistoryInvariant(ledger, relays),
@@ -133,6 +134,11 @@ public final class InvariantMonitor implements WorkerListener {
   public void observeLossOfAllDisks(String site) {
     observeMajorityLoss(site);
     electionInvariant.removeSiteGroups(site);
+  }
+
+  /** Stops checking R9, from which a declaration and a restore of all sites are exempt. */
+  public void expectLossOfConfirmedHistory() {
+    invariants.removeIf(ConfirmedHistoryInvariant.class::isInstance);
   }
 
   public void observeStatus(NodeId node, ReplicaStatus status) {

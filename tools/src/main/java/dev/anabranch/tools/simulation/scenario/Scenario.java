@@ -183,6 +183,11 @@ public final class Scenario {
     monitor.observeSettings(namespace, settings);
   }
 
+  /** For a declaration or a restore of all sites that lacks confirmed transitions. */
+  public void expectLossOfConfirmedHistory() {
+    monitor.expectLossOfConfirmedHistory();
+  }
+
   /** Runs {@code task} just after the next transition has committed, before any reply to it. */
   public void runAfterNextCommit(Runnable task) {
     monitor.runAfterNextCommit(task);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.rpc.Code;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
@@ -253,6 +254,46 @@ class RetentionCasesTest extends RetentionFixture {
     assertThat(catchApiException(() -> sendSignal(west, "revived")).getCode())
         .isEqualTo(Code.NOT_FOUND);
     finishScenario();
+  }
+
+  @Test
+  void branchRepairWaitsForTheOnlySiteThatHasAKeptInput() {
+    scenario.expectLossOfConfirmedHistory();
+    String runId = startReplicated(AWAIT_RELEASE);
+    central.getClient().failOverGracefully();
+    scenario.runFor(Duration.ofSeconds(10));
+    NetworkFault isolation = west.isolate();
+    String purged = sendSignal(central, "purged");
+    deleteRun(central, runId);
+    fallBehindTheLog();
+    List.of(east, central).forEach(this::awaitTombstone);
+    east.killNodes();
+    east.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
+    NetworkFault cut =
+        scenario.getNetwork().cutRoutes(Route.matchSite("west").and(Route.matchReplication()));
+    isolation.heal();
+    east.startNodes();
+    scenario.runFor(Duration.ofSeconds(30));
+    east.killNodes();
+    central.killNodes();
+    scenario.runFor(Duration.ofSeconds(10));
+    west.getClient()
+        .call(
+            AdminServiceGrpc.getDeclareSitesLostMethod(),
+            DeclareSitesLostRequest.newBuilder()
+                .addLostSites("east")
+                .addLostSites("central")
+                .setConfirmed(true)
+                .build());
+    String revived = sendSignal(west, "revived");
+
+    cut.heal();
+    east.startNodes();
+    scenario.runFor(Duration.ofMinutes(1));
+    central.startNodes();
+    scenario.runFor(Duration.ofMinutes(2));
+
+    assertThat(getSignals(west)).containsExactly(revived, purged);
   }
 
   @Test

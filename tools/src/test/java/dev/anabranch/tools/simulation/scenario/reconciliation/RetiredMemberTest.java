@@ -24,12 +24,18 @@ class RetiredMemberTest extends ThreeSiteFixture {
     super(OPTIONS.withSites(List.of("east", "central", "west", "north", "south")));
     eastClient.call(
         AdminServiceGrpc.getCreateNamespaceMethod(),
-        CreateNamespaceRequest.newBuilder().setNamespace(NAMESPACE).addSites("east").addSites("west").build());
+        CreateNamespaceRequest.newBuilder()
+            .setNamespace(NAMESPACE)
+            .addSites("east")
+            .addSites("west")
+            .build());
     eastClient.startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     scenario.runFor(Duration.ofSeconds(10));
     west.killNodes();
     scenario.runFor(Duration.ofSeconds(20));
-    eastClient.call(AdminServiceGrpc.getRetireSiteMethod(), RetireSiteRequest.newBuilder().setSite("west").build());
+    eastClient.call(
+        AdminServiceGrpc.getRetireSiteMethod(),
+        RetireSiteRequest.newBuilder().setSite("west").build());
   }
 
   @Test

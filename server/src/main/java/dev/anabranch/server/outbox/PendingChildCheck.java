@@ -1,0 +1,271 @@
+package dev.anabranch.server.outbox;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.protobuf.ByteString;
+import com.google.rpc.Code;
+import dev.anabranch.cluster.membership.GroupLeader;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.storage.KeyValueReader;
+import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.engine.child.ChildRestarts;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.outbox.CheckChildRequest;
+import dev.anabranch.protocol.outbox.CheckChildResponse;
+import dev.anabranch.protocol.outbox.ChildCheckProgress;
+import dev.anabranch.protocol.partition.WorkflowHead;
+import dev.anabranch.protocol.state.PendingChild;
+import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.partition.NamespaceScan;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.UnsealedSlots;
+import dev.anabranch.server.partition.WorkflowLoader;
+import dev.anabranch.server.store.Failures;
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the parents that wait for a child in vain, after a restore of all sites or a declaration.
+ * Confined to the partition's loop.
+ *
+ * <p>Both can lose confirmed history, and a standby's partitions replicate independently. So the
+ * removal of a start or a result from an outbox can survive its effect. The active site therefore
+ * scans the namespace once, and repeats the start of each child that will report no result. It
+ * writes to no other workflow, because that would roll back a stranded tail.
+ */
+final class PendingChildCheck implements GroupLeader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PendingChildCheck.class);
+  private static final int PAGE_SIZE = 256;
+  private static final int PAGE_COST = 4 * PAGE_SIZE;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+  private static final Set<Code> TRANSIENT_CODES =
+      Set.of(Code.UNAVAILABLE, Code.DEADLINE_EXCEEDED, Code.RESOURCE_EXHAUSTED, Code.ABORTED);
+
+  private final Partition partition;
+  private final OutboxClient client;
+  private final NamespaceDirectory directory;
+  private final Set<String> scannedNamespaceIds = new HashSet<>();
+
+  private record Page(List<WorkflowKey> parentKeys, ChildCheckProgress nextProgress) {}
+
+  PendingChildCheck(Partition partition, OutboxClient client, NamespaceDirectory directory) {
+    this.partition = partition;
+    this.client = client;
+    this.directory = directory;
+    partition
+        .getWriteGate()
+        .addWritableListener(
+            namespaceId -> {
+              if (scannedNamespaceIds.add(namespaceId)) {
+                checkNextPage(namespaceId);
+              }
+            });
+  }
+
+  /** Runs at the child's partition. */
+  CompletableFuture<CheckChildResponse> checkChild(CheckChildRequest request) {
+    return partition
+        .getWriteGate()
+        .awaitWritable(request.getNamespaceId())
+        .thenCompose(
+            _ ->
+                partition.readWorkflow(
+                    new WorkflowKey(request.getNamespaceId(), request.getWorkflowId())))
+        .thenApply(
+            child ->
+                CheckChildResponse.newBuilder()
+                    .setWillReportResult(
+                        ChildRestarts.willReportResult(child.state(), request.getStartMessageId()))
+                    .build());
+  }
+
+  @Override
+  public void close() {}
+
+  /** Returns a version that rises with each restore of the namespaces and each declaration. */
+  private long getLossVersion(String namespaceId) {
+    NamespaceRecord namespace = directory.findById(namespaceId);
+    return namespace == null || !namespace.getReplicated()
+        ? 0
+        : Math.max(namespace.getDeclaredVersion(), namespace.getFailoverVersionFloor());
+  }
+
+  private void checkNextPage(String namespaceId) {
+    long lossVersion = getLossVersion(namespaceId);
+    if (lossVersion == 0 || !partition.getWriteGate().isWritable(namespaceId)) {
+      scannedNamespaceIds.remove(namespaceId);
+      return;
+    }
+    Futures.handleOnLoop(
+        partition.getSession().getLoop(),
+        partition
+            .getSession()
+            .read(reader -> readProgress(reader, namespaceId, lossVersion))
+            .thenCompose(
+                progress ->
+                    progress.getComplete()
+                        ? completedFuture(true)
+                        : checkPage(namespaceId, progress).thenApply(_ -> false)),
+        wasComplete -> {
+          if (wasComplete && getLossVersion(namespaceId) == lossVersion) {
+            scannedNamespaceIds.remove(namespaceId);
+          } else {
+            checkNextPage(namespaceId);
+          }
+        },
+        _ ->
+            partition
+                .getSession()
+                .getLoop()
+                .schedule(RETRY_DELAY, () -> checkNextPage(namespaceId)));
+  }
+
+  private CompletableFuture<Void> checkPage(String namespaceId, ChildCheckProgress progress) {
+    return partition
+        .getPacer()
+        .acquirePermit(PAGE_COST)
+        .thenCompose(
+            _ -> partition.getSession().read(reader -> readPage(reader, namespaceId, progress)))
+        .thenCompose(
+            page ->
+                runInOrder(page.parentKeys(), this::checkParent)
+                    .thenCompose(_ -> storeProgress(namespaceId, page.nextProgress())));
+  }
+
+  private CompletableFuture<Void> storeProgress(String namespaceId, ChildCheckProgress progress) {
+    if (partition.getWriteGate().isWritable(namespaceId)) {
+      partition.getSession().put(buildProgressKey(namespaceId), progress.toByteArray());
+    }
+    return partition.getSession().awaitCommit();
+  }
+
+  private CompletableFuture<Void> checkParent(WorkflowKey key) {
+    return skipPermanentFailure(
+        key,
+        partition
+            .readWorkflow(key)
+            .thenCompose(
+                parent ->
+                    runInOrder(
+                        ChildRestarts.listConfirmedChildren(parent.state()),
+                        child ->
+                            skipPermanentFailure(
+                                key,
+                                repairChild(key, parent.state().getRun().getRunId(), child)))));
+  }
+
+  private CompletableFuture<Void> repairChild(WorkflowKey key, String runId, PendingChild child) {
+    return partition
+        .getPacer()
+        .acquirePermit(1)
+        .thenCompose(_ -> client.checkChild(key.namespaceId(), child))
+        .whenCompleteAsync((_, _) -> {}, partition.getSession().getLoop())
+        .thenCompose(
+            response ->
+                response.getWillReportResult()
+                    ? completedFuture(null)
+                    : repeatStart(key, runId, child));
+  }
+
+  private CompletableFuture<Void> repeatStart(WorkflowKey key, String runId, PendingChild child) {
+    long eventId = child.getInitiatedEventId();
+    return partition
+        .getHistoryReader()
+        .readRunEvents(key, runId, (_, event) -> event.getEventId() == eventId)
+        .thenCompose(
+            history ->
+                partition.updateWorkflow(
+                    key,
+                    update -> {
+                      if (!update.isOnWinningBranch(history.tipId())) {
+                        throw Failures.createBranchChangedError(key);
+                      }
+                      HistoryEvent initiated = history.events().get(Math.toIntExact(eventId - 1));
+                      ChildRestarts.repeatStart(update.getDecision(), child, initiated);
+                      return true;
+                    }))
+        .thenApply(_ -> null);
+  }
+
+  /** A quarantined or deleted workflow must not stop the scan. */
+  private CompletableFuture<Void> skipPermanentFailure(
+      WorkflowKey key, CompletableFuture<Void> check) {
+    return check.exceptionally(
+        failure -> {
+          ApiException error = ApiException.fromFailure(failure);
+          if (TRANSIENT_CODES.contains(error.getCode())
+              || !partition.getWriteGate().isWritable(key.namespaceId())) {
+            throw error;
+          }
+          LOGGER.warn("Cannot check a pending child of workflow {}", key, failure);
+          return null;
+        });
+  }
+
+  private static <T> CompletableFuture<Void> runInOrder(
+      List<T> items, Function<T, CompletableFuture<Void>> step) {
+    CompletableFuture<Void> result = completedFuture(null);
+    for (T item : items) {
+      result = result.thenCompose(_ -> step.apply(item));
+    }
+    return result;
+  }
+
+  private static ChildCheckProgress readProgress(
+      KeyValueReader reader, String namespaceId, long lossVersion) {
+    byte[] row = reader.get(buildProgressKey(namespaceId));
+    ChildCheckProgress stored =
+        row == null
+            ? ChildCheckProgress.getDefaultInstance()
+            : StoredRows.parseRow(ChildCheckProgress.parser(), row);
+    return stored.getLossVersion() == lossVersion
+        ? stored
+        : ChildCheckProgress.newBuilder().setLossVersion(lossVersion).build();
+  }
+
+  private static Page readPage(
+      KeyValueReader reader, String namespaceId, ChildCheckProgress progress) {
+    Set<WorkflowKey> unsealedKeys = UnsealedSlots.readSlots(reader).keySet();
+    List<WorkflowKey> parentKeys = new ArrayList<>();
+    ByteString nextPageToken =
+        new NamespaceScan(reader, PartitionTable.WORKFLOW_HEAD, namespaceId)
+            .scanPage(
+                progress.getPageToken(),
+                PAGE_SIZE,
+                (key, value) -> {
+                  if (StoredRows.parseRow(WorkflowHead.parser(), value)
+                      .getQuarantineReason()
+                      .isEmpty()) {
+                    WorkflowState state =
+                        WorkflowLoader.loadState(
+                            new WorkflowRows(reader, key), unsealedKeys.contains(key));
+                    if (!ChildRestarts.listConfirmedChildren(state).isEmpty()) {
+                      parentKeys.add(key);
+                    }
+                  }
+                });
+    return new Page(
+        parentKeys,
+        progress.toBuilder()
+            .setPageToken(nextPageToken)
+            .setComplete(nextPageToken.isEmpty())
+            .build());
+  }
+
+  private static byte[] buildProgressKey(String namespaceId) {
+    return PartitionTable.CHILD_CHECK.startKey().addString(namespaceId).build();
+  }
+}

@@ -1,0 +1,104 @@
+package dev.anabranch.tools.simulation.scenario.reconciliation;
+
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
+import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.enums.v1.EventType;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** West is the only site that remains, and one of its partitions has lagged behind the other. */
+class PendingChildCheckTest extends ThreeSiteFixture {
+  private static final List<String> PARENT_IDS =
+      IntStream.range(0, 12).mapToObj(index -> "parent-" + index).toList();
+  private static final Duration CHILD_DURATION = Duration.ofSeconds(40);
+
+  PendingChildCheckTest() {
+    super(OPTIONS.withNodesPerSite(3).withPartitionCount(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void parentsFinishAfterADeclaration(boolean losesResults) {
+    runChildrenWhileAPartitionLags(losesResults);
+    List.of(east, central).forEach(SimulatedSite::killNodes);
+    scenario.runFor(Duration.ofSeconds(10));
+
+    west.getClient()
+        .call(
+            AdminServiceGrpc.getDeclareSitesLostMethod(),
+            DeclareSitesLostRequest.newBuilder()
+                .addLostSites("east")
+                .addLostSites("central")
+                .setConfirmed(true)
+                .build());
+
+    assertParentsFinish(west);
+  }
+
+  /** West misses the results of the children, or else their starts. */
+  private void runChildrenWhileAPartitionLags(boolean losesResults) {
+    scenario.expectLossOfConfirmedHistory();
+    PARENT_IDS.forEach(
+        id ->
+            east.getClient()
+                .startWorkflow(id, new Step.RunChild(List.of(new Step.Sleep(CHILD_DURATION)))));
+    scenario.runFor(Duration.ofSeconds(10));
+    if (!losesResults) {
+      cutOffOnePartition();
+    }
+    east.startWorker();
+    awaitParentEvents(EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_STARTED);
+    if (losesResults) {
+      scenario.runFor(Duration.ofSeconds(5));
+      cutOffOnePartition();
+      awaitParentEvents(EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED);
+    }
+    scenario.runFor(Duration.ofSeconds(5));
+  }
+
+  private void awaitParentEvents(EventType type) {
+    PARENT_IDS.forEach(id -> east.getClient().awaitEvents(id, type, 1));
+  }
+
+  private void cutOffOnePartition() {
+    NodeId leader = getLeaderAtWest(1);
+    assertThat(getLeaderAtWest(0)).isNotEqualTo(leader);
+    scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchNode(leader)));
+  }
+
+  private NodeId getLeaderAtWest(int partitionIndex) {
+    return Objects.requireNonNull(west.getNodes().getFirst().findNode())
+        .getReplicaHost()
+        .getStatuses()
+        .stream()
+        .filter(status -> status.group().equals(GroupId.forPartition(partitionIndex)))
+        .map(status -> Objects.requireNonNull(status.leader()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void assertParentsFinish(SimulatedSite site) {
+    site.getClient().awaitActive();
+    site.startWorker();
+    for (String id : PARENT_IDS) {
+      site.getClient().awaitResult(id);
+      assertThat(site.getClient().getHistory(id, ""))
+          .filteredOn(
+              event -> event.getEventType() == EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED)
+          .hasSize(1);
+    }
+  }
+}
