@@ -319,8 +319,7 @@ public final class WorkflowRows {
           }
           return records.add(record);
         });
-    if (!records.isEmpty()) {
-      visitor.test(records);
+    if (!records.isEmpty()) { var _ = visitor.test(records);
     }
   }
 
