@@ -4,5 +4,6 @@
 - **Symptom.** Another caller had started the workflow ID in between, and the retry returned that caller's run.
 - **Cause.** For a duplicate, `SignalHandler.signalWithStart` returned the current run.
 - **Fix.** The leader reads the run from the transition that holds the signal.
+- **Failed attempt.** The first fix took `Transition.run_id`, which names the run of the parent transition. A request that had started a run then got the previous one. The test and an independent tester (a model) both showed it.
 - **Remains.** If that run is deleted and the retry did not start the last deleted run, the reply still names the current run.
 - **Test.** `RepeatedUpdateTest.retryOfASignalWithStartNamesTheRunThatReceivedTheSignal`.

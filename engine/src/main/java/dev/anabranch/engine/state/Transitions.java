@@ -1,5 +1,6 @@
 package dev.anabranch.engine.state;
 
+import java.util.function.Predicate;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.InputReceipt;
@@ -102,6 +103,19 @@ public final class Transitions {
       }
     }
     return runIds;
+  }
+
+  /** Returns the run of the last record that matches {@code filter}, or else the parent's run. */
+  public static String findRunId(Transition transition, Predicate<TransitionRecord> filter) {
+    List<String> runIds = new ArrayList<>(List.of(transition.getRunId()));
+    visitRecords(
+        transition,
+        (runId, record) -> {
+          if (filter.test(record)) {
+            runIds.add(runId);
+          }
+        });
+    return runIds.getLast();
   }
 
   /** Passes each record to {@code visitor}, with the ID of the run that it belongs to. */

@@ -123,24 +123,40 @@ final class UpdateHandlers {
 
   static CompletableFuture<ExecuteMultiOperationResponse> updateWithStart(
       LeaderCall call, ExecuteMultiOperationRequest request) {
-    // The request can join a run during the workflow task that closes it.
-    return attemptUpdateWithStart(call, request)
-        .exceptionallyCompose(
-            failure ->
-                UpdateWaiter.isAbortedByClose(failure)
-                    ? attemptUpdateWithStart(call, request)
-                    : failedFuture(failure));
+    return attemptUpdateWithStart(call, request, /* isFirstAttempt= */ true);
   }
 
+  /** A request that joined a run during the workflow task that closes it is attempted again. */
   private static CompletableFuture<ExecuteMultiOperationResponse> attemptUpdateWithStart(
-      LeaderCall call, ExecuteMultiOperationRequest request) {
+      LeaderCall call, ExecuteMultiOperationRequest request, boolean isFirstAttempt) {
     StartWorkflowExecutionRequest start = request.getOperations(0).getStartWorkflow();
     UpdateWorkflowExecutionRequest update = request.getOperations(1).getUpdateWorkflow();
-    return admitOnce(call, update, List.of(), decision -> startAndAdmit(decision, start, update))
+    return call.findStartOfEarlierAttempt(start.getRequestId())
+        .thenCompose(
+            earlierStart ->
+                admitOnce(
+                    call,
+                    update,
+                    List.of(),
+                    decision ->
+                        earlierStart
+                            .filter(result -> isReplaced(result, decision.getRun()))
+                            .orElseGet(() -> startAndAdmit(decision, start, update))))
         .thenCompose(
             admission ->
                 awaitStage(call, update, admission)
-                    .thenApply(response -> buildMultiOperationResponse(admission.run(), response)));
+                    .thenApply(response -> buildMultiOperationResponse(admission.run(), response))
+                    .exceptionallyCompose(
+                        failure ->
+                            isFirstAttempt
+                                    && !admission.run().started()
+                                    && UpdateWaiter.isAbortedByClose(failure)
+                                ? attemptUpdateWithStart(call, request, /* isFirstAttempt= */ false)
+                                : failedFuture(failure)));
+  }
+
+  private static boolean isReplaced(StartResult start, RunState currentRun) {
+    return start.started() && !start.firstRunId().equals(Runs.getFirstRunId(currentRun));
   }
 
   /**

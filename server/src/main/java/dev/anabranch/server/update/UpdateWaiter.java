@@ -6,6 +6,8 @@ import static io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage.UPD
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.util.ArrayList;
+import dev.anabranch.protocol.transition.Transition;
 import com.google.rpc.Code;
 import dev.anabranch.engine.run.CloseEvents;
 import dev.anabranch.engine.state.Errors;
@@ -94,7 +96,7 @@ final class UpdateWaiter {
     return partition
         .getHistoryReader()
         .readTransition(call.getKey(), originalId)
-        .thenCompose(transition -> partition.readRun(call.getKey(), transition.getRunId()))
+        .thenCompose(transition -> partition.readRun(call.getKey(), getRunIdOfUpdate(transition)))
         .thenApply(RunState::getRunId)
         .exceptionallyCompose(
             failure ->
@@ -105,6 +107,13 @@ final class UpdateWaiter {
                             "Update %s was sent to an earlier run of this workflow. That run and the update's result have been deleted."
                                 .formatted(updateId))
                         : failure));
+  }
+
+  /** A re-injection can admit the update to a run that the same transition has reopened. */
+  private String getRunIdOfUpdate(Transition transition) {
+    return Transitions.findRunId(
+        transition,
+        record -> record.getUpdateAdmitted().getRequest().getMeta().getUpdateId().equals(updateId));
   }
 
   /** Waits for an update that the same call admitted to the run {@code runId}. */

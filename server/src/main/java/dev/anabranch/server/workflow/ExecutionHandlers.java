@@ -2,6 +2,7 @@ package dev.anabranch.server.workflow;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.anabranch.engine.state.Transitions;
 import com.google.rpc.Code;
 import dev.anabranch.engine.run.CancelHandler;
 import dev.anabranch.engine.run.RunDescriptions;
@@ -142,11 +143,12 @@ final class ExecutionHandlers {
       SignalWithStartWorkflowExecutionRequest request,
       InputOccurrence signal,
       StartResult lastResult) {
+    String inputId = InputIds.forSignal(request.getRequestId());
     return call.getPartition()
         .getHistoryReader()
         .readTransition(call.getKey(), signal.getTransitionId())
         .thenApply(
-            transition -> getRunIdOfInput(transition, InputIds.forSignal(request.getRequestId())))
+            transition -> Transitions.findRunId(transition, record -> record.getInput().getInputId().equals(inputId)))
         .thenCompose(runId -> call.getPartition().readRun(call.getKey(), runId))
         .thenApply(
             run -> StartResult.fromRun(run, StartHandler.isStartedBy(run, request.getRequestId())))
@@ -155,20 +157,6 @@ final class ExecutionHandlers {
                 ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
                     ? completedFuture(lastResult)
                     : CompletableFuture.failedFuture(failure));
-  }
-
-  /** Returns the run that is current at the record of the input {@code inputId}. */
-  private static String getRunIdOfInput(Transition transition, String inputId) {
-    String runId = transition.getRunId();
-    for (TransitionRecord record : transition.getRecordsList()) {
-      if (record.hasRunStarted()) {
-        runId = record.getRunStarted().getRunId();
-      }
-      if (record.getInput().getInputId().equals(inputId)) {
-        break;
-      }
-    }
-    return runId;
   }
 
   private static CompletableFuture<RequestCancelWorkflowExecutionResponse> requestCancel(

@@ -89,6 +89,32 @@ class RepeatedUpdateTest {
     assertThat(task.getMessagesCount()).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void updateWithStartWhoseOwnRunIsTerminatedStartsNoSecondRun(boolean terminatesExistingRun) {
+    var terminatingStart =
+        requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance()).toBuilder()
+            .setWorkflowIdConflictPolicy(
+                WorkflowIdConflictPolicy.WORKFLOW_ID_CONFLICT_POLICY_TERMINATE_EXISTING);
+    var request = ExecuteMultiOperationRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
+    request
+        .addOperationsBuilder()
+        .setStartWorkflow(terminatesExistingRun ? terminatingStart.build() : createStartOfExistingRun());
+    request.addOperationsBuilder().setUpdateWorkflow(update);
+    var response =
+        east.getChannel()
+            .call(WorkflowServiceGrpc.getExecuteMultiOperationMethod(), request.build(), CALL_TIMEOUT);
+    scenario.runFor(Duration.ofMillis(100));
+
+    east.call(
+        WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
+        terminatingStart.setRequestId("later-caller").build());
+
+    assertFailsWith(Code.NOT_FOUND, () -> scenario.getScheduler().awaitResult(response));
+    scenario.runFor(Duration.ofSeconds(1));
+    assertThat(east.listRuns()).hasSize(2);
+  }
+
   @Test
   void waitForAStrandedUpdateIsUnavailableUntilItHasItsResult() {
     scenario.getSite("west").startWorker();
@@ -151,7 +177,10 @@ class RepeatedUpdateTest {
     var method = WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod();
     var request =
         requests.createSignalWithStart(WORKFLOW_ID, Payloads.getDefaultInstance(), "quote");
+    east.startWorkflow(WORKFLOW_ID);
+    east.terminateWorkflow(WORKFLOW_ID);
     var response = east.call(method, request);
+    assertThat(east.call(method, request)).isEqualTo(response);
     east.terminateWorkflow(WORKFLOW_ID);
     east.startWorkflow(WORKFLOW_ID);
 
