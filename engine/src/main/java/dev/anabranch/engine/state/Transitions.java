@@ -1,6 +1,5 @@
 package dev.anabranch.engine.state;
 
-import java.util.function.Predicate;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.InputReceipt;
@@ -13,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /** Views of a transition that need no state. */
 public final class Transitions {

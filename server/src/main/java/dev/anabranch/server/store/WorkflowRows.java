@@ -319,7 +319,8 @@ public final class WorkflowRows {
           }
           return records.add(record);
         });
-    if (!records.isEmpty()) { var _ = visitor.test(records);
+    if (!records.isEmpty()) {
+      var _ = visitor.test(records);
     }
   }
 

@@ -6,8 +6,6 @@ import static io.temporal.api.enums.v1.UpdateWorkflowExecutionLifecycleStage.UPD
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import java.util.ArrayList;
-import dev.anabranch.protocol.transition.Transition;
 import com.google.rpc.Code;
 import dev.anabranch.engine.run.CloseEvents;
 import dev.anabranch.engine.state.Errors;
@@ -19,6 +17,7 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.CompletedUpdate;
 import dev.anabranch.protocol.state.PendingUpdate;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.UpdateRejected;
 import dev.anabranch.server.partition.ConfirmationWait;
 import dev.anabranch.server.partition.Partition;

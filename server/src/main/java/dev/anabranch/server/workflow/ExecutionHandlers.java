@@ -2,7 +2,6 @@ package dev.anabranch.server.workflow;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.anabranch.engine.state.Transitions;
 import com.google.rpc.Code;
 import dev.anabranch.engine.run.CancelHandler;
 import dev.anabranch.engine.run.RunDescriptions;
@@ -13,13 +12,12 @@ import dev.anabranch.engine.signal.SignalHandler;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.engine.versioning.VersionIds;
 import dev.anabranch.engine.versioning.VersionRouter;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.transition.Transition;
-import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.server.partition.HistoryPage;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WorkflowTransaction;
@@ -148,7 +146,9 @@ final class ExecutionHandlers {
         .getHistoryReader()
         .readTransition(call.getKey(), signal.getTransitionId())
         .thenApply(
-            transition -> Transitions.findRunId(transition, record -> record.getInput().getInputId().equals(inputId)))
+            transition ->
+                Transitions.findRunId(
+                    transition, record -> record.getInput().getInputId().equals(inputId)))
         .thenCompose(runId -> call.getPartition().readRun(call.getKey(), runId))
         .thenApply(
             run -> StartResult.fromRun(run, StartHandler.isStartedBy(run, request.getRequestId())))

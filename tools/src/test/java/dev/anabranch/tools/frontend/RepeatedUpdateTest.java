@@ -99,11 +99,15 @@ class RepeatedUpdateTest {
     var request = ExecuteMultiOperationRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
     request
         .addOperationsBuilder()
-        .setStartWorkflow(terminatesExistingRun ? terminatingStart.build() : createStartOfExistingRun());
+        .setStartWorkflow(
+            terminatesExistingRun ? terminatingStart.build() : createStartOfExistingRun());
     request.addOperationsBuilder().setUpdateWorkflow(update);
     var response =
         east.getChannel()
-            .call(WorkflowServiceGrpc.getExecuteMultiOperationMethod(), request.build(), CALL_TIMEOUT);
+            .call(
+                WorkflowServiceGrpc.getExecuteMultiOperationMethod(),
+                request.build(),
+                CALL_TIMEOUT);
     scenario.runFor(Duration.ofMillis(100));
 
     east.call(
