@@ -2,6 +2,8 @@ package dev.anabranch.cluster.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.anabranch.cluster.runtime.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +33,8 @@ public final class BufferedStore implements KeyValueStore {
   /** Far above what the other writers can have added before they wait. */
   private static final int PRIORITY_STALL_FACTOR = 16 * STALL_FACTOR;
 
+  private static final Duration DRAIN_INTERVAL = Duration.ofSeconds(2);
+
   private final KeyValueStore target;
   private final int bufferBytes;
 
@@ -53,6 +57,25 @@ public final class BufferedStore implements KeyValueStore {
   /** Passes a full buffer on in a task of {@code executor}, and no longer in the writing thread. */
   public void setDrainExecutor(Executor executor) {
     drainExecutor = executor;
+  }
+
+  /**
+   * Also passes a buffer on that is not full, in a task of {@code loop}. The target frees disk
+   * space only for the deletions that it has seen, and those of an idle node never fill the buffer.
+   */
+  public void drainPeriodically(EventLoop loop) {
+    loop.scheduleTick(
+        DRAIN_INTERVAL,
+        () -> {
+          boolean hasWrites;
+          synchronized (writeLock) {
+            hasWrites = activeBytes > 0;
+          }
+          if (hasWrites) {
+            drainExecutor.execute(this::drainBuffers);
+          }
+          drainPeriodically(loop);
+        });
   }
 
   /** Lets a thread with few writes, for which {@code isCurrent} is true, pass a stalled target. */

@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Ints;
+import dev.anabranch.cluster.runtime.EventLoop;
+import dev.anabranch.cluster.runtime.ScheduledTask;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -61,6 +66,38 @@ class BufferedStoreTest {
     store.setPriorityWriter(() -> false);
     store.write(writer -> writer.put(KEY, VALUE));
     assertThat(target.get(KEY)).isEqualTo(VALUE);
+  }
+
+  @Test
+  void idleStorePassesADeletionOn() {
+    store.write(writer -> writer.put(KEY, VALUE));
+    store.flush();
+    Queue<Runnable> ticks = new ArrayDeque<>();
+    store.drainPeriodically(
+        new EventLoop() {
+          @Override
+          public void execute(Runnable task) {
+            task.run();
+          }
+
+          @Override
+          public ScheduledTask schedule(Duration delay, Runnable task) {
+            ticks.add(task);
+            return () -> ticks.remove(task);
+          }
+
+          @Override
+          public boolean isCurrent() {
+            return true;
+          }
+        });
+    ticks.remove().run();
+
+    store.write(writer -> writer.deleteRange(KEY, new byte[] {2}));
+    assertThat(target.get(KEY)).isEqualTo(VALUE);
+    ticks.remove().run();
+
+    assertThat(target.get(KEY)).isNull();
   }
 
   @Test
