@@ -87,6 +87,7 @@ public final class ServerProcess implements Closeable {
         ThreadedRuntime.start(createRuntimeSettings(config.resources()), registry, haltHandler);
     resources.register(runtime::close);
     store.setDrainExecutor(runtime.createSerialExecutor("store-writer"));
+    store.drainPeriodically(runtime.getControlLoop());
     // Leases must be renewed during a write stall.
     store.setPriorityWriter(runtime.getControlLoop()::isCurrent);
     network =
@@ -328,6 +329,7 @@ public final class ServerProcess implements Closeable {
     long freeBytes = Files.getFileStore(config.dataDirectory()).getUsableSpace();
     return PartitionOptions.DEFAULTS
         .withCacheBytes(cacheBytes > 0 ? cacheBytes : Runtime.getRuntime().maxMemory() / 4)
+        .withHeapBytes(Runtime.getRuntime().maxMemory())
         .withDiskCacheBytes(diskCacheBytes > 0 ? diskCacheBytes : freeBytes / 4);
   }
 

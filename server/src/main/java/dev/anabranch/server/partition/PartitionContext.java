@@ -7,19 +7,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** What the partitions of one node share. Thread-safe. */
 public final class PartitionContext {
-  static final long MAX_QUERIED_STATE_BYTES = 96 << 20;
+  private static final long MAX_QUERIED_STATE_BYTES = 96 << 20;
   private static final int MAX_LOAD_COUNT = 96;
 
   /** The remaining loads are for steps in progress, which never queue behind new work. */
   private static final int MAX_NEW_WORK_LOAD_COUNT = 24;
 
   private static final int MAX_HISTORY_READ_COUNT = 48;
-  private static final long MAX_LARGE_LOAD_BYTES = 128 << 20;
-  private static final long MAX_BACKGROUND_LOAD_BYTES = 128 << 20;
+
   private static final long MIN_CACHE_EXCESS_BYTES = 2 << 20;
   private static final int MAX_REPORT_COUNT = 3;
-  private static final long MAX_RESET_BYTES = 128 << 20;
-  private static final long MAX_REBUILD_BYTES = 128 << 20;
 
   private final NodeRuntime runtime;
   private final NamespaceDirectory directory;
@@ -32,17 +29,16 @@ public final class PartitionContext {
       new MemoryBudget(MAX_LOAD_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
   private final MemoryBudget newWorkBudget =
       new MemoryBudget(MAX_NEW_WORK_LOAD_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
-  private final MemoryBudget largeLoadBudget = new MemoryBudget(MAX_LARGE_LOAD_BYTES);
-  private final MemoryBudget backgroundLoadBudget = new MemoryBudget(MAX_BACKGROUND_LOAD_BYTES);
+  private final MemoryBudget largeLoadBudget;
+  private final MemoryBudget backgroundLoadBudget;
   private final MemoryBudget cacheExcessBudget;
-  private final MemoryBudget queryBudget = new MemoryBudget(MAX_QUERIED_STATE_BYTES);
-  private final MemoryBudget historyBudget =
-      new MemoryBudget(MAX_HISTORY_READ_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
+  private final MemoryBudget queryBudget;
+  private final MemoryBudget historyBudget;
   private final MemoryBudget reportBudget =
       new MemoryBudget(MAX_REPORT_COUNT * ReadLimiter.ESTIMATED_READ_BYTES);
-  private final MemoryBudget resetBudget = new MemoryBudget(MAX_RESET_BYTES);
+  private final MemoryBudget resetBudget;
   private final MemoryBudget switchBudget = new MemoryBudget(WorkflowWriter.MAX_SALVAGEABLE_BYTES);
-  private final MemoryBudget rebuildBudget = new MemoryBudget(MAX_REBUILD_BYTES);
+  private final MemoryBudget rebuildBudget;
   private final AtomicInteger sessionCount = new AtomicInteger();
 
   public PartitionContext(
@@ -55,6 +51,16 @@ public final class PartitionContext {
     this.options = options;
     this.cacheExcessBudget =
         new MemoryBudget(Math.max(MIN_CACHE_EXCESS_BYTES, options.cacheBytes() / 2));
+    this.largeLoadBudget = new MemoryBudget(options.largeWorkBytes());
+    this.backgroundLoadBudget = new MemoryBudget(options.largeWorkBytes());
+    this.resetBudget = new MemoryBudget(options.largeWorkBytes());
+    this.rebuildBudget = new MemoryBudget(options.largeWorkBytes());
+    this.queryBudget = new MemoryBudget(getMaxQueriedBytes());
+    this.historyBudget =
+        new MemoryBudget(
+            Math.min(
+                MAX_HISTORY_READ_COUNT * ReadLimiter.ESTIMATED_READ_BYTES,
+                options.largeWorkBytes() * 3 / 4));
     this.diskCacheDirectory = diskCacheDirectory;
     this.metrics = new PartitionMetrics(runtime.getMeterRegistry());
     this.stepMetrics = new StepMetrics(runtime.getMeterRegistry(), runtime.getClock(), directory);
@@ -108,6 +114,10 @@ public final class PartitionContext {
 
   MemoryBudget getCacheExcessBudget() {
     return cacheExcessBudget;
+  }
+
+  long getMaxQueriedBytes() {
+    return Math.min(MAX_QUERIED_STATE_BYTES, options.largeWorkBytes() * 3 / 2);
   }
 
   MemoryBudget getQueryBudget() {

@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param rebuildFromCheckpoints whether a rebuild starts at a checkpoint instead of the first
  *     transition. Turn it off only to measure what it gains; see journal/paced-rebuilds.md
  * @param tombstoneRetention how long the IDs of a deleted run and of its inputs are kept
+ * @param largeWorkBytes the heap for each of large loads, background loads, resets and rebuilds
  */
 public record PartitionOptions(
     long cacheBytes,
@@ -22,10 +23,12 @@ public record PartitionOptions(
     int timerBatchSize,
     boolean pacing,
     boolean rebuildFromCheckpoints,
-    Duration tombstoneRetention) {
+    Duration tombstoneRetention,
+    long largeWorkBytes) {
 
   public static final PartitionOptions DEFAULTS =
-      new PartitionOptions(128L << 20, 1L << 30, 64 << 10, 1024, true, true, Duration.ofHours(24));
+      new PartitionOptions(
+          128L << 20, 1L << 30, 64 << 10, 1024, true, true, Duration.ofHours(24), 128L << 20);
 
   public PartitionOptions withCacheBytes(long bytes) {
     return new PartitionOptions(
@@ -35,7 +38,8 @@ public record PartitionOptions(
         timerBatchSize,
         pacing,
         rebuildFromCheckpoints,
-        tombstoneRetention);
+        tombstoneRetention,
+        largeWorkBytes);
   }
 
   public PartitionOptions withDiskCacheBytes(long bytes) {
@@ -46,7 +50,8 @@ public record PartitionOptions(
         timerBatchSize,
         pacing,
         rebuildFromCheckpoints,
-        tombstoneRetention);
+        tombstoneRetention,
+        largeWorkBytes);
   }
 
   public PartitionOptions withPacing(boolean enabled) {
@@ -57,7 +62,8 @@ public record PartitionOptions(
         timerBatchSize,
         enabled,
         rebuildFromCheckpoints,
-        tombstoneRetention);
+        tombstoneRetention,
+        largeWorkBytes);
   }
 
   public PartitionOptions withRebuildFromCheckpoints(boolean enabled) {
@@ -68,7 +74,8 @@ public record PartitionOptions(
         timerBatchSize,
         pacing,
         enabled,
-        tombstoneRetention);
+        tombstoneRetention,
+        largeWorkBytes);
   }
 
   public PartitionOptions withTombstoneRetention(Duration retention) {
@@ -79,6 +86,20 @@ public record PartitionOptions(
         timerBatchSize,
         pacing,
         rebuildFromCheckpoints,
-        retention);
+        retention,
+        largeWorkBytes);
+  }
+
+  /** The four budgets of {@code largeWorkBytes} share at most a quarter of the heap. */
+  public PartitionOptions withHeapBytes(long heapBytes) {
+    return new PartitionOptions(
+        cacheBytes,
+        diskCacheBytes,
+        checkpointIntervalBytes,
+        timerBatchSize,
+        pacing,
+        rebuildFromCheckpoints,
+        tombstoneRetention,
+        Math.min(heapBytes / 16, DEFAULTS.largeWorkBytes));
   }
 }

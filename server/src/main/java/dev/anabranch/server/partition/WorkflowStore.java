@@ -144,7 +144,7 @@ public final class WorkflowStore implements Partition {
     Errors.requireBelowLimit(
         "bytes of runs with unanswered queries on this node",
         budget.getReservedBytes(),
-        PartitionContext.MAX_QUERIED_STATE_BYTES);
+        context.getMaxQueriedBytes());
     return budget.chargeBytes(run.getSerializedSize());
   }
 

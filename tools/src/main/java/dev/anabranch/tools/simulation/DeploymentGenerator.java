@@ -75,7 +75,8 @@ final class DeploymentGenerator {
         drawUniformly(random, List.of(2, 1024)),
         true,
         true,
-        PartitionOptions.DEFAULTS.tombstoneRetention());
+        PartitionOptions.DEFAULTS.tombstoneRetention(),
+        PartitionOptions.DEFAULTS.largeWorkBytes());
   }
 
   private static SettingsUpdate.Builder generateSettings(RandomGenerator random) {

@@ -110,6 +110,40 @@ final class MemoryBudgetScenarioTest {
   }
 
   @Nested
+  final class SmallHeap extends MemoryFixture {
+    SmallHeap() {
+      super(
+          ONE_NODE
+              .withPartitionCount(2)
+              .withPartition(PartitionOptions.DEFAULTS.withHeapBytes(512 << 20)));
+    }
+
+    @Test
+    void smallHeapLoadsOneLargeWorkflowAtATime() {
+      List<WorkflowExecution> executions =
+          IntStream.range(0, 4)
+              .mapToObj(index -> startWorkflow(createStart("large-" + index, 200_000)))
+              .toList();
+      scenario.runFor(Duration.ofSeconds(10));
+      east.killNodes();
+      east.startNodes();
+      scenario.runFor(Duration.ofSeconds(20));
+      List<BackgroundTaskHold> holds = holdReads(executions.size(), "LargeWorkflows");
+
+      var method = WorkflowServiceGrpc.getDescribeWorkflowExecutionMethod();
+      var descriptions =
+          executions.stream()
+              .map(execution -> sendCall(method, requests.createDescribe(execution)))
+              .toList();
+      scenario.runFor(Duration.ofSeconds(1));
+
+      assertThat(countStartedReads(holds)).isOne();
+      releaseReads(holds);
+      assertThat(awaitResults(descriptions)).hasSameSizeAs(executions);
+    }
+  }
+
+  @Nested
   final class LaggingSite extends MemoryFixture {
     private static final int WORKFLOW_COUNT = 26;
     private static final long MAX_TRANSITIONS_IN_WINDOW = 16;

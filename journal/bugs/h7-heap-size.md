@@ -1,0 +1,11 @@
+# The memory budgets did not follow the heap
+
+- **Found by** the developers' load tests (models); see [call-memory.md](../call-memory.md).
+- **Symptom.** A mix of large calls held up to 900 MB, and killed nodes with heaps of 620 MiB.
+- **Cause.** The budgets were constants.
+- **Fix.** The budgets for large loads, background loads, resets and rebuilds are each a sixteenth of the heap, up to the former 128 MiB.
+  Those for queries and history reads shrink below a heap of 1 GiB.
+- **Rejected.** Refusing a heap under 1 GiB. Nodes with small payloads run well in 256 to 512 MiB, and would no longer start.
+- **Test.** `MemoryBudgetScenarioTest.smallHeapLoadsOneLargeWorkflowAtATime`. The mix of eight kinds of call was not run again.
+- **Cost.** With a heap of 1 GiB, one large workflow loads at a time instead of three.
+- **Still open.** The budgets for requests and responses in transit are constants, and one operation at the size limits needs hundreds of MiB.
