@@ -76,10 +76,12 @@ final class SettingsEditor {
         .getAddedSearchAttributesMap()
         .forEach((name, type) -> addSearchAttribute(updated, name, type));
     NamespaceSettings result = updated.build();
-    if (result.getSerializedSize() > MAX_SETTINGS_BYTES) {
+    // WorkerDeploymentEditor has its own limit for these two fields.
+    int byteCount = updated.clearWorkerDeployments().clearTaskRouting().build().getSerializedSize();
+    if (byteCount > MAX_SETTINGS_BYTES) {
       throw Errors.createInvalidArgument(
           "The namespace's settings have %d bytes; the limit is %d.",
-          result.getSerializedSize(), MAX_SETTINGS_BYTES);
+          byteCount, MAX_SETTINGS_BYTES);
     }
     return result;
   }

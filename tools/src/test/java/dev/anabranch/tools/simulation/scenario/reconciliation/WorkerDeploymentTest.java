@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import io.temporal.api.workflowservice.v1.UpdateNamespaceRequest;
 import static io.temporal.api.enums.v1.VersionDrainageStatus.VERSION_DRAINAGE_STATUS_DRAINED;
 import static io.temporal.api.enums.v1.VersionDrainageStatus.VERSION_DRAINAGE_STATUS_DRAINING;
 import static io.temporal.api.enums.v1.VersioningBehavior.VERSIONING_BEHAVIOR_PINNED;
@@ -74,6 +75,26 @@ class WorkerDeploymentTest extends VersioningFixture {
         .hasSize(WorkerDeployments.MAX_VERSION_COUNT)
         .startsWith("new")
         .endsWith("old-1");
+  }
+
+  @Test
+  void largeDeploymentsDoNotBlockAChangeOfSettings() {
+    for (int index = 0; index < WorkerDeployments.MAX_VERSION_COUNT; index++) {
+      for (String deploymentName : List.of("first", "second", "third")) {
+        setCurrent(
+            REQUESTS.createSetCurrent("b".repeat(200) + index).toBuilder()
+                .setDeploymentName(deploymentName));
+      }
+    }
+    assertThat(east.getClient().describeNamespace().getNamespace().getSettings().getSerializedSize())
+        .isGreaterThan(64 << 10);
+    var update = UpdateNamespaceRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
+    update.getUpdateInfoBuilder().setDescription("changed");
+
+    var response =
+        east.getClient().call(WorkflowServiceGrpc.getUpdateNamespaceMethod(), update.build());
+
+    assertThat(response.getNamespaceInfo().getDescription()).isEqualTo("changed");
   }
 
   @Test
