@@ -120,14 +120,19 @@ public final class BatchStep implements JobStep {
             });
   }
 
-  /** A reset can also address a closed chain of the workflow ID, so each chain has its own ID. */
+  /**
+   * An open run has the ID of its workflow. A call to any other run must not count as a duplicate
+   * of that one. A reset replaces its run, so it has the ID of the chain.
+   */
   private static String deriveRequestId(Job job, BatchTarget target) {
     WorkflowExecution run = target.getExecution();
-    String suffix = "";
-    if (!job.definition().getDerivesIdsFromWorkflow()) {
-      suffix = run.getRunId();
-    } else if (job.definition().getBatch().hasResetOperation()) {
-      suffix = target.getFirstRunId().isEmpty() ? run.getRunId() : target.getFirstRunId();
+    String suffix = run.getRunId();
+    if (job.definition().getDerivesIdsFromWorkflow() && !target.getFirstRunId().isEmpty()) {
+      if (job.definition().getBatch().hasResetOperation()) {
+        suffix = target.getFirstRunId();
+      } else if (target.getIsOpen()) {
+        suffix = "";
+      }
     }
     return job.deriveRequestId(run.getWorkflowId() + "/" + suffix);
   }
