@@ -35,7 +35,7 @@ record OrphanStates(Map<String, Optional<ClosedWorkflow>> outcomesByStartId, boo
             && !partition.getWriteGate().hasOpenLagWindow(key.namespaceId());
     CompletableFuture<Boolean> isComplete =
         mayBeComplete
-            ? partition.readRows(key, rows -> !requireNonNull(rows.findHead()).getReconciling())
+            ? partition.readRows(key, rows -> Optional.ofNullable(rows.findHead()).filter(head -> !head.getReconciling()).isPresent())
             : completedFuture(false);
     return Futures.collectAll(
             orphans.stream()

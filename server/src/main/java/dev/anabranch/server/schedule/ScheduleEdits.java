@@ -1,5 +1,6 @@
 package dev.anabranch.server.schedule;
 
+import org.jspecify.annotations.Nullable;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
 import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_PROPERTIES_MODIFIED;
@@ -131,7 +132,7 @@ public final class ScheduleEdits {
     boolean isLatestUpdate =
         lastJob == null || isLatest(lastJob.progress().getSchedule().getUpdateOriginId());
     if (edit.hasCreate()) {
-      return !decision.hasOpenRun() && isLatestUpdate && createSchedule(edit.getCreate());
+      return !decision.hasOpenRun() && isLatestUpdate && createSchedule(edit.getCreate(), lastJob);
     }
     if (lastJob == null
         || !lastJob.definition().getCreationRequestId().equals(edit.getCreationRequestId())) {
@@ -149,11 +150,19 @@ public final class ScheduleEdits {
     };
   }
 
-  private boolean createSchedule(CreateScheduleRequest request) {
+  private boolean createSchedule(CreateScheduleRequest request, @Nullable Job lastJob) {
+    // This branch has run the times up to the deletion under the schedule that is replaced.
+    long processedMillis = edit.getTimeMillis();
+    if (isReinjected() && lastJob != null) {
+      processedMillis =
+          Math.max(processedMillis, lastJob.progress().getSchedule().getProcessedThroughMillis());
+    } else if (!decision.getState().getDeletedRunId().isEmpty()) {
+      processedMillis = decision.getTimeMillis();
+    }
     JobProgress.Builder progress = JobProgress.newBuilder();
     progress
         .getScheduleBuilder()
-        .setProcessedThroughMillis(edit.getTimeMillis())
+        .setProcessedThroughMillis(processedMillis)
         .setUpdateOriginId(originId)
         .getInfoBuilder()
         .setCreateTime(Times.toTimestamp(edit.getTimeMillis()));

@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_ALLOW_ALL;
 import static dev.anabranch.protocol.reconciliation.InputOutcome.INPUT_OUTCOME_DROPPED;
 import static dev.anabranch.protocol.reconciliation.InputOutcome.INPUT_OUTCOME_REINJECTED;
 import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
@@ -226,6 +227,29 @@ final class ScheduleRollbackScenarioTest {
     reconcileSites();
 
     assertThat(describeSchedule(west).getSchedule().getState().getNotes()).isEqualTo("replacement");
+  }
+
+  @Test
+  void reinjectedReplacementRepeatsNoTimeOfTheReplacedSchedule() {
+    Schedule.Builder schedule = createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_ALLOW_ALL);
+    setScript(scenario, schedule);
+    createSchedule(scenario, schedule);
+    scenario.awaitReplication();
+    eastSite.holdReplication();
+    deleteSchedule(east);
+    schedule.getStateBuilder().setNotes("replacement");
+    createSchedule(scenario, schedule);
+
+    west.failOverByForce();
+    scenario.getSite("west").startWorker();
+    scenario.runFor(Duration.ofSeconds(10));
+    reconcileSites();
+
+    assertThat(describeSchedule(west).getSchedule().getState().getNotes()).isEqualTo("replacement");
+    assertThat(west.listRuns())
+        .extracting(run -> run.getExecution().getWorkflowId())
+        .hasSizeGreaterThan(15)
+        .doesNotHaveDuplicates();
   }
 
   /** Returns when west has taken over and has written to the schedule, so that the edits lose. */
