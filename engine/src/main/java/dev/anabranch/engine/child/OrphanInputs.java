@@ -8,6 +8,7 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.InputReceipt;
+import dev.anabranch.protocol.transition.SenderRelation;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -26,11 +27,15 @@ public final class OrphanInputs {
     return InputIds.isSignalOrMessage(inputId) || InputIds.isChainRequest(inputId);
   }
 
-  /** The parent's own signals are not recovered: its winning branch sends what its child needs. */
+  /**
+   * The signals of the orphan's parent and children are not recovered: those of its replacement
+   * send their own.
+   */
   public static boolean isRecoverable(WorkflowInput input) {
     HistoryEvent event = input.getEvent();
     if (event.hasWorkflowExecutionSignaledEventAttributes()) {
-      return !input.getReceipt().getIsFromParent();
+      return input.getReceipt().getSenderRelation()
+          != SenderRelation.SENDER_RELATION_PARENT_OR_CHILD;
     }
     return InputIds.isChainRequest(input.getReceipt().getInputId())
         && !event.hasWorkflowExecutionTerminatedEventAttributes();
@@ -42,7 +47,7 @@ public final class OrphanInputs {
    */
   public static void recoverInput(Decision decision, String startId, WorkflowInput input) {
     boolean isSignal = input.getEvent().hasWorkflowExecutionSignaledEventAttributes();
-    if (isSignal && decision.hasOpenRun()) {
+    if (isSignal && decision.hasOpenRun() && hasUnrelatedSender(input)) {
       ReinjectionHandler.deliverLateSignal(decision, input, List.of());
       return;
     }
@@ -56,10 +61,14 @@ public final class OrphanInputs {
         TransitionRecord.newBuilder().setUndeliveredEvent(input.getEvent()).setInput(receipt));
   }
 
-  /** Returns whether the late {@code signal} was sent to the last chain of {@code state}. */
-  public static boolean wasSentToLastChain(WorkflowState state, WorkflowInput signal) {
+  /**
+   * Returns whether the late {@code signal} goes to a child that replaces the last chain of {@code
+   * state}.
+   */
+  public static boolean isForReplacement(WorkflowState state, WorkflowInput signal) {
     String startId = signal.getReceipt().getOrphanStartId();
-    return !startId.isEmpty()
+    return hasUnrelatedSender(signal)
+        && !startId.isEmpty()
         && startId.equals(
             Suspensions.getStartId(state.hasRun() ? state.getRun() : state.getDeletedRun()));
   }
@@ -73,9 +82,13 @@ public final class OrphanInputs {
       return;
     }
     for (WorkflowInput signal : signals) {
-      if (wasSentToLastChain(before, signal)) {
+      if (isForReplacement(before, signal)) {
         ReinjectionHandler.deliverLateSignal(decision, signal, List.of());
       }
     }
+  }
+
+  private static boolean hasUnrelatedSender(WorkflowInput signal) {
+    return signal.getReceipt().getSenderRelation() == SenderRelation.SENDER_RELATION_UNRELATED;
   }
 }

@@ -143,6 +143,7 @@ public final class ExternalCommandHandler {
           .setExternalInitiatedEventId(initiated.getEventId())
           .setExternalWorkflowExecution(decision.getExecution());
     }
+    message.setRootWorkflowId(Runs.getRootWorkflowId(decision.getRun(), decision.getWorkflowId()));
     String targetId = message.getTarget().getWorkflowId();
     PendingChild child =
         Runs.findFirst(

@@ -21,6 +21,7 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.MessageReply.Outcome;
+import dev.anabranch.protocol.transition.SenderRelation;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -142,6 +143,19 @@ public final class MessageReceiver {
                 && TransitionIds.isAfter(start.getTransitionId(), earlier.getTransitionId())));
   }
 
+  private static SenderRelation getSenderRelation(Decision decision, WorkflowMessage message) {
+    RunState run = decision.getRun();
+    String senderId = message.getSender().getWorkflowId();
+    if (isFromParent(run, message)
+        || run.getChildrenList().stream()
+            .anyMatch(child -> child.getWorkflowId().equals(senderId))) {
+      return SenderRelation.SENDER_RELATION_PARENT_OR_CHILD;
+    }
+    return message.getRootWorkflowId().equals(Runs.getRootWorkflowId(run, decision.getWorkflowId()))
+        ? SenderRelation.SENDER_RELATION_SAME_ROOT
+        : SenderRelation.SENDER_RELATION_UNRELATED;
+  }
+
   private static boolean isFromParent(RunState run, WorkflowMessage message) {
     String startId = message.getPendingChildMessageId();
     return !startId.isEmpty() && startId.equals(run.getOrigin().getParentMessageId());
@@ -156,7 +170,7 @@ public final class MessageReceiver {
     HistoryEvent.Builder event = decision.stampEvent(message.getRequestEvent().toBuilder());
     if (event.hasWorkflowExecutionSignaledEventAttributes()) {
       return receiveSignal(
-          decision, event, receipt.setIsFromParent(isFromParent(run, message)).build());
+          decision, event, receipt.setSenderRelation(getSenderRelation(decision, message)).build());
     }
     receipt.setFirstRunId(Runs.getFirstRunId(run));
     if (event.hasWorkflowExecutionTerminatedEventAttributes() && Runs.isOpen(run)) {

@@ -42,6 +42,13 @@ public final class Runs {
     return run.getStart().getFirstExecutionRunId();
   }
 
+  /** Returns the workflow ID of the root execution of {@code run}, which has {@code workflowId}. */
+  public static String getRootWorkflowId(RunStateOrBuilder run, String workflowId) {
+    return run.getStart().hasRootWorkflowExecution()
+        ? run.getStart().getRootWorkflowExecution().getWorkflowId()
+        : workflowId;
+  }
+
   /** Returns when the first workflow task was or will be due. */
   public static long getExecutionTimeMillis(RunStateOrBuilder run) {
     return run.getStartTimeMillis() + Times.toMillis(run.getStart().getFirstWorkflowTaskBackoff());

@@ -5,11 +5,14 @@ import static dev.anabranch.engine.testing.Commands.completeRun;
 import static dev.anabranch.engine.testing.Commands.signalWorkflow;
 import static dev.anabranch.engine.testing.Commands.startChild;
 import static dev.anabranch.engine.testing.Commands.toPayloads;
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
 import static io.temporal.api.enums.v1.ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.engine.testing.TestBranch;
+import dev.anabranch.protocol.transition.WorkflowInput;
 import io.temporal.api.command.v1.Command;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +60,50 @@ class ReplacedChildTest {
 
     assertThat(child.getEventTypes(1))
         .containsExactly("WorkflowExecutionStarted", "WorkflowTaskScheduled");
+  }
+
+  @Test
+  void replacementGetsOnlyTheSignalsOfWorkflowsWithAnotherRoot() {
+    loser.completeTask(START_ORPHAN);
+    loser.deliverMessagesTo(child);
+    TestBranch grandchild = startChildOf(child, "stop");
+    TestBranch descendant = startChildOf(grandchild, "scan");
+    TestBranch outsider = new TestBranch("customs");
+    outsider.start(_ -> {});
+    for (TestBranch sender : List.of(grandchild, descendant, outsider)) {
+      sender.completeTask(signalWorkflow("leg", sender.getState().getWorkflowId()));
+      sender.deliverMessagesTo(child);
+    }
+    String startId = child.getRun().getRunId();
+    List<WorkflowInput> received =
+        child.getInputs().stream().filter(OrphanInputs::isRecoverable).toList();
+    child.execute(ChildModes::terminateRun);
+
+    received.forEach(
+        input -> child.execute(decision -> OrphanInputs.recoverInput(decision, startId, input)));
+
+    List<WorkflowInput> lateSignals =
+        child.getInputs().stream()
+            .filter(input -> input.getReceipt().getDisposition() == INPUT_DISPOSITION_LATE)
+            .toList();
+    assertThat(lateSignals)
+        .map(ReplacedChildTest::getSignalName)
+        .containsExactly("scan", "customs");
+    assertThat(lateSignals)
+        .filteredOn(signal -> OrphanInputs.isForReplacement(child.getState(), signal))
+        .map(ReplacedChildTest::getSignalName)
+        .containsExactly("customs");
+  }
+
+  private static String getSignalName(WorkflowInput signal) {
+    return signal.getEvent().getWorkflowExecutionSignaledEventAttributes().getSignalName();
+  }
+
+  private static TestBranch startChildOf(TestBranch parent, String workflowId) {
+    TestBranch started = new TestBranch(workflowId);
+    parent.completeTask(startChild(workflowId, PARENT_CLOSE_POLICY_ABANDON));
+    parent.deliverMessagesTo(started);
+    return started;
   }
 
   private void sendToOrphan() {

@@ -10,9 +10,11 @@ import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.Transition;
+import dev.anabranch.protocol.transition.WorkflowInput;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.List;
+import java.util.Map;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -37,7 +39,11 @@ class FoldPropertyTest {
     TestBranch branch = steps.getBranch();
     assertThat(branch.getTransitions().stream().map(Transition::getTimestampMillis).toList())
         .isSorted();
-    assertThat(branch.getInputIds().stream().filter(id -> id.startsWith("signal/")))
+    // A signal can be recorded as late once, and then be delivered once.
+    assertThat(branch.getInputs())
+        .map(WorkflowInput::getReceipt)
+        .filteredOn(receipt -> receipt.getInputId().startsWith("signal/"))
+        .map(receipt -> Map.entry(receipt.getInputId(), receipt.getDisposition()))
         .doesNotHaveDuplicates();
   }
 

@@ -100,7 +100,7 @@ final class OrphanRecovery {
         rows,
         snapshot.getBranch(),
         (signal, _) -> {
-          if (OrphanInputs.wasSentToLastChain(snapshot.state(), signal)) {
+          if (OrphanInputs.isForReplacement(snapshot.state(), signal)) {
             signals.add(signal);
             byteCount[0] += signal.getSerializedSize();
           }

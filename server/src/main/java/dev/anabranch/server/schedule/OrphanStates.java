@@ -1,6 +1,5 @@
 package dev.anabranch.server.schedule;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.runtime.Futures;
@@ -35,7 +34,12 @@ record OrphanStates(Map<String, Optional<ClosedWorkflow>> outcomesByStartId, boo
             && !partition.getWriteGate().hasOpenLagWindow(key.namespaceId());
     CompletableFuture<Boolean> isComplete =
         mayBeComplete
-            ? partition.readRows(key, rows -> Optional.ofNullable(rows.findHead()).filter(head -> !head.getReconciling()).isPresent())
+            ? partition.readRows(
+                key,
+                rows ->
+                    Optional.ofNullable(rows.findHead())
+                        .filter(head -> !head.getReconciling())
+                        .isPresent())
             : completedFuture(false);
     return Futures.collectAll(
             orphans.stream()

@@ -1,6 +1,5 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_ALLOW_ALL;
 import static dev.anabranch.protocol.reconciliation.InputOutcome.INPUT_OUTCOME_DROPPED;
 import static dev.anabranch.protocol.reconciliation.InputOutcome.INPUT_OUTCOME_REINJECTED;
 import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
@@ -15,6 +14,7 @@ import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.limitActions
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.patchSchedule;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.setScript;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.updateSchedule;
+import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_ALLOW_ALL;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_BUFFER_ALL;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP;
 import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_TERMINATE_OTHER;

@@ -1,6 +1,5 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
-import io.temporal.api.workflowservice.v1.UpdateNamespaceRequest;
 import static io.temporal.api.enums.v1.VersionDrainageStatus.VERSION_DRAINAGE_STATUS_DRAINED;
 import static io.temporal.api.enums.v1.VersionDrainageStatus.VERSION_DRAINAGE_STATUS_DRAINING;
 import static io.temporal.api.enums.v1.VersioningBehavior.VERSIONING_BEHAVIOR_PINNED;
@@ -17,6 +16,7 @@ import io.temporal.api.deployment.v1.WorkerDeploymentInfo.WorkerDeploymentVersio
 import io.temporal.api.workflowservice.v1.DeleteWorkerDeploymentVersionRequest;
 import io.temporal.api.workflowservice.v1.SetWorkerDeploymentCurrentVersionRequest;
 import io.temporal.api.workflowservice.v1.SetWorkerDeploymentManagerRequest;
+import io.temporal.api.workflowservice.v1.UpdateNamespaceRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.List;
@@ -86,7 +86,8 @@ class WorkerDeploymentTest extends VersioningFixture {
                 .setDeploymentName(deploymentName));
       }
     }
-    assertThat(east.getClient().describeNamespace().getNamespace().getSettings().getSerializedSize())
+    assertThat(
+            east.getClient().describeNamespace().getNamespace().getSettings().getSerializedSize())
         .isGreaterThan(64 << 10);
     var update = UpdateNamespaceRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
     update.getUpdateInfoBuilder().setDescription("changed");
