@@ -191,9 +191,14 @@ public final class ResetHandler {
 
   private static RunStarted.Builder createOrigin(
       Decision decision, RunState baseRun, String runId, String requestId) {
+    RunStarted baseOrigin = baseRun.getOrigin();
     return RunStarted.newBuilder()
         .setRunId(runId)
         .setRequestId(requestId)
+        .setFirstRequestId(
+            baseOrigin.getFirstRequestId().isEmpty()
+                ? baseOrigin.getRequestId()
+                : baseOrigin.getFirstRequestId())
         .setRootVersion(decision.getFailoverVersion())
         .setLineage(Lineage.newBuilder().setOriginRunId(runId))
         .setParentMessageId(baseRun.getOrigin().getParentMessageId());

@@ -68,6 +68,10 @@ public final class StartHandler {
           true,
           run.getStatus());
     }
+    if (!requestId.isEmpty() && requestId.equals(run.getOrigin().getFirstRequestId())) {
+      return new StartResult(
+          Runs.getFirstRunId(run), Runs.getFirstRunId(run), true, run.getStatus());
+    }
     return run.getAttachedRequestIdsList().contains(requestId)
         ? StartResult.fromRun(run, /* started= */ false)
         : null;

@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.server.matching.CacheEvictions;
 import dev.anabranch.server.matching.QueueKey;
+import dev.anabranch.server.matching.StartedTasks;
 import dev.anabranch.server.store.WorkflowKey;
 import dev.anabranch.server.workflow.WorkflowMethod;
 import dev.anabranch.server.workflow.WorkflowMethods;
@@ -19,6 +20,7 @@ import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -116,14 +118,31 @@ final class ExecutionCalls {
   private CompletableFuture<StartWorkflowExecutionResponse> startWorkflow(
       StartWorkflowExecutionRequest request, CallContext context) {
     WorkflowKey key = router.resolveWorkflow(request.getNamespace(), request.getWorkflowId());
-    return router.callWorkflow(
-        WorkflowMethods.START,
-        key,
-        request.toBuilder().setRequestId(router.ensureRequestId(request.getRequestId())).build(),
-        context,
-        request.getRequestEagerExecution()
-            ? List.of()
-            : getFirstQueue(key, request.getTaskQueue()));
+    Duration initialRemainingTime = context.getRemainingTime();
+    return router
+        .callWorkflow(
+            WorkflowMethods.START,
+            key,
+            request.toBuilder()
+                .setRequestId(router.ensureRequestId(request.getRequestId()))
+                .build(),
+            context,
+            request.getRequestEagerExecution()
+                ? List.of()
+                : getFirstQueue(key, request.getTaskQueue()))
+        .thenApply(
+            response ->
+                omitExpiredTask(response, initialRemainingTime.minus(context.getRemainingTime())));
+  }
+
+  /** After a pause of this node, the eager task's retry can have been saved. */
+  private static StartWorkflowExecutionResponse omitExpiredTask(
+      StartWorkflowExecutionResponse response, Duration callDuration) {
+    return response.hasEagerWorkflowTask()
+            && StartedTasks.canHaveTimedOut(
+                StartedTasks.forWorkflow("", response.getEagerWorkflowTask()), callDuration)
+        ? response.toBuilder().clearEagerWorkflowTask().build()
+        : response;
   }
 
   private CompletableFuture<SignalWorkflowExecutionResponse> signalWorkflow(

@@ -12,11 +12,14 @@ import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioClient;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.grpc.MethodDescriptor;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.enums.v1.TaskQueueKind;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.taskqueue.v1.TaskQueue;
@@ -157,16 +160,40 @@ class OpenBugsTest {
         .isEqualTo(Code.OK);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The report only counts local activities",
+      withExceptions = AssertionError.class)
+  void localActivityOfBothBranchesIsAmongTheRepeatedSteps() {
+    east.startWorkflow(WORKFLOW_ID);
+    scenario.awaitReplication();
+    NetworkFault hold = scenario.getSite("east").holdReplication();
+    var marker = Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_RECORD_MARKER);
+    marker.getRecordMarkerCommandAttributesBuilder().setMarkerName("LocalActivity");
+    completeTask(eastWorker, marker);
+    west.failOverByForce();
+    completeTask(new ManualWorker(scenario, "west", "west-worker"), marker);
+    hold.heal();
+
+    var report =
+        west.pollUntil(
+            "the report", west::listRepeatedSteps, each -> each.getLostLocalActivityCount() > 0);
+
+    assertThat(report.getStepsList()).hasSize(1);
+  }
+
+  private static void completeTask(ManualWorker worker, Command.Builder command) {
+    var task = worker.pollWorkflowTask(RequestFactory.TASK_QUEUE);
+    worker.completeTask(worker.createCompletion(task).addCommands(command));
+  }
+
   /** Completes the next workflow task with the activity "1", and starts that activity. */
   private static PollActivityTaskQueueResponse startActivity(ManualWorker worker, String input) {
     var command = ManualWorker.createActivity("1", 0).toBuilder();
     command
         .getScheduleActivityTaskCommandAttributesBuilder()
         .setInput(TextPayloads.encodeText(input));
-    worker.completeTask(
-        worker
-            .createCompletion(worker.pollWorkflowTask(RequestFactory.TASK_QUEUE))
-            .addCommands(command));
+    completeTask(worker, command);
     return worker.pollActivity();
   }
 

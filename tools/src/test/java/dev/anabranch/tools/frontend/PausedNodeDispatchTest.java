@@ -10,6 +10,7 @@ import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
@@ -61,6 +62,31 @@ class PausedNodeDispatchTest {
     completeRetryAndResume(follower);
 
     assertThat(scenario.getScheduler().awaitResult(completion).getActivityTasksList()).isEmpty();
+  }
+
+  @Test
+  void startReturnsNoEagerTaskThatHasTimedOut() {
+    SimulatedNode follower = connectWorkers();
+    var request =
+        scenario.getRequests().createStart(WORKFLOW_ID, Payloads.getDefaultInstance()).toBuilder()
+            .setWorkflowTaskTimeout(Durations.fromSeconds(1))
+            .setRequestEagerExecution(true);
+    scenario.runAfterNextCommit(follower.getMachine()::pauseProcess);
+    var start =
+        pausedWorker
+            .getClient()
+            .getChannel()
+            .call(
+                WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
+                request.build(),
+                ApiChannel.CALL_TIMEOUT);
+
+    scenario.runFor(Duration.ofMillis(100));
+    worker.completeTask(
+        worker.createCompletion(worker.pollWorkflowTask(RequestFactory.TASK_QUEUE)));
+    follower.getMachine().resumeProcess();
+
+    assertThat(scenario.getScheduler().awaitResult(start).hasEagerWorkflowTask()).isFalse();
   }
 
   private void completeRetryAndResume(SimulatedNode follower) {

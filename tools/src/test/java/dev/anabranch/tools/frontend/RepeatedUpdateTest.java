@@ -192,6 +192,24 @@ class RepeatedUpdateTest {
   }
 
   @Test
+  void retryOfAStartAfterAResetStartsNoRun() {
+    var method = WorkflowServiceGrpc.getStartWorkflowExecutionMethod();
+    var start = requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance());
+    String runId = east.call(method, start).getRunId();
+    ManualWorker worker = new ManualWorker(scenario, "east", "worker");
+    worker.completeTask(
+        worker.createCompletion(worker.pollWorkflowTask(RequestFactory.TASK_QUEUE)));
+    for (int index = 0; index < 2; index++) {
+      east.call(
+          WorkflowServiceGrpc.getResetWorkflowExecutionMethod(),
+          requests.createReset(RequestFactory.createExecution(WORKFLOW_ID, runId), 4));
+    }
+    east.terminateWorkflow(WORKFLOW_ID);
+
+    assertThat(east.call(method, start).getRunId()).isEqualTo(runId);
+  }
+
+  @Test
   void startOfAContinuedChainNamesItsFirstRun() throws IOException {
     String firstRunId = startChain();
     continueAsNew(east, firstRunId);
