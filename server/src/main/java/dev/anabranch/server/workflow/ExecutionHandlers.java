@@ -166,35 +166,46 @@ final class ExecutionHandlers {
             ? clientRequest.toBuilder().setRequestId(call.getCallId()).build()
             : clientRequest;
     String inputId = InputIds.forCancel(request.getRequestId());
+String runId = request.getWorkflowExecution().getRunId();
     return call.updateWorkflow(
             List.of(inputId),
             update -> {
-              CancelHandler.requestCancel(update.getDecision(), request, update.hasInput(inputId));
-              return RequestCancelWorkflowExecutionResponse.getDefaultInstance();
+              // A refusal is recorded, so the decision must not throw for a run that may exist.
+              boolean namesOtherRun =
+                  !runId.isEmpty()
+                      && request.getFirstExecutionRunId().isEmpty()
+                      && !runId.equals(update.getDecision().getRun().getRunId())
+                      && !update.hasInput(inputId);
+              if (!namesOtherRun) {
+                CancelHandler.requestCancel(update.getDecision(), request, update.hasInput(inputId));
+              }
+              return namesOtherRun;
             })
-        .exceptionallyCompose(failure -> acceptCancelOfEarlierRun(call, request, failure));
+        .thenCompose(
+            namesOtherRun ->
+                namesOtherRun ? cancelEarlierRun(call, request) : completedFuture(true))
+        .thenApply(_ -> RequestCancelWorkflowExecutionResponse.getDefaultInstance());
   }
 
   /** The engine knows only the current run, and cancelling any closed run succeeds. */
-  private static CompletableFuture<RequestCancelWorkflowExecutionResponse> acceptCancelOfEarlierRun(
-      LeaderCall call, RequestCancelWorkflowExecutionRequest request, Throwable failure) {
-    String runId = request.getWorkflowExecution().getRunId();
-    if (ApiException.fromFailure(failure).getCode() != Code.NOT_FOUND
-        || runId.isEmpty()
-        || !request.getFirstExecutionRunId().isEmpty()) {
-      return CompletableFuture.failedFuture(failure);
-    }
+  private static CompletableFuture<Boolean> cancelEarlierRun(
+      LeaderCall call, RequestCancelWorkflowExecutionRequest request) {
+    String inputId = InputIds.forCancel(request.getRequestId());
     return call.getPartition()
-        .readRun(call.getKey(), runId)
+        .readRun(call.getKey(), request.getWorkflowExecution().getRunId())
         .thenCompose(
             run ->
-                Runs.isOpen(run)
-                    ? CompletableFuture.failedFuture(failure)
-                    : call.makeDecision(
-                        decision -> {
-                          CancelHandler.recordCancelOfClosedRun(decision, request, run);
-                          return RequestCancelWorkflowExecutionResponse.getDefaultInstance();
-                        }));
+                call.updateWorkflow(
+                    List.of(inputId),
+                    update -> {
+                      if (Runs.isOpen(run) || update.hasInput(inputId)) {
+                        CancelHandler.requestCancel(
+                            update.getDecision(), request, update.hasInput(inputId));
+                      } else {
+                        CancelHandler.recordCancelOfClosedRun(update.getDecision(), request, run);
+                      }
+                      return true;
+                    }));
   }
 
   private static CompletableFuture<TerminateWorkflowExecutionResponse> terminateWorkflow(

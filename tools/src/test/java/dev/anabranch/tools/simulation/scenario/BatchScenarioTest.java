@@ -112,6 +112,26 @@ final class BatchScenarioTest {
   }
 
   @Test
+  void batchCancelsTheOpenRunAfterAClosedOneOfTheSameWorkflowId() {
+    Scenario scenario = Scenario.start(SMALL.withSites(List.of("east")));
+    ScenarioClient client = scenario.getSite("east").getClient();
+    client.startWorkflow("reused");
+    client.terminateWorkflow("reused");
+    client.startWorkflow("reused");
+    StartBatchOperationRequest.Builder request =
+        createRequest()
+            .setVisibilityQuery("WorkflowId = 'reused' ORDER BY StartTime ASC")
+            .setMaxOperationsPerSecond(1);
+    request.getCancellationOperationBuilder();
+
+    startBatch(client, request);
+
+    assertThat(awaitEnd(client).getCompleteOperationCount()).isEqualTo(2);
+    assertThat(client.describeRun("reused", "").getWorkflowExtendedInfo().getCancelRequested())
+        .isTrue();
+  }
+
+  @Test
   void rateLimitedBatchResetsEachWorkflow() {
     Scenario scenario = startWorkflows(SMALL.withSites(List.of("east")));
     ScenarioClient client = scenario.getSite("east").getClient();
