@@ -148,12 +148,7 @@ final class ScheduleActions {
       return false;
     }
     progress.clearRunningAction().getInfoBuilder().clearRunningWorkflows();
-    for (ScheduleActionResult.Builder action :
-        progress.getInfoBuilder().getRecentActionsBuilderList()) {
-      if (action.getStartWorkflowResult().equals(closed.execution())) {
-        action.setStartWorkflowStatus(closed.status());
-      }
-    }
+    setStatus(schedule, closed.execution(), closed.status());
     if (closed.result() != null) {
       progress.setLastCompletionResult(closed.result()).clearLastFailure();
     }
@@ -161,6 +156,22 @@ final class ScheduleActions {
       progress.setLastFailure(closed.failure());
     }
     return true;
+  }
+
+  /** Makes {@code execution}, whose close has rolled back, the running workflow again. */
+  static void revertClose(ScheduleEditor schedule, WorkflowExecution execution) {
+    schedule.getProgress().getInfoBuilder().addRunningWorkflows(execution);
+    setStatus(schedule, execution, WORKFLOW_EXECUTION_STATUS_RUNNING);
+  }
+
+  private static void setStatus(
+      ScheduleEditor schedule, WorkflowExecution execution, WorkflowExecutionStatus status) {
+    for (ScheduleActionResult.Builder action :
+        schedule.getProgress().getInfoBuilder().getRecentActionsBuilderList()) {
+      if (action.getStartWorkflowResult().equals(execution)) {
+        action.setStartWorkflowStatus(status);
+      }
+    }
   }
 
   static void pauseOnFailure(Decision decision, ScheduleEditor schedule, ClosedWorkflow closed) {
@@ -195,6 +206,16 @@ final class ScheduleActions {
     return hasLaterAction && stopsOtherWorkflow(schedule.resolvePolicy(policy))
         ? ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP
         : policy;
+  }
+
+  /** Returns whether an action of a trigger or a backfill has yet to start. */
+  static boolean hasManualActions(ScheduleEditor schedule) {
+    ScheduleProgress.Builder progress = schedule.getProgress();
+    return progress.getBackfillsCount() > 0
+        || Stream.concat(
+                progress.getBufferedActionsList().stream(),
+                progress.getStartingActionsList().stream())
+            .anyMatch(action -> !action.getManualRequestId().isEmpty());
   }
 
   /** Returns whether a buffered action has {@code policy}. */

@@ -176,6 +176,11 @@ public final class ScheduleEdits {
         .setSearchAttributes(request.getSearchAttributes())
         .setRevision(1);
     ScheduleEditor schedule = new ScheduleEditor(new Job(definition.build(), progress.build()));
+    if (lastJob != null && !isLatest(lastJob.progress().getSchedule().getPauseOriginId())) {
+      ScheduleState state = lastJob.definition().getSchedule().getSchedule().getState();
+      schedule.setPaused(
+          state.getPaused(), state.getNotes(), lastJob.progress().getSchedule().getPauseOriginId());
+    }
     schedule.getActionLimit().recordTakeover(decision);
     return applyPatch(schedule, request.getInitialPatch(), request.getRequestId());
   }
@@ -227,6 +232,10 @@ public final class ScheduleEdits {
         isReinjected() ? limitOverlapPolicies(schedule, patch) : patch,
         requestId,
         edit.getTimeMillis());
+    if ((patch.hasTriggerImmediately() || patch.getBackfillRequestCount() > 0)
+        && isLatest(schedule.getProgress().getManualOriginId())) {
+      schedule.getProgress().setManualOriginId(originId);
+    }
     boolean pauses = patch.getUnpause().isEmpty();
     String notes = pauses ? patch.getPause() : patch.getUnpause();
     if (!notes.isEmpty() && isLatest(schedule.getProgress().getPauseOriginId())) {
@@ -254,6 +263,10 @@ public final class ScheduleEdits {
   }
 
   private boolean deleteSchedule(ScheduleEditor schedule) {
+    if (!isLatest(schedule.getProgress().getManualOriginId())
+        && ScheduleActions.hasManualActions(schedule)) {
+      return false;
+    }
     schedule.getProgress().setUpdateOriginId(originId);
     schedule.saveSchedule(decision);
     JobRuns.finishJob(decision);

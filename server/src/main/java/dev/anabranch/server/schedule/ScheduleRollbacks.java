@@ -20,6 +20,7 @@ import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflow.v1.NewWorkflowExecutionInfo;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -40,6 +41,20 @@ record ScheduleRollbacks(Decision decision, ScheduleEditor schedule) {
         && progress.getInfo().getRunningWorkflowsList().contains(closed.execution())
         && ChildModes.findUnconfirmedCommand(stateBeforeLookup, requestId) != null) {
       ScheduleActions.revertStart(schedule, closed.execution());
+    }
+  }
+
+  /**
+   * Once no workflow runs, waits for or stops each of the {@code reopened} ones in turn. The record
+   * of their close has survived a failover, and the close itself has not.
+   */
+  void trackReopenedWorkflows(List<WorkflowExecution> reopened) {
+    ScheduleProgress.Builder progress = schedule.getProgress();
+    if (reopened.isEmpty()) {
+      progress.setReopeningCheckVersion(decision.getFailoverVersion());
+    } else if (progress.getInfo().getRunningWorkflowsCount() == 0
+        && progress.getStartingActionsCount() == 0) {
+      ScheduleActions.revertClose(schedule, reopened.getFirst());
     }
   }
 

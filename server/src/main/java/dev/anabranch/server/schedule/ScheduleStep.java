@@ -56,11 +56,19 @@ public final class ScheduleStep implements JobStep {
       Partition partition, WorkflowKey key, String namespace, WorkflowState state) {
     ScheduleEditor stored = ScheduleEditor.loadSchedule(state.getRun());
     ScheduledWorkflows workflows = new ScheduledWorkflows(calls, namespace, stored);
+    long version = partition.getWriteGate().findWritableVersion(key.namespaceId()).orElse(0);
+    CompletableFuture<List<WorkflowExecution>> reopened =
+        stored.getProgress().getReopeningCheckVersion() == version
+            ? CompletableFuture.completedFuture(List.of())
+            : workflows.listReopenedWorkflows();
+    CompletableFuture<OrphanStates> orphans =
+        OrphanStates.readStates(partition, key, state, workflows);
     return workflows
         .findClosedWorkflow()
-        .thenCombine(
-            OrphanStates.readStates(partition, key, state, workflows),
-            (closed, orphans) -> new Lookup(state, closed, orphans))
+        .thenCompose(
+            closed ->
+                orphans.thenCombine(
+                    reopened, (states, runs) -> new Lookup(state, version, closed, states, runs)))
         .thenComposeAsync(
             lookup ->
                 partition.updateWorkflow(
@@ -97,6 +105,9 @@ public final class ScheduleStep implements JobStep {
       if (ScheduleActions.recordClose(schedule, closed)) {
         ScheduleActions.pauseOnFailure(decision, schedule, closed);
       }
+    }
+    if (lookup.failoverVersion() == decision.getFailoverVersion()) {
+      rollbacks.trackReopenedWorkflows(lookup.reopened());
     }
     rollbacks.bufferOrphanedActions();
     if (lookup.orphans().isComplete() && decision.getState().getOrphanedChildrenCount() == 0) {
@@ -177,7 +188,11 @@ public final class ScheduleStep implements JobStep {
 
   /** What the step has read about the workflows that {@code state} names. */
   private record Lookup(
-      WorkflowState state, Optional<ClosedWorkflow> closed, OrphanStates orphans) {}
+      WorkflowState state,
+      long failoverVersion,
+      Optional<ClosedWorkflow> closed,
+      OrphanStates orphans,
+      List<WorkflowExecution> reopened) {}
 
   /** {@code start} is null if the start was refused for good. */
   private record ActionResult(ScheduledAction action, ScheduledWorkflows.@Nullable Start start) {}

@@ -6,6 +6,7 @@ import static io.temporal.api.enums.v1.IndexedValueType.INDEXED_VALUE_TYPE_KEYWO
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.child.ChildModes;
 import dev.anabranch.engine.run.CloseEvents;
 import dev.anabranch.engine.state.Errors;
@@ -135,6 +136,37 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
                     ? readOutcome(firstRun, current.get())
                     : followChain(firstRun, firstRun, MAX_FOLLOWED_RUN_COUNT))
         .exceptionally(failure -> describeMissing(firstRun, failure));
+  }
+
+  /** Returns the recent workflows that the schedule has seen closed, and that are open. */
+  CompletableFuture<List<WorkflowExecution>> listReopenedWorkflows() {
+    return Futures.collectAll(
+            schedule.getProgress().getInfo().getRecentActionsList().stream()
+                .filter(
+                    action -> action.getStartWorkflowStatus() != WORKFLOW_EXECUTION_STATUS_RUNNING)
+                .map(action -> findIfReopened(action.getStartWorkflowResult()))
+                .toList())
+        .thenApply(runs -> runs.stream().flatMap(Optional::stream).toList());
+  }
+
+  private CompletableFuture<Optional<WorkflowExecution>> findIfReopened(
+      WorkflowExecution firstRun) {
+    return calls
+        .describeRun(namespace, Runs.toExecution(firstRun.getWorkflowId(), ""))
+        .handle(
+            (response, failure) -> {
+              if (failure != null) {
+                ServerCalls.requirePermanentFailure(failure);
+                return Optional.empty();
+              }
+              WorkflowExecutionInfo run = response.getWorkflowExecutionInfo();
+              // A run that a client has reset after its close is the client's.
+              boolean isReopened =
+                  run.getStatus() == WORKFLOW_EXECUTION_STATUS_RUNNING
+                      && run.getFirstRunId().equals(firstRun.getRunId())
+                      && !response.getWorkflowExtendedInfo().hasLastResetTime();
+              return isReopened ? Optional.of(firstRun) : Optional.empty();
+            });
   }
 
   /** Returns how the workflow of {@code action} has ended, or empty if it is open. */

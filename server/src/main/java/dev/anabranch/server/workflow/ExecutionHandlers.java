@@ -166,7 +166,7 @@ final class ExecutionHandlers {
             ? clientRequest.toBuilder().setRequestId(call.getCallId()).build()
             : clientRequest;
     String inputId = InputIds.forCancel(request.getRequestId());
-String runId = request.getWorkflowExecution().getRunId();
+    String runId = request.getWorkflowExecution().getRunId();
     return call.updateWorkflow(
             List.of(inputId),
             update -> {
@@ -177,7 +177,8 @@ String runId = request.getWorkflowExecution().getRunId();
                       && !runId.equals(update.getDecision().getRun().getRunId())
                       && !update.hasInput(inputId);
               if (!namesOtherRun) {
-                CancelHandler.requestCancel(update.getDecision(), request, update.hasInput(inputId));
+                CancelHandler.requestCancel(
+                    update.getDecision(), request, update.hasInput(inputId));
               }
               return namesOtherRun;
             })

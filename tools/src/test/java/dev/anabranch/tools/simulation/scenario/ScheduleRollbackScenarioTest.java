@@ -230,6 +230,37 @@ final class ScheduleRollbackScenarioTest {
   }
 
   @Test
+  void reinjectedReplacementKeepsALaterPause() {
+    strandEdits(
+        () -> {
+          deleteSchedule(east);
+          createSchedule(scenario, createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_ALLOW_ALL));
+        });
+    patchSchedule(west, SchedulePatch.newBuilder().setPause("incident"));
+    scenario.runFor(Duration.ofSeconds(1));
+    reconcileSites();
+
+    Schedule schedule = describeSchedule(west).getSchedule();
+    assertThat(schedule.getPolicies().getOverlapPolicy())
+        .isEqualTo(SCHEDULE_OVERLAP_POLICY_ALLOW_ALL);
+    assertThat(schedule.getState().getPaused()).isTrue();
+    assertThat(schedule.getState().getNotes()).isEqualTo("incident");
+    assertThat(describeSchedule(west).getInfo().getActionCount()).isZero();
+  }
+
+  @Test
+  void strandedDeletionIsDroppedWhileALaterTriggerWaits() {
+    strandEdits(() -> deleteSchedule(east));
+    SchedulePatch.Builder trigger = createTrigger();
+    trigger.getTriggerImmediatelyBuilder().setOverlapPolicy(SCHEDULE_OVERLAP_POLICY_BUFFER_ALL);
+    patchSchedule(west, trigger);
+    reconcileSites();
+
+    assertThat(describeSchedule(west).getInfo().getBufferSize()).isOne();
+    assertThat(listOutcomes()).containsExactly(INPUT_OUTCOME_DROPPED);
+  }
+
+  @Test
   void reinjectedReplacementRepeatsNoTimeOfTheReplacedSchedule() {
     Schedule.Builder schedule = createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_ALLOW_ALL);
     setScript(scenario, schedule);

@@ -170,6 +170,35 @@ final class ScheduleScenarioTest {
   }
 
   @Test
+  void skipPolicyWaitsForAWorkflowWhoseCloseIsStranded() {
+    Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT));
+    ScenarioClient east = scenario.getSite("east").getClient();
+    ScenarioClient west = scenario.getSite("west").getClient();
+    scenario.runFor(Duration.ofSeconds(15));
+    Schedule.Builder schedule = createDefinition(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    schedule.getStateBuilder().setPaused(true);
+    schedule.getPoliciesBuilder().setPauseOnFailure(true);
+    createSchedule(scenario, schedule);
+    PartitionLeaders leaders = new PartitionLeaders(scenario, PARTITION_COUNT);
+    Instant time = chooseTimeOfAnotherLeader(leaders);
+    patchSchedule(east, createTrigger(time));
+    scenario.runFor(Duration.ofSeconds(2));
+    leaders.holdReplicationOf("shipment-" + time);
+    scenario.getSite("east").startWorker();
+    scenario.runFor(Duration.ofSeconds(6));
+
+    west.failOverByForce();
+    patchSchedule(west, createTrigger());
+    scenario.runFor(Duration.ofSeconds(5));
+
+    assertThat(listRuns(scenario, west))
+        .extracting(WorkflowExecutionInfo::getStatus)
+        .containsExactly(WORKFLOW_EXECUTION_STATUS_RUNNING);
+    assertThat(describeSchedule(west).getInfo().getOverlapSkipped()).isOne();
+    scenario.finish();
+  }
+
+  @Test
   void scheduleContinuesAfterItsSiteRestarts() {
     Scenario scenario = Scenario.start(ONE_SITE);
     SimulatedSite east = scenario.getSite("east");
