@@ -24,8 +24,7 @@ import java.util.TreeSet;
  * <p>Before it has any of those entries, the partition stores an {@link AcceptanceBound}. With
  * that, it is the second site of an activation if the active site fails meanwhile.
  *
- * <p>The partition can also have shown a stranded tail that the active site lacks. It fetches those
- * of every other site that responds.
+ * <p>The partition can also have shown a stranded tail that the active site lacks. It fetches those of every other site that responds, and leaves the rest to {@link TailRecovery}.
  */
 final class StandbyRecovery {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
@@ -35,7 +34,7 @@ final class StandbyRecovery {
   private final OriginLogs logs;
   private final PeerSites peers;
   private final VersionFences fences;
-  private final SegmentFetcher fetcher;
+  private final SegmentFetcher fetcher; private final TailRecovery tailRecovery;
   private final Set<String> recoveringNamespaceIds = new HashSet<>();
 
   StandbyRecovery(
@@ -48,11 +47,11 @@ final class StandbyRecovery {
     this.session = session;
     this.logs = logs;
     this.fences = fences;
-    this.fetcher = fetcher;
+    this.fetcher = fetcher; this.tailRecovery = new TailRecovery(session, logs, fences);
   }
 
   void handleNamespaceChange(String namespaceId) {
-    fences.recordBound(namespaceId);
+    fences.recordBound(namespaceId); tailRecovery.handleNamespaceChange(namespaceId);
     // The record is read second, so that it is from after a restart.
     boolean isBlocked = session.restartGuard().isBlocked(namespaceId);
     NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
@@ -116,7 +115,7 @@ final class StandbyRecovery {
     private final List<Watermark> activePositions;
     private final Set<String> pendingSites;
     private final Set<String> respondingSites = new HashSet<>();
-    private boolean hasEnded;
+    private boolean hasEnded; private boolean hasSkippedSite;
 
     CatchUp(NamespaceRecord namespace, List<Watermark> activePositions) {
       this.namespace = namespace;
@@ -136,9 +135,7 @@ final class StandbyRecovery {
 
     private void skipSilentDetachedSite() {
       String site = namespace.getDetachment().getSite();
-      if (!respondingSites.contains(site)) {
-        finishSite(site);
-      }
+      if (!respondingSites.contains(site)) { skipSite(site); }
     }
 
     private void pollPositions() {
@@ -158,7 +155,12 @@ final class StandbyRecovery {
         scheduleRestart(namespace.getId());
       } else if (pendingSites.isEmpty() && logs.hasCommitted(namespace.getId(), activePositions)) {
         hasEnded = true;
-        fences.recordCatchUp(namespace);
+        long versionAtLoss = fences.getAcceptanceBound(namespace).getFailoverVersion();
+fences.recordCatchUp(namespace);
+if (hasSkippedSite && namespace.getFailoversCount() > 0) {
+fences.setMissingTailsBeforeVersion(namespace.getId(), versionAtLoss);
+tailRecovery.handleNamespaceChange(namespace.getId());
+}
         recoveringNamespaceIds.remove(namespace.getId());
       }
     }
@@ -168,7 +170,7 @@ final class StandbyRecovery {
         session.continueWith(
             fences.requestFence(site, namespace),
             response -> fetchTails(site, response),
-            _ -> finishSite(site));
+            _ -> skipSite(site));
       }
     }
 
@@ -191,7 +193,9 @@ final class StandbyRecovery {
           _ -> session.schedule(RETRY_INTERVAL, () -> requestTails(site)));
     }
 
-    private void finishSite(String site) {
+    private void skipSite(String site) { hasSkippedSite = true; finishSite(site); }
+
+private void finishSite(String site) {
       pendingSites.remove(site);
       checkCompletion();
     }
