@@ -14,6 +14,7 @@ import dev.anabranch.protocol.admin.FailoverNamespaceRequest;
 import dev.anabranch.protocol.admin.FailoverNamespaceResponse;
 import dev.anabranch.protocol.lease.LeaseStatus;
 import dev.anabranch.protocol.namespace.DirectoryCommand;
+import dev.anabranch.protocol.namespace.FailoverKind;
 import dev.anabranch.protocol.namespace.FailoverRecord;
 import dev.anabranch.protocol.namespace.FailoverState;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
@@ -32,6 +33,7 @@ public final class FailoverClient {
   private static final com.google.protobuf.Duration MAX_TIMEOUT = Durations.fromMinutes(10);
   private static final int MAX_REASON_LENGTH = 500;
   private static final Duration GLOBAL_LEADER_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final FailoverContext context;
@@ -55,7 +57,22 @@ public final class FailoverClient {
         .executeOrRelayCommand(
             DirectoryCommand.newBuilder().setStartFailover(command), remainingTime)
         .thenCompose(directory -> awaitAttempts(before, directory.getRevision(), remainingTime))
-        .thenApply(after -> createResponse(before, after, request.getTargetSite()));
+        .thenApply(after -> createResponse(before, after, request.getTargetSite()))
+        .thenCompose(this::awaitTargetSite);
+  }
+
+  /**
+   * A partition that has not learned of a forced failover serves reads as a standby. One that does
+   * not answer the barrier, or is recovering, serves none.
+   */
+  private CompletableFuture<FailoverNamespaceResponse> awaitTargetSite(
+      FailoverNamespaceResponse response) {
+    NamespaceRecord namespace = response.getNamespace();
+    return response.getFailover().getKind() != FailoverKind.FAILOVER_KIND_FORCED
+        ? CompletableFuture.completedFuture(response)
+        : new ReplicationProbe(context)
+            .applyBarrier(namespace.getActiveSite(), namespace, BARRIER_TIMEOUT)
+            .handle((_, _) -> response);
   }
 
   /** Makes the local site active without a lease, unless a global leader answers within 3 s. */

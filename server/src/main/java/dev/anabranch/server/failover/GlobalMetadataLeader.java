@@ -32,6 +32,7 @@ final class GlobalMetadataLeader implements GroupLeader {
   private final NamespaceEditor namespaceEditor;
   private final SiteEditor siteEditor;
   private final FailoverRequests failoverRequests;
+  private final SettingsEnforcer settingsEnforcer;
 
   private GlobalMetadataLeader(
       FailoverContext context, LeaderSession session, DirectoryStore store) {
@@ -43,6 +44,8 @@ final class GlobalMetadataLeader implements GroupLeader {
     ReplicationProbe probe = new ReplicationProbe(context);
     writer = new DirectoryWriter(context, session, store);
     namespaceEditor = new NamespaceEditor(sites);
+    settingsEnforcer =
+        new SettingsEnforcer(context.runtime().getControlLoop(), session, monitor, probe);
     siteEditor = new SiteEditor(sites, failoverEditor, monitor);
     failoverRequests =
         new FailoverRequests(
@@ -66,7 +69,7 @@ final class GlobalMetadataLeader implements GroupLeader {
         .hostService(
             GroupKind.GLOBAL_METADATA,
             session ->
-                DirectoryStore.loadStore(session)
+                DirectoryRecovery.loadStore(context, session)
                     .thenApply(
                         store -> {
                           GlobalMetadataLeader leader =
@@ -123,7 +126,13 @@ final class GlobalMetadataLeader implements GroupLeader {
         .handle((_, _) -> true)
         .thenComposeAsync(_ -> writer.readLinearizably(), controlLoop)
         .thenCompose(
-            directory -> staging.thenApply(_ -> directory.createDelta(command.getKnownRevision())));
+            directory ->
+                staging
+                    .thenCompose(
+                        _ ->
+                            settingsEnforcer.awaitEnforcement(
+                                command.getUpdateNamespace(), directory))
+                    .thenApply(_ -> directory.createDelta(command.getKnownRevision())));
   }
 
   private CompletableFuture<?> stageCommand(DirectoryCommand command) {

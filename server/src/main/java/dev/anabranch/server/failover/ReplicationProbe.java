@@ -1,5 +1,6 @@
 package dev.anabranch.server.failover;
 
+import com.google.common.collect.Comparators;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
@@ -11,6 +12,7 @@ import dev.anabranch.protocol.replication.Fence;
 import dev.anabranch.protocol.replication.FenceRequest;
 import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.replication.PeerLag;
+import dev.anabranch.protocol.replication.SiteChangeBarrier;
 import dev.anabranch.server.replication.ReplicationControl;
 import java.time.Duration;
 import java.util.Comparator;
@@ -43,15 +45,42 @@ final class ReplicationProbe {
     this.partitionCount = context.topology().getPartitionCount();
   }
 
-  /** Completes when each partition of the active site has had low lag to {@code targetSite}. */
+  /**
+   * Completes when each partition of the active site has had low lag to {@code targetSite}, and
+   * that site has caught up since its last restart.
+   */
   CompletableFuture<?> awaitLowLag(NamespaceRecord namespace, String targetSite, Duration timeout) {
     return retryOnAllPartitions(
         timeout,
         (partitionIndex, remainingTime) ->
             control
                 .getStatus(
-                    namespace.getActiveSite(), partitionIndex, namespace.getId(), remainingTime)
-                .thenApply(status -> requireLowLag(status, targetSite)));
+                    namespace.getActiveSite(),
+                    partitionIndex,
+                    namespace.getId(),
+                    extendLastCall(remainingTime))
+                .thenApply(status -> requireLowLag(status, targetSite))
+                .thenCompose(
+                    _ ->
+                        control.getStatus(
+                            targetSite,
+                            partitionIndex,
+                            namespace.getId(),
+                            extendLastCall(remainingTime)))
+                .thenApply(status -> requireRecovered(status, targetSite)));
+  }
+
+  /** Completes when no partition of {@code site} can act on a record before {@code namespace}. */
+  CompletableFuture<?> applyBarrier(String site, NamespaceRecord namespace, Duration timeout) {
+    SiteChangeBarrier barrier =
+        SiteChangeBarrier.newBuilder()
+            .setNamespaceId(namespace.getId())
+            .setRevision(namespace.getRevision())
+            .build();
+    return retryOnAllPartitions(
+        timeout,
+        (partitionIndex, remainingTime) ->
+            control.applyBarrier(site, partitionIndex, barrier, remainingTime));
   }
 
   /** Completes when every partition of the source site is fenced and the target has its log. */
@@ -207,6 +236,18 @@ final class ReplicationProbe {
     if (lag.getAgeMillis() > MAX_GRACEFUL_LAG.toMillis()) {
       throw new ApiException(
           Code.UNAVAILABLE, "site %s lags by %d ms".formatted(targetSite, lag.getAgeMillis()));
+    }
+    return status;
+  }
+
+  /** Otherwise the timeout of the last call would hide the cause of the earlier refusals. */
+  private static Duration extendLastCall(Duration remainingTime) {
+    return Comparators.max(remainingTime, COMPARISON_TIMEOUT);
+  }
+
+  private static PartitionStatus requireRecovered(PartitionStatus status, String site) {
+    if (status.getRecovering()) {
+      throw new ApiException(Code.UNAVAILABLE, "site " + site + " is catching up");
     }
     return status;
   }

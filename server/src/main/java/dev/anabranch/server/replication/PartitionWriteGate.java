@@ -208,10 +208,15 @@ final class PartitionWriteGate implements WriteGate {
    */
   @Override
   public <T> CompletableFuture<T> runRead(String namespaceId, Supplier<CompletableFuture<T>> read) {
-    if (versionFences.getMissingTailsBeforeVersion(namespaceId) > 0 && getAuthority(namespaceId) instanceof Authority.Standby(String activeSite)) {
-return CompletableFuture.failedFuture(new ApiException(Code.UNAVAILABLE, "Site %s has restarted, and can have shown events that only an unreachable site has. Read at the active site, %s.".formatted(session.getLocalSite(), activeSite)));
-}
-if (!isActivating(namespaceId)) {
+    if (versionFences.getMissingTailsBeforeVersion(namespaceId) > 0
+        && getAuthority(namespaceId) instanceof Authority.Standby(String activeSite)) {
+      return CompletableFuture.failedFuture(
+          new ApiException(
+              Code.UNAVAILABLE,
+              "Site %s has restarted, and can have shown events that only an unreachable site has. Read at the active site, %s."
+                  .formatted(session.getLocalSite(), activeSite)));
+    }
+    if (!isActivating(namespaceId) || !isReadable(namespaceId)) {
       return WriteGate.super.runRead(namespaceId, read);
     }
     return waiters

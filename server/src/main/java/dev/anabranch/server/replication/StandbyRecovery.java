@@ -24,7 +24,8 @@ import java.util.TreeSet;
  * <p>Before it has any of those entries, the partition stores an {@link AcceptanceBound}. With
  * that, it is the second site of an activation if the active site fails meanwhile.
  *
- * <p>The partition can also have shown a stranded tail that the active site lacks. It fetches those of every other site that responds, and leaves the rest to {@link TailRecovery}.
+ * <p>The partition can also have shown a stranded tail that the active site lacks. It fetches those
+ * of every other site that responds, and leaves the rest to {@link TailRecovery}.
  */
 final class StandbyRecovery {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
@@ -34,7 +35,8 @@ final class StandbyRecovery {
   private final OriginLogs logs;
   private final PeerSites peers;
   private final VersionFences fences;
-  private final SegmentFetcher fetcher; private final TailRecovery tailRecovery;
+  private final SegmentFetcher fetcher;
+  private final TailRecovery tailRecovery;
   private final Set<String> recoveringNamespaceIds = new HashSet<>();
 
   StandbyRecovery(
@@ -47,11 +49,13 @@ final class StandbyRecovery {
     this.session = session;
     this.logs = logs;
     this.fences = fences;
-    this.fetcher = fetcher; this.tailRecovery = new TailRecovery(session, logs, fences);
+    this.fetcher = fetcher;
+    this.tailRecovery = new TailRecovery(session, logs, fences);
   }
 
   void handleNamespaceChange(String namespaceId) {
-    fences.recordBound(namespaceId); tailRecovery.handleNamespaceChange(namespaceId);
+    fences.recordBound(namespaceId);
+    tailRecovery.handleNamespaceChange(namespaceId);
     // The record is read second, so that it is from after a restart.
     boolean isBlocked = session.restartGuard().isBlocked(namespaceId);
     NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
@@ -115,7 +119,8 @@ final class StandbyRecovery {
     private final List<Watermark> activePositions;
     private final Set<String> pendingSites;
     private final Set<String> respondingSites = new HashSet<>();
-    private boolean hasEnded; private boolean hasSkippedSite;
+    private boolean hasEnded;
+    private boolean hasSkippedSite;
 
     CatchUp(NamespaceRecord namespace, List<Watermark> activePositions) {
       this.namespace = namespace;
@@ -135,7 +140,9 @@ final class StandbyRecovery {
 
     private void skipSilentDetachedSite() {
       String site = namespace.getDetachment().getSite();
-      if (!respondingSites.contains(site)) { skipSite(site); }
+      if (!respondingSites.contains(site)) {
+        skipSite(site);
+      }
     }
 
     private void pollPositions() {
@@ -156,11 +163,11 @@ final class StandbyRecovery {
       } else if (pendingSites.isEmpty() && logs.hasCommitted(namespace.getId(), activePositions)) {
         hasEnded = true;
         long versionAtLoss = fences.getAcceptanceBound(namespace).getFailoverVersion();
-fences.recordCatchUp(namespace);
-if (hasSkippedSite && namespace.getFailoversCount() > 0) {
-fences.setMissingTailsBeforeVersion(namespace.getId(), versionAtLoss);
-tailRecovery.handleNamespaceChange(namespace.getId());
-}
+        fences.recordCatchUp(namespace);
+        if (hasSkippedSite && namespace.getFailoversCount() > 0) {
+          fences.setMissingTailsBeforeVersion(namespace.getId(), versionAtLoss);
+          tailRecovery.handleNamespaceChange(namespace.getId());
+        }
         recoveringNamespaceIds.remove(namespace.getId());
       }
     }
@@ -193,9 +200,12 @@ tailRecovery.handleNamespaceChange(namespace.getId());
           _ -> session.schedule(RETRY_INTERVAL, () -> requestTails(site)));
     }
 
-    private void skipSite(String site) { hasSkippedSite = true; finishSite(site); }
+    private void skipSite(String site) {
+      hasSkippedSite = true;
+      finishSite(site);
+    }
 
-private void finishSite(String site) {
+    private void finishSite(String site) {
       pendingSites.remove(site);
       checkCompletion();
     }

@@ -1,14 +1,18 @@
 package dev.anabranch.server.replication;
-import dev.anabranch.protocol.replication.LogStatus;
-import java.time.Duration;
-import java.util.Set;
-import java.util.HashSet;
-import dev.anabranch.protocol.replication.PartitionStatusRequest;
-import dev.anabranch.protocol.replication.PartitionStatus;
+
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.replication.LogStatus;
+import dev.anabranch.protocol.replication.PartitionStatus;
+import dev.anabranch.protocol.replication.PartitionStatusRequest;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
- * Keeps a recovered standby from serving a shorter history than it had shown. If a site was silent during the recovery, it can hold the only copy of a stranded tail that this site has lost. Reads are refused until the active site awaits no tail of a failover from before the loss, and this site has what that one has of those versions. The partition replicates and confirms meanwhile.
+ * Keeps a recovered standby from serving a shorter history than it had shown. If a site was silent
+ * during the recovery, it can hold the only copy of a stranded tail that this site has lost. Reads
+ * are refused until the active site awaits no tail of a failover from before the loss, and this
+ * site has what that one has of those versions. The partition replicates and confirms meanwhile.
  */
 final class TailRecovery {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
@@ -28,11 +32,17 @@ final class TailRecovery {
   /** An activation at this site ends the wait too. */
   void handleNamespaceChange(String namespaceId) {
     NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
-    if (namespace == null || fences.getMissingTailsBeforeVersion(namespaceId) == 0 || namespace.getActiveSite().equals(session.getLocalSite()) || !pollingNamespaceIds.add(namespaceId)) {
+    if (namespace == null
+        || fences.getMissingTailsBeforeVersion(namespaceId) == 0
+        || namespace.getActiveSite().equals(session.getLocalSite())
+        || !pollingNamespaceIds.add(namespaceId)) {
       return;
     }
-    PartitionStatusRequest request = PartitionStatusRequest.newBuilder().setNamespaceId(namespaceId).build();
-    session.continueWith(session.callPeer(namespace.getActiveSite(), ReplicationControl.GET_STATUS, request, CALL_TIMEOUT),
+    PartitionStatusRequest request =
+        PartitionStatusRequest.newBuilder().setNamespaceId(namespaceId).build();
+    session.continueWith(
+        session.callPeer(
+            namespace.getActiveSite(), ReplicationControl.GET_STATUS, request, CALL_TIMEOUT),
         status -> {
           if (hasAllTails(namespaceId, status)) {
             fences.setMissingTailsBeforeVersion(namespaceId, 0);
@@ -45,14 +55,22 @@ final class TailRecovery {
   private boolean hasAllTails(String namespaceId, PartitionStatus activeStatus) {
     long versionLimit = fences.getMissingTailsBeforeVersion(namespaceId);
     return activeStatus.getWritable()
-        && activeStatus.getAwaitedVersionsList().stream().allMatch(version -> version >= versionLimit || session.isLocalVersion(version))
-        && logs.hasCommitted(namespaceId, activeStatus.getLogsList().stream().map(LogStatus::getWatermark).filter(position -> position.getFailoverVersion() < versionLimit).toList());
+        && activeStatus.getAwaitedVersionsList().stream()
+            .allMatch(version -> version >= versionLimit || session.isLocalVersion(version))
+        && logs.hasCommitted(
+            namespaceId,
+            activeStatus.getLogsList().stream()
+                .map(LogStatus::getWatermark)
+                .filter(position -> position.getFailoverVersion() < versionLimit)
+                .toList());
   }
 
   private void scheduleRetry(String namespaceId) {
-    session.schedule(RETRY_INTERVAL, () -> {
-      pollingNamespaceIds.remove(namespaceId);
-      handleNamespaceChange(namespaceId);
-    });
+    session.schedule(
+        RETRY_INTERVAL,
+        () -> {
+          pollingNamespaceIds.remove(namespaceId);
+          handleNamespaceChange(namespaceId);
+        });
   }
 }

@@ -192,16 +192,23 @@ final class VersionFences {
         getFence(namespace.getId()).toBuilder()
             .setRecoveredIncarnation(getReplacementIncarnation(namespace))
             .clearRestarted()
-            .clearAcceptanceBound().clearMissingTailsBeforeVersion() .build()); }
+            .clearAcceptanceBound()
+            .clearMissingTailsBeforeVersion()
+            .build());
+  }
 
-/** See {@link TailRecovery}. Returns 0 if no tail can be missing. */
-long getMissingTailsBeforeVersion(String namespaceId) { return getFence(namespaceId).getMissingTailsBeforeVersion(); }
+  /** See {@link TailRecovery}. Returns 0 if no tail can be missing. */
+  long getMissingTailsBeforeVersion(String namespaceId) {
+    return getFence(namespaceId).getMissingTailsBeforeVersion();
+  }
 
-void setMissingTailsBeforeVersion(String namespaceId, long version) {
-storeFence(namespaceId, getFence(namespaceId).toBuilder().setMissingTailsBeforeVersion(version).build());
-}
+  void setMissingTailsBeforeVersion(String namespaceId, long version) {
+    storeFence(
+        namespaceId,
+        getFence(namespaceId).toBuilder().setMissingTailsBeforeVersion(version).build());
+  }
 
-/** Returns the bound of the current recovery, which is empty if it has none yet. */
+  /** Returns the bound of the current recovery, which is empty if it has none yet. */
   AcceptanceBound getAcceptanceBound(NamespaceRecord namespace) {
     AcceptanceBound stored = getFence(namespace.getId()).getAcceptanceBound();
     long restartId = session.restartGuard().getRestartId();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.anabranch.protocol.backup.BackupManifest;
 import dev.anabranch.protocol.backup.SnapshotId;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.backup.RestoreSource;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.tools.simulation.worker.Step;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -139,6 +141,21 @@ class BackupScenarioTest {
     east.getClient().failOverGracefully();
     finishWorkflows(east);
     scenario.finish();
+  }
+
+  @Test
+  void twoRestoresOfOneBackupShareNoVersionOrRevision() throws IOException {
+    Scenario scenario = Scenario.start(ONE_SITE);
+    SimulatedSite east = scenario.getSite("east");
+    getBackup().downloadFiles(east.getClient(), SimulatedBackup.openBackup(east.getClient()));
+    List<NamespaceRecord> records = new ArrayList<>();
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      getBackup().restoreSite(east, ONE_SITE, false);
+      east.getClient().awaitActive();
+      records.add(east.getClient().describeNamespace().getNamespace());
+    }
+    assertThat(records).map(NamespaceRecord::getFailoverVersion).doesNotHaveDuplicates();
+    assertThat(records).map(NamespaceRecord::getRevision).doesNotHaveDuplicates();
   }
 
   @Test

@@ -7,8 +7,12 @@ import com.google.protobuf.util.Durations;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.Membership;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
+import dev.anabranch.protocol.namespace.Durability;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.scenario.Scenario;
@@ -87,6 +91,93 @@ class DirectoryCommandTest extends ThreeSiteFixture {
             scenario.getRequests().createFailover(followerSite.getName(), /* isForced= */ true));
 
     followerSite.getClient().awaitActive();
+    finishScenario();
+  }
+
+  @Test
+  void multiSiteDurabilityIsAcknowledgedOnlyWhenAnIsolatedActiveSiteHasStopped() {
+    followerSite.getClient().failOverGracefully();
+    followerSite.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    followerSite.isolate();
+
+    requireMultiSiteDurability();
+
+    assertThat(followerSite.getClient().describeNamespace().getWritablePartitionCount()).isZero();
+  }
+
+  @Test
+  void multiSiteDurabilityDoesNotWaitForTheLeaseOfAReachableSite() {
+    followerSite.getClient().failOverGracefully();
+    long startNanos = scenario.getScheduler().getNowNanos();
+
+    requireMultiSiteDurability();
+
+    assertThat(Duration.ofNanos(scenario.getScheduler().getNowNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void newActiveSiteServesNoReadBeforeItHasTheConfirmedHistory() {
+    startReplicated(AWAIT_RELEASE);
+    holdReplication(east, west);
+    holdReplication(central, west);
+    String confirmed = sendSignal(east, "confirmed");
+    scenario.awaitReplication(List.of("east", "central"));
+
+    central
+        .getClient()
+        .call(
+            AdminServiceGrpc.getFailoverNamespaceMethod(),
+            scenario.getRequests().createFailover("west", /* isForced= */ true));
+
+    assertThat(getSignals(west)).containsExactly(confirmed);
+    finishScenario();
+  }
+
+  private void requireMultiSiteDurability() {
+    leaderSite
+        .getClient()
+        .callOnce(
+            AdminServiceGrpc.getUpdateNamespaceMethod(),
+            dev.anabranch.protocol.admin.UpdateNamespaceRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setSettings(
+                    SettingsUpdate.newBuilder().setDurability(Durability.DURABILITY_MULTI_SITE))
+                .build());
+  }
+
+  @Test
+  void gracefulFailoverToASiteThatIsCatchingUpIsRefused() {
+    SimulatedSite activeSite =
+        scenario.getSites().stream()
+            .filter(site -> !site.equals(leaderSite) && !site.equals(followerSite))
+            .findFirst()
+            .orElseThrow();
+    activeSite.getClient().failOverGracefully();
+    activeSite.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    // The logs arrive without lag, but the recovery gets no answer.
+    scenario
+        .getNetwork()
+        .cutRoutes(
+            Route.matchBothWays(activeSite.getName(), followerSite.getName())
+                .and(Route.matchClass(TrafficClass.CONTROL)));
+    followerSite.cutPower();
+    followerSite.startNodes();
+    scenario.runFor(SETTLING_TIME);
+
+    ApiException error =
+        catchApiException(
+            () ->
+                leaderSite
+                    .getClient()
+                    .callOnce(
+                        AdminServiceGrpc.getFailoverNamespaceMethod(),
+                        scenario
+                            .getRequests()
+                            .createFailover(followerSite.getName(), /* isForced= */ false)));
+
+    assertThat(error).hasMessageContaining("is catching up");
+    sendSignal(activeSite, "later");
     finishScenario();
   }
 

@@ -1,24 +1,35 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.membership.Membership;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
 import dev.anabranch.protocol.admin.DeclareSitesLostResponse;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
 import dev.anabranch.protocol.admin.SiteRole;
+import dev.anabranch.protocol.backup.BackupManifest;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.protocol.reconciliation.ReportGap;
 import dev.anabranch.protocol.reconciliation.ReportGapKind;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
+import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioClient;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedBackup;
 import dev.anabranch.tools.simulation.scenario.SimulatedNode;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
+import io.temporal.api.operatorservice.v1.DeleteNamespaceRequest;
+import io.temporal.api.operatorservice.v1.OperatorServiceGrpc;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -366,6 +377,70 @@ class LastSiteTest extends ThreeSiteFixture {
                 description.getWindows(0).getOpenPartitionCount(),
                 description.getWindows(0).getStrandedEventCount()))
         .isEqualTo(tuple(SiteRole.SITE_ROLE_UNCONFIRMED, 0, 1L));
+  }
+
+  @Test
+  void globalGroupAdoptsWhatOnlyTheSurvivorsCopyOfTheDirectoryHas() {
+    scenario.runFor(LEASE_EXPIRY);
+    Membership membership = requireNonNull(east.getNodes().getFirst().findNode()).getMembership();
+    String leaderSite =
+        requireNonNull(membership.getRouter().findLeader("east", GroupId.GLOBAL_METADATA)).site();
+    SimulatedSite survivor = leaderSite.equals("west") ? central : west;
+    List<SimulatedSite> lostSites =
+        scenario.getSites().stream().filter(site -> !site.equals(survivor)).toList();
+    scenario.getNetwork().cutRoutes(Route.matchBothWays(leaderSite, survivor.getName()));
+    scenario.createNamespace("late", leaderSite, SettingsUpdate.getDefaultInstance());
+    killOtherSites(survivor);
+    declareLost(
+        survivor, true, lostSites.stream().map(SimulatedSite::getName).toArray(String[]::new));
+    ScenarioClient client = scenario.createClient(survivor.getName(), "late");
+    client.startWorkflow("late-1", AWAIT_RELEASE);
+
+    lostSites.forEach(LastSiteTest::wipeDisks);
+    scenario.healFaults();
+    scenario.runFor(RESTORE_DURATION);
+
+    for (SimulatedSite site : scenario.getSites()) {
+      NamespaceRecord namespace =
+          scenario.createClient(site.getName(), "late").describeNamespace().getNamespace();
+      assertThat(namespace.getActiveSite()).isEqualTo(survivor.getName());
+      assertThat(namespace.getDeclarationPending()).isFalse();
+    }
+    client.signalWorkflow("late-1", "resumed");
+    finishScenario();
+  }
+
+  @Test
+  void namespaceOfOneSiteResumesAboveTheVersionOfADiscardedDeclaration(@TempDir Path directory)
+      throws IOException {
+    ScenarioClient client = scenario.createClient("west", "local");
+    client.call(
+        AdminServiceGrpc.getCreateNamespaceMethod(),
+        CreateNamespaceRequest.newBuilder()
+            .setNamespace("local")
+            .setActiveSite("west")
+            .addSites("west")
+            .build());
+    client.call(
+        OperatorServiceGrpc.getDeleteNamespaceMethod(),
+        DeleteNamespaceRequest.newBuilder().setNamespace(Scenario.NAMESPACE).build());
+    killOtherSites(west);
+    declareLost(west, true, "east", "central");
+    client.startWorkflow("local-1", AWAIT_RELEASE);
+    long declaredVersion = client.describeNamespace().getNamespace().getFailoverVersion();
+    // As from a node that has not heard of the declaration. A backup omits the site's metadata.
+    BackupManifest manifest =
+        SimulatedBackup.openBackup(client).toBuilder().clearDeclarationPending().build();
+    SimulatedBackup backup = new SimulatedBackup(directory);
+    backup.downloadFiles(client, manifest);
+
+    backup.restoreSite(west, ScenarioOptions.DEFAULT, false);
+    scenario.healFaults();
+    client.awaitActive();
+
+    assertThat(client.describeNamespace().getNamespace().getFailoverVersion())
+        .isGreaterThan(declaredVersion);
+    client.signalWorkflow("local-1", "resumed");
   }
 
   private long declareOnCopy(List<VirtualDisk.Image> images, boolean hasRestoredOption) {

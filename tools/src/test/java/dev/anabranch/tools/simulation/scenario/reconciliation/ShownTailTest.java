@@ -1,10 +1,12 @@
 package dev.anabranch.tools.simulation.scenario.reconciliation;
-import java.time.Duration;
-import dev.anabranch.tools.simulation.environment.Route;
+
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import dev.anabranch.tools.simulation.environment.NetworkFault;
 
 /** A standby loses its disks after it has shown a stranded tail that the active site lacks. */
 class ShownTailTest extends ThreeSiteFixture {
@@ -18,9 +20,13 @@ class ShownTailTest extends ThreeSiteFixture {
     central.getClient().failOverByForce();
     scenario.runFor(SETTLING_TIME);
     holdReplication(east, central);
-    NetworkFault relayCut = scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchBothWays("west", "central")));
+    NetworkFault relayCut =
+        scenario
+            .getNetwork()
+            .cutRoutes(Route.matchReplication().and(Route.matchBothWays("west", "central")));
     isolation.heal();
-    west.getClient().pollUntil("the stranded tail", () -> getSignals(west), List.of(stranded)::equals);
+    west.getClient()
+        .pollUntil("the stranded tail", () -> getSignals(west), List.of(stranded)::equals);
 
     scenario.getNetwork().cutRoutes(Route.matchBothWays("east", "west"));
     west.killNodes();
@@ -36,21 +42,21 @@ class ShownTailTest extends ThreeSiteFixture {
     assertThat(getSignals(west)).containsExactly(stranded);
   }
 
-@Test
-void standbyServesReadsIfTheSilentSiteHasHandedOverItsTail() {
-startReplicated(AWAIT_RELEASE);
-NetworkFault isolation = east.isolate();
-String stranded = sendSignal(east, "stranded");
-central.getClient().failOverByForce();
-isolation.heal();
-scenario.runFor(SETTLING_TIME);
+  @Test
+  void standbyServesReadsIfTheSilentSiteHasHandedOverItsTail() {
+    startReplicated(AWAIT_RELEASE);
+    NetworkFault isolation = east.isolate();
+    String stranded = sendSignal(east, "stranded");
+    central.getClient().failOverByForce();
+    isolation.heal();
+    scenario.runFor(SETTLING_TIME);
 
-scenario.getNetwork().cutRoutes(Route.matchBothWays("east", "west"));
-west.killNodes();
-west.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
-west.startNodes();
-scenario.runFor(SETTLING_TIME);
+    scenario.getNetwork().cutRoutes(Route.matchBothWays("east", "west"));
+    west.killNodes();
+    west.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
+    west.startNodes();
+    scenario.runFor(SETTLING_TIME);
 
-assertThat(getSignals(west)).containsExactly(stranded);
-}
+    assertThat(getSignals(west)).containsExactly(stranded);
+  }
 }

@@ -1,0 +1,136 @@
+package dev.anabranch.server.failover;
+
+import com.google.common.primitives.Longs;
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.consensus.LeaderSession;
+import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.protocol.namespace.DirectoryDelta;
+import dev.anabranch.protocol.namespace.DirectoryRevision;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
+import dev.anabranch.server.namespace.DirectoryChange;
+import dev.anabranch.server.namespace.DirectoryClient;
+import dev.anabranch.server.namespace.DirectorySnapshot;
+import dev.anabranch.server.namespace.DirectoryStore;
+import dev.anabranch.server.namespace.FailoverVersions;
+import dev.anabranch.server.namespace.MetadataTable;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a global group that has lost committed revisions from using them, or their failover
+ * versions, again. It runs before the leader serves.
+ *
+ * <ul>
+ *   <li>A site's copy also arrives with its lease, so it can be ahead of the replicas from which
+ *       the group resumes after the loss of most of its disks. The group adopts the newest copy.
+ *   <li>After a restore no copy exists. The group skips as many revisions and failovers as the wall
+ *       clock has milliseconds, because nothing else distinguishes two restores of one backup.
+ * </ul>
+ */
+record DirectoryRecovery(FailoverContext context, LeaderSession session, DirectoryStore store) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryRecovery.class);
+
+  /**
+   * An election that ignores lost disks needs every voter, so every site was reachable a moment
+   * ago.
+   */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Completes on the session's loop with the store, whose changes have committed. */
+  static CompletableFuture<DirectoryStore> loadStore(
+      FailoverContext context, LeaderSession session) {
+    return DirectoryStore.loadStore(session)
+        .thenCompose(store -> new DirectoryRecovery(context, session, store).recoverDirectory());
+  }
+
+  private CompletableFuture<DirectoryStore> recoverDirectory() {
+    byte[] restartKey = MetadataTable.COMPARED_RESTART.startKey().build();
+    byte[] restoredKey = MetadataTable.RESTORED.startKey().build();
+    byte[] restartId = Longs.toByteArray(session.getRestartId());
+    boolean hasRestartId = session.getRestartId() != 0;
+    return session
+        .read(
+            reader ->
+                new StoredState(
+                    hasRestartId && !Arrays.equals(reader.get(restartKey), restartId),
+                    reader.get(restoredKey) != null))
+        .thenCompose(
+            stored ->
+                readCopies(stored.hasRestarted() || stored.isRestored())
+                    .thenApplyAsync(
+                        copies -> {
+                          copies.forEach(this::adoptCopy);
+                          adoptCopy(
+                              context
+                                  .cache()
+                                  .getSnapshot()
+                                  .createDelta(store.getStaged().getRevision()));
+                          if (stored.hasRestarted()) {
+                            session.put(restartKey, restartId);
+                          }
+                          if (stored.isRestored()) {
+                            skipLostHistory();
+                            session.delete(restoredKey);
+                          }
+                          return store;
+                        },
+                        context.runtime().getControlLoop()))
+        .thenCompose(_ -> store.awaitCommit())
+        .thenApply(_ -> store);
+  }
+
+  private CompletableFuture<List<DirectoryDelta>> readCopies(boolean mayLackRevisions) {
+    DirectorySnapshot directory = store.getStaged();
+    DirectoryRevision request =
+        DirectoryRevision.newBuilder().setRevision(directory.getRevision()).build();
+    return Futures.collectAll(
+        context.topology().getSites().stream()
+            .filter(
+                site ->
+                    mayLackRevisions
+                        && context.isMultiSite()
+                        && !directory.getSite(site).getRetired())
+            .map(
+                site ->
+                    context
+                        .router()
+                        .callLeader(
+                            site,
+                            GroupId.SITE_METADATA,
+                            DirectoryClient.READ_AT_SITE,
+                            request,
+                            READ_TIMEOUT)
+                        .exceptionally(_ -> DirectoryDelta.getDefaultInstance()))
+            .toList());
+  }
+
+  private void adoptCopy(DirectoryDelta copy) {
+    if (copy.getRevision() > store.getStaged().getRevision()) {
+      LOGGER.warn(
+          "The global group has lost the revisions after {}; adopting a site's copy at revision {}",
+          store.getStaged().getRevision(),
+          copy.getRevision());
+      store.stageDelta(copy);
+    }
+  }
+
+  private void skipLostHistory() {
+    long nowMillis = context.runtime().getClock().getWallClockMillis();
+    DirectoryChange change = new DirectoryChange(store.getStaged(), nowMillis);
+    for (NamespaceRecord namespace : change.getBase().listLiveNamespaces()) {
+      long version = Math.max(namespace.getFailoverVersion(), namespace.getFailoverVersionFloor());
+      change.putNamespace(
+          namespace.toBuilder()
+              .setFailoverVersionFloor(
+                  FailoverVersions.getDeclaredVersion(
+                      version, FailoverVersions.getSiteIndex(version), nowMillis)));
+    }
+    store.stageDelta(change.buildDelta());
+  }
+
+  private record StoredState(boolean hasRestarted, boolean isRestored) {}
+}
