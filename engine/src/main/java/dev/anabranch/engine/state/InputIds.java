@@ -15,15 +15,17 @@ public final class InputIds {
   private static final String TERMINATION_PREFIX = "terminate/";
   private static final String UPDATE_PREFIX = "update/";
   private static final String OVERRIDE_PREFIX = "override/";
+  private static final String SCHEDULE_EDIT_PREFIX = "schedule/";
 
   private InputIds() {}
 
   /**
-   * Returns whether {@code inputId} names a client's update, cancellation, termination or
-   * versioning override.
+   * Returns whether {@code inputId} names a client's update, cancellation, termination, versioning
+   * override or change of a schedule.
    */
   public static boolean isChainRequest(String inputId) {
-    return Stream.of(UPDATE_PREFIX, CANCEL_PREFIX, TERMINATION_PREFIX, OVERRIDE_PREFIX)
+    return Stream.of(
+            UPDATE_PREFIX, CANCEL_PREFIX, TERMINATION_PREFIX, OVERRIDE_PREFIX, SCHEDULE_EDIT_PREFIX)
         .anyMatch(inputId::startsWith);
   }
 
@@ -56,6 +58,14 @@ public final class InputIds {
 
   public static boolean isOverride(String inputId) {
     return inputId.startsWith(OVERRIDE_PREFIX);
+  }
+
+  public static String forScheduleEdit(String requestId) {
+    return SCHEDULE_EDIT_PREFIX + requestId;
+  }
+
+  public static boolean isScheduleEdit(String inputId) {
+    return inputId.startsWith(SCHEDULE_EDIT_PREFIX);
   }
 
   /** The ID of a message between workflows, at its target. */

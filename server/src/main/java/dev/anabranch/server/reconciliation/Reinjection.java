@@ -9,7 +9,7 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.engine.state.Decision;
-import dev.anabranch.engine.state.ScheduleEditIds;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.WorkflowInput;
@@ -207,7 +207,7 @@ final class Reinjection {
         events = history.events();
       }
       InputDisposition disposition =
-          ScheduleEditIds.isEditId(getInputId(input))
+          InputIds.isScheduleEdit(getInputId(input))
               ? ScheduleEdits.reinjectEdit(decision, input)
               : ReinjectionHandler.reinjectInput(decision, input, events);
       Futures.runOnSuccess(update.getCommit(), () -> countDisposition(disposition));

@@ -2,7 +2,6 @@ package dev.anabranch.server.reconciliation;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.engine.state.ScheduleEditIds;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
@@ -45,8 +44,7 @@ final class ReportIndexer {
     InputReceipt receipt = input.getReceipt();
     if (receipt.getDisposition() == InputDisposition.INPUT_DISPOSITION_REFUSED
         && !receipt.getFoundClosedRun()
-        && (InputIds.isChainRequest(receipt.getInputId())
-            || ScheduleEditIds.isEditId(receipt.getInputId()))) {
+        && InputIds.isChainRequest(receipt.getInputId())) {
       session.put(WorkflowRows.getLateSignalKey(key, receipt.getInputId()), input.toByteArray());
       if (store.getWriteGate().isWritable(key.namespaceId())) {
         store.getContext().getMetrics().droppedInputs().increment();

@@ -12,7 +12,6 @@ import dev.anabranch.engine.history.TransitionRange;
 import dev.anabranch.engine.reconciliation.StepInstance;
 import dev.anabranch.engine.reconciliation.TrackedStep;
 import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.engine.state.ScheduleEditIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.partition.WorkflowHead;
@@ -172,7 +171,7 @@ final class RollbackReport {
               : InputOutcome.INPUT_OUTCOME_ACCEPTED;
       case INPUT_DISPOSITION_LATE -> InputOutcome.INPUT_OUTCOME_LATE;
       case INPUT_DISPOSITION_REFUSED, UNRECOGNIZED ->
-          InputIds.isChainRequest(inputId) || ScheduleEditIds.isEditId(inputId)
+          InputIds.isChainRequest(inputId)
               ? InputOutcome.INPUT_OUTCOME_DROPPED
               : InputOutcome.INPUT_OUTCOME_REFUSED;
     };

@@ -8,7 +8,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Decision;
-import dev.anabranch.engine.state.ScheduleEditIds;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.FormatVersions;
@@ -88,7 +88,7 @@ public final class ScheduleEdits {
 
   /**
    * Applies a client's request. Unless {@code requestId} is empty, {@code update} must have looked
-   * up its {@link ScheduleEditIds#forRequest}.
+   * up its {@link InputIds#forScheduleEdit}.
    */
   static void acceptEdit(WorkflowTransaction update, String requestId, ScheduleEdit.Builder edit) {
     Decision decision = update.getDecision();
@@ -109,7 +109,7 @@ public final class ScheduleEdits {
     }
     if (isSupported(decision)) {
       boolean isUnused =
-          !requestId.isEmpty() && !update.hasInput(ScheduleEditIds.forRequest(requestId));
+          !requestId.isEmpty() && !update.hasInput(InputIds.forScheduleEdit(requestId));
       appendInput(decision, isUnused ? requestId : decision.generateUuid(), edit.build());
     }
   }
@@ -123,7 +123,7 @@ public final class ScheduleEdits {
     decision.appendRecord(
         TransitionRecord.newBuilder()
             .setUndeliveredEvent(event)
-            .setInput(InputReceipt.newBuilder().setInputId(ScheduleEditIds.forRequest(requestId))));
+            .setInput(InputReceipt.newBuilder().setInputId(InputIds.forScheduleEdit(requestId))));
   }
 
   /** Returns false if a later edit has superseded this one. */
@@ -266,6 +266,9 @@ public final class ScheduleEdits {
     if (!isLatest(schedule.getProgress().getManualOriginId())
         && ScheduleActions.hasManualActions(schedule)) {
       return false;
+    }
+    if (isReinjected()) {
+      new ScheduleRollbacks(decision, schedule).adoptPendingOrphans();
     }
     schedule.getProgress().setUpdateOriginId(originId);
     schedule.saveSchedule(decision);

@@ -3,7 +3,7 @@ package dev.anabranch.server.schedule;
 import com.google.rpc.Code;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.engine.state.Decision;
-import dev.anabranch.engine.state.ScheduleEditIds;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.job.ScheduleEdit;
@@ -31,7 +31,7 @@ record ScheduleHandlers(ServerCalls calls, NodeClock clock) {
   static CompletableFuture<CreateScheduleResponse> createSchedule(
       LeaderCall call, CreateScheduleRequest request) {
     return call.updateWorkflow(
-        List.of(ScheduleEditIds.forRequest(request.getRequestId())),
+        List.of(InputIds.forScheduleEdit(request.getRequestId())),
         update -> {
           Decision decision = update.getDecision();
           if (decision.hasOpenRun()) {
@@ -50,7 +50,7 @@ record ScheduleHandlers(ServerCalls calls, NodeClock clock) {
   static CompletableFuture<UpdateScheduleResponse> updateSchedule(
       LeaderCall call, UpdateScheduleRequest request) {
     return call.updateWorkflow(
-        List.of(ScheduleEditIds.forRequest(request.getRequestId())),
+        List.of(InputIds.forScheduleEdit(request.getRequestId())),
         update -> {
           ScheduleEditor schedule = ScheduleEditor.loadSchedule(update.getDecision().getRun());
           if (!schedule.hasRequest(request.getRequestId())) {
@@ -70,7 +70,7 @@ record ScheduleHandlers(ServerCalls calls, NodeClock clock) {
   static CompletableFuture<PatchScheduleResponse> patchSchedule(
       LeaderCall call, PatchScheduleRequest request) {
     return call.updateWorkflow(
-        List.of(ScheduleEditIds.forRequest(request.getRequestId())),
+        List.of(InputIds.forScheduleEdit(request.getRequestId())),
         update -> {
           ScheduleEditor schedule = ScheduleEditor.loadSchedule(update.getDecision().getRun());
           if (!schedule.hasRequest(request.getRequestId())) {

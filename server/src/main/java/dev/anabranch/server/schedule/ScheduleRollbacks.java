@@ -95,6 +95,18 @@ record ScheduleRollbacks(Decision decision, ScheduleEditor schedule) {
     }
   }
 
+  /**
+   * Call it before a re-injected deletion, which would terminate them. They started before it, and
+   * a deletion does not affect started workflows.
+   */
+  void adoptPendingOrphans() {
+    for (ChildOrphaned orphan : decision.getState().getOrphanedChildrenList()) {
+      if (ScheduleActions.isPending(schedule, parseAction(orphan))) {
+        ChildModes.sendAdoption(decision, orphan.getWorkflowId(), orphan.getMessageId());
+      }
+    }
+  }
+
   /** Records that the starting actions will start. */
   void recordInitiations(OrphanStates orphans) {
     if (!Suspensions.isSupported(decision)) {

@@ -249,6 +249,27 @@ final class ScheduleRollbackScenarioTest {
   }
 
   @Test
+  void reinjectedDeletionKeepsTheWorkflowOfAnEarlierTrigger() {
+    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    eastSite.holdReplication();
+    patchSchedule(east, createTrigger());
+    scenario.runFor(Duration.ofSeconds(2));
+    deleteSchedule(east);
+    west.failOverByForce();
+    patchSchedule(west, SchedulePatch.newBuilder().setPause("rival"));
+    reconcileSites();
+
+    scenario.getSite("west").startWorker();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThatThrownBy(() -> describeSchedule(west)).hasMessage("schedule not found");
+    assertThat(west.listRuns())
+        .extracting(WorkflowExecutionInfo::getStatus)
+        .containsExactly(WORKFLOW_EXECUTION_STATUS_COMPLETED);
+    scenario.finish();
+  }
+
+  @Test
   void strandedDeletionIsDroppedWhileALaterTriggerWaits() {
     strandEdits(() -> deleteSchedule(east));
     SchedulePatch.Builder trigger = createTrigger();
