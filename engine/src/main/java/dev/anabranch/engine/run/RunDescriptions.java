@@ -16,6 +16,7 @@ import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.state.PendingWorkflowTask;
 import dev.anabranch.protocol.state.RunState;
+import io.temporal.api.common.v1.SearchAttributes;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.workflow.v1.PendingWorkflowTaskInfo;
 import io.temporal.api.workflow.v1.RequestIdInfo;
@@ -46,7 +47,7 @@ public final class RunDescriptions {
     Fields.copyIfSet(run.getUserMetadata(), config::setUserMetadata);
     // The Go SDK dereferences the search attributes of a description, so they are always present.
     var info = buildExecutionInfo(workflowId, run).toBuilder();
-    info.setSearchAttributes(info.getSearchAttributes());
+    info.mergeSearchAttributes(SearchAttributes.getDefaultInstance());
     var response =
         DescribeWorkflowExecutionResponse.newBuilder()
             .setExecutionConfig(config)

@@ -14,6 +14,7 @@ import dev.anabranch.protocol.matching.TaskBatch;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.matching.TaskKind;
 import dev.anabranch.protocol.matching.TaskOffer;
+import dev.anabranch.server.matching.UndeliveredTasks.UndeliveredTask;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -60,7 +61,7 @@ final class PollQueue {
   private final PollSet polls = new PollSet();
   private final RecentPollers recentPollers = new RecentPollers();
   private final FetchedHints fetchedHints = new FetchedHints();
-  private final List<UndeliveredTask> undeliveredTasks = new ArrayList<>();
+  private final UndeliveredTasks undeliveredTasks = new UndeliveredTasks();
 
   /** The rendezvous nodes that do not list this node as idle. */
   private final SequencedSet<NodeId> sources = new LinkedHashSet<>();
@@ -111,7 +112,8 @@ final class PollQueue {
       }
       recordPoll(request);
       polls.addPoll(poll);
-      undeliveredTask = takeUndeliveredTask(request);
+      undeliveredTask =
+          undeliveredTasks.takeTask(request, task -> context.holdsLease(key.namespaceId(), task));
       if (undeliveredTask != null) {
         claim =
             claimPoll(poll, undeliveredTask.task().getClaimId(), undeliveredTask.firstClaimNanos());
@@ -295,7 +297,7 @@ final class PollQueue {
 
   /** Keeps the task briefly for its worker's next poll, and then gives it back to its workflow. */
   private void holdUndeliveredTask(UndeliveredTask undeliveredTask) {
-    undeliveredTasks.add(undeliveredTask);
+    undeliveredTasks.addTask(undeliveredTask);
     // The next poll of an evicted node's worker goes to another node.
     Topology topology = context.topology();
     Duration timeout =
@@ -305,22 +307,11 @@ final class PollQueue {
 
   private void releaseTask(UndeliveredTask undeliveredTask) {
     synchronized (this) {
-      if (!undeliveredTasks.remove(undeliveredTask)) {
+      if (!undeliveredTasks.removeTask(undeliveredTask)) {
         return;
       }
     }
     leaderClient.releaseTask(key.namespaceId(), undeliveredTask.task());
-  }
-
-  private @Nullable UndeliveredTask takeUndeliveredTask(PollRequest request) {
-    for (int index = 0; index < undeliveredTasks.size(); index++) {
-      UndeliveredTask candidate = undeliveredTasks.get(index);
-      if (candidate.request().isFromSameWorker(request)
-          && context.holdsLease(key.namespaceId(), candidate.task())) {
-        return undeliveredTasks.remove(index);
-      }
-    }
-    return null;
   }
 
   private PollClaim claimPoll(Poll poll) {
@@ -506,6 +497,4 @@ final class PollQueue {
       removalListener.accept(this);
     }
   }
-
-  private record UndeliveredTask(PollRequest request, StartedTask task, long firstClaimNanos) {}
 }
