@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.invariant;
 
+import dev.anabranch.protocol.transition.ActivityAttemptFailed;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -60,6 +61,22 @@ final class RepeatedStepInvariant implements Invariant {
         .map(TransitionRecord::getMessageEnqueued)
         .filter(WorkflowMessage::hasChildStart)
         .forEach(start -> initiationsByStartId.put(start.getId(), transition));
+    for (TransitionRecord record : transition.getRecords()) {
+      ActivityAttemptFailed failed = record.getActivityAttemptFailed();
+      if (failed.getFailure().hasApplicationFailureInfo()) {
+        removeFailedTask(transition, failed.getScheduledEventId());
+      }
+    }
+  }
+
+  /** A worker's report can be stored although its call never ends, and so is never observed. */
+  private void removeFailedTask(StoredTransition failure, long scheduledEventId) {
+    for (StoredTransition ancestor : failure.getBranch().reversed()) {
+      if (ancestor.getRecords().stream().anyMatch(record -> record.getActivityAttemptStarted().getScheduledEventId() == scheduledEventId)) {
+        unfailedTasksByToken.values().removeIf(task -> task.startTransition().equals(ancestor) && task.token().getScheduledEventId() == scheduledEventId);
+        return;
+      }
+    }
   }
 
   @Override
