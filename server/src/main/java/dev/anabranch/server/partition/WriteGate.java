@@ -54,8 +54,8 @@ public interface WriteGate {
   boolean canConfirmWrites(String namespaceId);
 
   /**
-   * Returns false if only an operator or the return of a lost site can confirm a write: a
-   * declaration is pending, or the attached sites are no confirmation quorum.
+   * Returns false if no standby that can take over can confirm a write: the namespace has none or
+   * only joining ones, a declaration is pending, or the attached sites are no confirmation quorum.
    */
   boolean hasConfirmationQuorum(String namespaceId);
 

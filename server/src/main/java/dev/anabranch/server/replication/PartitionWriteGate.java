@@ -172,6 +172,7 @@ final class PartitionWriteGate implements WriteGate {
     NamespaceRecord namespace = session.findLiveNamespace(namespaceId);
     return namespace != null
         && !namespace.getDeclarationPending()
+        && NamespaceSites.cancelChange(namespace).getReplicated()
         && SiteQuorums.isConfirmationQuorum(
             namespace, NamespaceSites.listAttachedSites(namespace)::contains);
   }

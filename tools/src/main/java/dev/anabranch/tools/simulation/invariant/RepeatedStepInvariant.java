@@ -1,6 +1,5 @@
 package dev.anabranch.tools.simulation.invariant;
 
-import dev.anabranch.protocol.transition.ActivityAttemptFailed;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -13,6 +12,7 @@ import dev.anabranch.protocol.reconciliation.RepeatedStep;
 import dev.anabranch.protocol.reconciliation.StepExecution;
 import dev.anabranch.protocol.reconciliation.StepOutcome;
 import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.protocol.transition.ActivityAttemptFailed;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import dev.anabranch.tools.simulation.client.CallRecord;
@@ -72,8 +72,16 @@ final class RepeatedStepInvariant implements Invariant {
   /** A worker's report can be stored although its call never ends, and so is never observed. */
   private void removeFailedTask(StoredTransition failure, long scheduledEventId) {
     for (StoredTransition ancestor : failure.getBranch().reversed()) {
-      if (ancestor.getRecords().stream().anyMatch(record -> record.getActivityAttemptStarted().getScheduledEventId() == scheduledEventId)) {
-        unfailedTasksByToken.values().removeIf(task -> task.startTransition().equals(ancestor) && task.token().getScheduledEventId() == scheduledEventId);
+      if (ancestor.getRecords().stream()
+          .anyMatch(
+              record ->
+                  record.getActivityAttemptStarted().getScheduledEventId() == scheduledEventId)) {
+        unfailedTasksByToken
+            .values()
+            .removeIf(
+                task ->
+                    task.startTransition().equals(ancestor)
+                        && task.token().getScheduledEventId() == scheduledEventId);
         return;
       }
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,8 +51,7 @@ class LateSignalRetentionTest extends RetentionFixture {
     String signal = sendSignal(east, "stranded");
     central.getClient().failOverByForce();
     central.getClient().terminateWorkflow(WORKFLOW_ID);
-    holdReplication(central, west);
-    holdReplication(east, west);
+    scenario.getNetwork().cutRoutes(Route.matchReplication().and(Route.matchSite("west")));
     hold.heal();
     central
         .getClient()

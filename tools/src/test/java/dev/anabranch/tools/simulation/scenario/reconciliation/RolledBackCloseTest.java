@@ -3,10 +3,13 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.admin.UpdateNamespaceRequest;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioClient;
 import dev.anabranch.tools.simulation.worker.Step;
+import dev.anabranch.tools.simulation.worker.WorkerOptions;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -106,6 +109,29 @@ class RolledBackCloseTest extends ThreeSiteFixture {
     east.getClient().signalWorkflow(CHILD_ID, "release");
 
     awaitEvents(east, EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED, 1);
+  }
+
+  @Test
+  void resultReachesTheParentWhileTheSecondSiteIsJoining() {
+    ScenarioClient client = scenario.createClient("east", "local");
+    client.call(
+        AdminServiceGrpc.getCreateNamespaceMethod(),
+        CreateNamespaceRequest.newBuilder().setNamespace("local").addSites("east").build());
+    client.awaitActive();
+    east.holdReplication();
+    client.call(
+        AdminServiceGrpc.getUpdateNamespaceMethod(),
+        UpdateNamespaceRequest.newBuilder()
+            .setNamespace("local")
+            .addSites("east")
+            .addSites("west")
+            .build());
+    east.startWorker(scenario.getContext("local"), WorkerOptions.JAVA);
+
+    client.startWorkflow(WORKFLOW_ID, new Step.RunChild(List.of()));
+
+    client.awaitResult(WORKFLOW_ID);
+    assertThat(client.describeNamespace().getNamespace().hasSiteChange()).isTrue();
   }
 
   private void startReplicatedChild() {
