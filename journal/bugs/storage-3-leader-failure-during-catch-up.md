@@ -4,5 +4,5 @@
 - **Symptom.** A leader failed while a restarted node caught up. Its partitions had no leader until it returned.
 - **Cause.** The node had stored its vote floor, which moved it to the current incarnation, so the attestation of the previous one matched nothing. Ballots ignored the floor.
 - **Fix.** A vote says whether the replica has stored a floor since its start, and such a vote counts. It needs no witness.
-- **Tests.** `OldDiskTest.electsLeaderWithNodeThatIsStillCatchingUp` and `CatchUpTest.resumesAfterAnotherNodeDiesDuringCopy`.
+- **Test.** `CatchUpTest.resumesAfterAnotherNodeDiesDuringCopy`.
 - **Cost.** None.

@@ -24,6 +24,7 @@ final class EntryApplier {
   private final EntryAssembler assembler = new EntryAssembler();
   private List<LogEntry> batchEntries = List.of();
   private int pauseCount;
+  private long appliedBytes;
   private boolean isDeferralExpired;
 
   EntryApplier(GroupId group, ReplicaLog log, ReplicaRows rows, Runnable cycleRequester) {
@@ -79,9 +80,17 @@ final class EntryApplier {
     return assembler.getFragmentCount(rows.getApplied().getIndex());
   }
 
+  /** Returns the bytes of writes that this object has applied. */
+  long getAppliedBytes() {
+    return appliedBytes;
+  }
+
   void applyEntries(KeyValueWriter batch) {
     if (!batchEntries.isEmpty()) {
       rows.applyEntries(batchEntries, batch);
+      for (LogEntry entry : batchEntries) {
+        appliedBytes += entry.getWrites().size();
+      }
       batchEntries = List.of();
     }
   }

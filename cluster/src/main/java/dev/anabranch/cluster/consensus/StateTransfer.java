@@ -39,6 +39,9 @@ final class StateTransfer implements ReplicatedState {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateTransfer.class);
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
 
+  /** Rows that are written ahead of the cursor are copied too, so a slower copy would never end. */
+  private static final double MIN_COPIED_BYTES_PER_WRITTEN_BYTE = 1.5;
+
   private enum Step {
     COMPLETE,
     WAITING,
@@ -53,6 +56,8 @@ final class StateTransfer implements ReplicatedState {
   private final ReplicaLog log;
   private final ReplicaRows rows;
   private Step step;
+  private long initialAppliedBytes;
+  private long copiedBytes;
   private @Nullable InitialState importSource;
 
   /** Counts transfers, so that the callbacks of an abandoned one do nothing. */
@@ -97,6 +102,8 @@ final class StateTransfer implements ReplicatedState {
     // Until the new base is durable, a restart takes the rows for damaged and no witness attests.
     Futures.logUnexpectedFailure(host.storeFlusher().flushStore());
     attempt++;
+    initialAppliedBytes = replica.getApplier().getAppliedBytes();
+    copiedBytes = 0;
     importSource = null;
     waitForNextChunk(Duration.ZERO);
   }
@@ -137,7 +144,11 @@ final class StateTransfer implements ReplicatedState {
         ChunkRequest.newBuilder()
             .setGroup(replica.getGroupId().getNumber())
             .setStartKey(progress.getNextKey())
-            .setMaxBytes(host.transferPacer().getChunkBytes())
+            .setMaxBytes(
+                Math.clamp(
+                    getDeficitBytes(),
+                    host.transferPacer().getChunkBytes(),
+                    TransferPacer.MAX_CHUNK_BYTES))
             .build();
     long fetchAttempt = attempt;
     Futures.handleOutcome(
@@ -173,6 +184,7 @@ final class StateTransfer implements ReplicatedState {
       return;
     }
     rows.writeChunk(chunk);
+    copiedBytes += chunk.getWrites().size();
     host.runtime()
         .getMeterRegistry()
         .counter("anabranch.consensus.transferred.bytes")
@@ -184,10 +196,19 @@ final class StateTransfer implements ReplicatedState {
     }
   }
 
+  /** Returns by how many bytes the copy is behind the rate that the group's writes require. */
+  private long getDeficitBytes() {
+    long writtenBytes = replica.getApplier().getAppliedBytes() - initialAppliedBytes;
+    return (long) (MIN_COPIED_BYTES_PER_WRITTEN_BYTE * (double) writtenBytes) - copiedBytes;
+  }
+
   private void waitForNextChunk(Duration extraDelay) {
     step = Step.WAITING;
     long waitAttempt = attempt;
-    Duration delay = host.transferPacer().reserveChunk().plus(extraDelay);
+    Duration delay =
+        getDeficitBytes() >= TransferPacer.MAX_CHUNK_BYTES
+            ? extraDelay
+            : host.transferPacer().reserveChunk().plus(extraDelay);
     replica.getLoop().schedule(delay, () -> runOnLoop(waitAttempt, () -> step = Step.READY));
   }
 

@@ -8,7 +8,9 @@ import dev.anabranch.protocol.membership.MemberStatus;
 import dev.anabranch.protocol.membership.PartitionPlacement;
 import dev.anabranch.protocol.membership.SiteState;
 import dev.anabranch.protocol.membership.SiteStatus;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Summarizes a site's placements and heartbeats for operators. */
@@ -21,9 +23,18 @@ final class SiteStatusBuilder {
     for (int index = 0; index < view.getPartitionCount(); index++) {
       status.addPartitions(buildPlacement(index, tracker.findReport(GroupId.forPartition(index))));
     }
+    // Without a leader the global group has no report, but its last known voters still vote.
+    Set<NodeId> unreportedGlobalVoters =
+        tracker.findReport(GroupId.GLOBAL_METADATA) != null
+            ? Set.of()
+            : view.getGlobalVoters().stream()
+                .filter(voter -> voter.site().equals(site))
+                .collect(Collectors.toSet());
     for (Member member : state.getMembersList()) {
       status.addNodes(
-          buildMemberStatus(member, new NodeId(site, member.getName()), tracker).toBuilder()
+          buildMemberStatus(
+                  member, new NodeId(site, member.getName()), tracker, unreportedGlobalVoters)
+              .toBuilder()
               .setSlowResource(SiteStates.getSlowNode(state, member.getName()).getResource()));
     }
     long movingCount =
@@ -33,6 +44,10 @@ final class SiteStatusBuilder {
                     !reported.matchesPlacement(
                         SiteStates.getPlacedNodes(state, site, reported.group())))
             .count();
+    if (!SiteStates.getPlacedNodes(state, site, GroupId.GLOBAL_METADATA)
+        .containsAll(unreportedGlobalVoters)) {
+      movingCount++;
+    }
     long leaderlessCount =
         view.getSiteGroups().stream().filter(group -> tracker.findReport(group) == null).count();
     return status
@@ -41,11 +56,14 @@ final class SiteStatusBuilder {
         .build();
   }
 
-  private static MemberStatus buildMemberStatus(Member member, NodeId node, MemberTracker tracker) {
+  private static MemberStatus buildMemberStatus(
+      Member member, NodeId node, MemberTracker tracker, Set<NodeId> unreportedGlobalVoters) {
     return MemberStatus.newBuilder()
         .setMember(member)
         .setLive(tracker.isLive(node.name()))
-        .setReplicaCount(countGroups(tracker, reported -> reported.hasMember(node)))
+        .setReplicaCount(
+            countGroups(tracker, reported -> reported.hasMember(node))
+                + (unreportedGlobalVoters.contains(node) ? 1 : 0))
         .setLeaderCount(
             countGroups(
                 tracker,

@@ -62,6 +62,17 @@ class CatchUpTest {
   }
 
   @Test
+  void finishesCopyWhileWritesOutpaceRateLimit() {
+    ReplicaCluster cluster = startClusterAfterLongAbsence();
+    cluster.getLedger(GROUP).setLoad(Duration.ofMillis(4), VALUE_BYTES);
+    cluster.startNode(ABSENT);
+    cluster.getScheduler().runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.findStatus(ABSENT, GROUP).orElseThrow().recovering()).isFalse();
+    cluster.verifyConvergence();
+  }
+
+  @Test
   void finishesCopyOverSlowLinkWhileLogAdvances() {
     ReplicaCluster cluster = startClusterAfterLongAbsence();
     cluster.getLedger(GROUP).setLoad(Duration.ofMillis(2), 8);

@@ -1,6 +1,5 @@
 package dev.anabranch.cluster.consensus;
 
-import static dev.anabranch.cluster.consensus.ReplicaCluster.SMALL_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.cluster.consensus.raft.ElectionWait;
@@ -11,51 +10,19 @@ import dev.anabranch.tools.simulation.environment.VirtualMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class OldDiskTest {
-  private static final List<NodeId> NODES = ReplicaCluster.createNodeIds("east", 3);
-  private static final NodeId FORGETFUL = NODES.get(0);
-  private static final NodeId INTACT = NODES.get(1);
-  private static final NodeId BYSTANDER = NODES.get(2);
-  private static final List<NodeId> CENTRAL_NODES = ReplicaCluster.createNodeIds("central", 3);
-  private static final List<NodeId> WEST_NODES = ReplicaCluster.createNodeIds("west", 3);
-  private static final Duration WITNESS_WINDOW = Duration.ofSeconds(2);
-  private static final Duration EXCLUSION_TIME = Duration.ofSeconds(4);
-  private static final ConsensusOptions TRUSTED_DISKS = SMALL_LOG.withTrustsDisks(true);
-
-  enum Absence {
-    CUT_OFF,
-    PAUSED,
-    KILLED
-  }
-
-  enum DiskLoss {
-    EMPTY,
-    COPIED_WHILE_RUNNING,
-    COPIED_WHILE_STOPPED,
-    COPIED_DURING_ABSENCE
-  }
-
-  private ReplicaCluster cluster;
-  private ConsensusOptions options = SMALL_LOG;
+/** With default settings, a restarted replica counts only on proof. */
+class OldDiskTest extends OldDiskFixture {
 
   static Stream<Arguments> getHardCases() {
     return Stream.of(Absence.values())
         .flatMap(absence -> Stream.of(DiskLoss.values()).map(loss -> Arguments.of(absence, loss)));
-  }
-
-  @BeforeEach
-  void startCluster() {
-    cluster = ReplicaCluster.startCluster(1, options, NODES, 3);
-    cluster.waitUntilCaughtUp();
   }
 
   @Test
@@ -128,48 +95,6 @@ class OldDiskTest {
   }
 
   @Test
-  void resumesAfterPowerCutThatOneNodeDoesNotSurvive() {
-    trustDisks();
-    for (int round = 0; round < 3; round++) {
-      cluster.getScheduler().runFor(WITNESS_WINDOW);
-      NODES.stream()
-          .map(cluster::getMachine)
-          .filter(VirtualMachine::isRunning)
-          .forEach(VirtualMachine::cutPower);
-      cluster.startNode(FORGETFUL);
-      cluster.startNode(BYSTANDER);
-      cluster.waitForWrites(20);
-    }
-    cluster.startNode(INTACT);
-    cluster.verifyConvergence();
-  }
-
-  @Test
-  void resumesAfterRestartWhileAnotherNodeIsDead() {
-    trustDisks();
-    cluster.getMachine(INTACT).cutPower();
-    cluster.waitForWrites(100);
-    cluster.getMachine(FORGETFUL).killProcess();
-    cluster.startNode(FORGETFUL);
-    cluster.waitForWrites(100);
-    cluster.startNode(INTACT);
-    cluster.verifyConvergence();
-  }
-
-  @Test
-  void resumesIfBothWitnessesSawNodeGoSilentBeforeOneDied() {
-    trustDisks();
-    cluster.getScheduler().runFor(WITNESS_WINDOW);
-    cluster.getMachine(FORGETFUL).cutPower();
-    cluster.getScheduler().runFor(WITNESS_WINDOW.multipliedBy(2));
-    cluster.getMachine(INTACT).cutPower();
-    cluster.startNode(FORGETFUL);
-    cluster.waitForWrites(100);
-    cluster.startNode(INTACT);
-    cluster.verifyConvergence();
-  }
-
-  @Test
   void refusesOldDiskIfWitnessWasCutOffFromThatNodeOnly() {
     cluster.getScheduler().runFor(WITNESS_WINDOW);
     VirtualDisk.Image image = cluster.getMachine(FORGETFUL).getDisk().copyImage();
@@ -184,45 +109,6 @@ class OldDiskTest {
     cluster.startNode(FORGETFUL);
 
     assertNoWritesFor(Duration.ofSeconds(30));
-    cluster.startNode(INTACT);
-    cluster.verifyConvergence();
-  }
-
-  @Test
-  void attestsNodeWhoseDiskWasStalledAtPowerCut() {
-    trustDisks();
-    cluster.getScheduler().runFor(WITNESS_WINDOW);
-    cluster.getMachine(INTACT).cutPower();
-    cluster.getMachine(FORGETFUL).getDisk().setSyncLatency(Duration.ofMinutes(10));
-    cluster.getScheduler().runFor(WITNESS_WINDOW.multipliedBy(3));
-    NODES.forEach(node -> cluster.getMachine(node).cutPower());
-    cluster.getMachine(FORGETFUL).getDisk().setSyncLatency(Duration.ofMillis(1));
-    cluster.startNode(FORGETFUL);
-    cluster.startNode(BYSTANDER);
-    cluster.getScheduler().runFor(Duration.ofSeconds(7));
-
-    assertThat(cluster.getHost(FORGETFUL).getStatuses()).noneMatch(ReplicaStatus::recovering);
-    cluster.startNode(INTACT);
-    cluster.verifyConvergence();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1200, true", "2500, true", "1200, false", "2500, false"})
-  void resumesAfterPowerCutDuringStallOfWitness(int stallMillis, boolean hasRemoteWitnesses) {
-    trustDisks();
-    if (hasRemoteWitnesses) {
-      startGlobalCluster();
-    }
-    VirtualDisk witnessDisk = cluster.getMachine(BYSTANDER).getDisk();
-    witnessDisk.setSyncLatency(Duration.ofMinutes(10));
-    cluster.getScheduler().runFor(Duration.ofMillis(stallMillis));
-    NODES.forEach(node -> cluster.getMachine(node).cutPower());
-    witnessDisk.setSyncLatency(Duration.ofMillis(1));
-    cluster.startNode(FORGETFUL);
-    cluster.startNode(BYSTANDER);
-    cluster.getScheduler().runFor(Duration.ofSeconds(7));
-
-    assertThat(isRecovering(FORGETFUL, GroupId.forPartition(0))).isFalse();
     cluster.startNode(INTACT);
     cluster.verifyConvergence();
   }
@@ -246,121 +132,6 @@ class OldDiskTest {
     cluster.getScheduler().runFor(Duration.ofSeconds(15));
 
     assertThat(isRecovering(FORGETFUL, GroupId.forPartition(0))).isTrue();
-    cluster.startNode(INTACT);
-    cluster.verifyConvergence();
-  }
-
-  @Test
-  void neverAttestsDiskThatWasDeclaredRestored() {
-    trustDisks();
-    cluster.getScheduler().runFor(WITNESS_WINDOW);
-    NODES.forEach(node -> cluster.getMachine(node).cutPower());
-    cluster.startNode(FORGETFUL, options.withRestored(true));
-    cluster.startNode(BYSTANDER);
-    assertNoWritesFor(Duration.ofSeconds(15));
-
-    cluster.getMachine(FORGETFUL).killProcess();
-    cluster.startNode(FORGETFUL);
-    assertNoWritesFor(Duration.ofSeconds(15));
-
-    cluster.startNode(INTACT);
-    cluster.verifyConvergence();
-  }
-
-  @Test
-  void refusesOldDiskThatOnlyWitnessAtAnotherSiteHasSeenRunOn() {
-    trustDisks();
-    var observer = new NodeId("west", "west-1");
-    cluster.declareGroup(GroupId.GLOBAL_METADATA, List.of(FORGETFUL, INTACT, observer));
-    NODES.forEach(node -> cluster.getMachine(node).killProcess());
-    NODES.forEach(cluster::startNode);
-    cluster.startNode(observer);
-    cluster.waitUntilCaughtUp();
-    cluster.getScheduler().runFor(WITNESS_WINDOW);
-
-    VirtualDisk.Image image = cluster.getMachine(FORGETFUL).getDisk().copyImage();
-    cluster.getMachine(BYSTANDER).killProcess();
-    cluster.waitForWrites(50);
-    cluster.getMachine(INTACT).killProcess();
-    cluster.getMachine(FORGETFUL).killProcess();
-    cluster.getScheduler().runFor(Duration.ofSeconds(1));
-    cluster.getMachine(FORGETFUL).getDisk().restoreImage(image);
-    cluster.startNode(FORGETFUL);
-    cluster.startNode(BYSTANDER);
-
-    assertNoWritesFor(Duration.ofSeconds(30));
-    cluster.startNode(INTACT);
-    cluster.verifyConvergence();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 4})
-  void attestsGlobalVotersThatRestartAgainBeforeTheirAdmission(int restartCount) {
-    trustDisks();
-    startGlobalCluster();
-    for (int restart = 0; restart < restartCount; restart++) {
-      NODES.forEach(node -> cluster.getMachine(node).killProcess());
-      NODES.forEach(cluster::startNode);
-      runUntilOnlyGlobalVoterIsRecovering(FORGETFUL);
-    }
-
-    List<NodeId> killedNodes = List.of(INTACT, CENTRAL_NODES.getFirst(), WEST_NODES.getLast());
-    killedNodes.forEach(node -> cluster.getMachine(node).killProcess());
-    cluster.getScheduler().runFor(Duration.ofSeconds(7));
-
-    assertThat(isRecovering(FORGETFUL, GroupId.GLOBAL_METADATA)).isFalse();
-    assertThat(isRecovering(BYSTANDER, GroupId.GLOBAL_METADATA)).isFalse();
-    cluster.waitForWrites(20);
-    killedNodes.forEach(cluster::startNode);
-    cluster.verifyConvergence();
-  }
-
-  /** The second restart finds a current disk, on which the global replica is still the old copy. */
-  @ParameterizedTest
-  @EnumSource(names = {"COPIED_WHILE_RUNNING", "COPIED_WHILE_STOPPED"})
-  void neverAttestsGlobalVoterWhoseDiskWasOldBeforeAnEarlierRestart(DiskLoss loss) {
-    trustDisks();
-    startGlobalCluster();
-    VirtualMachine forgetful = cluster.getMachine(FORGETFUL);
-    if (loss == DiskLoss.COPIED_WHILE_STOPPED) {
-      forgetful.killProcess();
-    }
-    VirtualDisk.Image image = forgetful.getDisk().copyImage();
-    if (loss == DiskLoss.COPIED_WHILE_STOPPED) {
-      cluster.startNode(FORGETFUL);
-      cluster.waitUntilCaughtUp();
-    }
-    cluster.getScheduler().runFor(WITNESS_WINDOW);
-    forgetful.killProcess();
-    forgetful.getDisk().restoreImage(image);
-    // Without a quorum, no leader admits the global replica.
-    List<NodeId> remoteNodes = Stream.concat(CENTRAL_NODES.stream(), WEST_NODES.stream()).toList();
-    remoteNodes.forEach(node -> cluster.getMachine(node).killProcess());
-    cluster.startNode(FORGETFUL);
-    runUntilOnlyGlobalVoterIsRecovering(FORGETFUL);
-
-    NODES.forEach(node -> cluster.getMachine(node).killProcess());
-    cluster.startNode(FORGETFUL);
-    cluster.startNode(BYSTANDER);
-    cluster.getScheduler().runFor(Duration.ofSeconds(15));
-
-    assertThat(isRecovering(FORGETFUL, GroupId.forPartition(0))).isFalse();
-    assertThat(isRecovering(FORGETFUL, GroupId.GLOBAL_METADATA)).isTrue();
-    cluster.startNode(INTACT);
-    remoteNodes.forEach(cluster::startNode);
-    cluster.verifyConvergence();
-  }
-
-  @Test
-  void trustedDisksResumeIfOneSurvivorLostPowerEarlier() {
-    trustDisks();
-    cluster.getMachine(BYSTANDER).cutPower();
-    cluster.getScheduler().runFor(WITNESS_WINDOW);
-    NODES.forEach(node -> cluster.getMachine(node).cutPower());
-    cluster.startNode(FORGETFUL);
-    cluster.startNode(BYSTANDER);
-    cluster.waitForWrites(20);
-
     cluster.startNode(INTACT);
     cluster.verifyConvergence();
   }
@@ -550,70 +321,5 @@ class OldDiskTest {
 
     CENTRAL_NODES.forEach(cluster::startNode);
     cluster.verifyConvergence();
-  }
-
-  private void verifyWaitOnCopy(VirtualDisk.Image image, Runnable bystanderReturn) {
-    cluster.getMachine(INTACT).killProcess();
-    cluster.getMachine(FORGETFUL).killProcess();
-    cluster.getScheduler().runFor(Duration.ofMillis(10));
-    cluster.getMachine(FORGETFUL).getDisk().restoreImage(image);
-    cluster.startNode(FORGETFUL);
-    bystanderReturn.run();
-    assertNoWritesFor(Duration.ofSeconds(30));
-
-    cluster.startNode(INTACT);
-    cluster.verifyConvergence();
-  }
-
-  /** Replaces the cluster with one that has {@code membership.trust-restarted-disks} on. */
-  private void trustDisks() {
-    options = TRUSTED_DISKS;
-    startCluster();
-  }
-
-  /** Replaces the cluster with one partition on {@code NODES} and a global group of nine voters. */
-  private void startGlobalCluster() {
-    List<NodeId> voters =
-        Stream.of(CENTRAL_NODES, WEST_NODES, NODES).flatMap(List::stream).toList();
-    cluster = new ReplicaCluster(1, options);
-    cluster.declareGroup(GroupId.forPartition(0), NODES);
-    cluster.declareGroup(GroupId.GLOBAL_METADATA, voters);
-    voters.forEach(cluster::startNode);
-    cluster.waitUntilCaughtUp();
-    cluster.getScheduler().runFor(WITNESS_WINDOW);
-  }
-
-  private void runUntilOnlyGlobalVoterIsRecovering(NodeId node) {
-    cluster
-        .getScheduler()
-        .runUntil("the admission of " + node, () -> !isRecovering(node, GroupId.forPartition(0)));
-    cluster.getScheduler().runFor(Duration.ofSeconds(1));
-    assertThat(isRecovering(node, GroupId.GLOBAL_METADATA)).isTrue();
-  }
-
-  private boolean isRecovering(NodeId node, GroupId group) {
-    return cluster.findStatus(node, group).map(ReplicaStatus::recovering).orElse(true);
-  }
-
-  /** Returns the action that brings it back. */
-  private Runnable removeBystander(Absence absence) {
-    VirtualMachine bystander = cluster.getMachine(BYSTANDER);
-    return switch (absence) {
-      case CUT_OFF -> cluster.getNetwork().cutRoutes(Route.matchNode(BYSTANDER))::heal;
-      case PAUSED -> {
-        bystander.pauseProcess();
-        yield bystander::resumeProcess;
-      }
-      case KILLED -> {
-        bystander.killProcess();
-        yield () -> cluster.startNode(BYSTANDER);
-      }
-    };
-  }
-
-  private void assertNoWritesFor(Duration duration) {
-    List<Long> initialCounts = cluster.getAcknowledgedCounts();
-    cluster.getScheduler().runFor(duration);
-    assertThat(cluster.getAcknowledgedCounts()).isEqualTo(initialCounts);
   }
 }

@@ -11,6 +11,7 @@ import dev.anabranch.protocol.membership.SiteStatus;
 import dev.anabranch.protocol.node.ListNodesRequest;
 import dev.anabranch.protocol.node.NodeRequest;
 import dev.anabranch.protocol.node.NodeServiceGrpc;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioClient;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
@@ -173,6 +174,26 @@ final class SiteResizeTest {
       assertThat(listEastVoters(observer)).hasSizeBetween(3, 4);
     }
     assertThat(listEastVoters(observer)).containsExactly("east-4", "east-5", "east-6");
+  }
+
+  @Test
+  void aDrainAtAnIsolatedSiteDoesNotEndWhileTheNodeIsAGlobalVoter() {
+    startWorkload(ScenarioOptions.DEFAULT);
+    east.addNode();
+    waitUntilSettled(status -> status.getNodesCount() == 4);
+    NetworkFault isolation = east.isolate();
+
+    changeNode(NodeServiceGrpc.getDrainNodeMethod(), east.getNodes().getFirst());
+    scenario.runFor(Duration.ofSeconds(20));
+
+    SiteStatus isolated =
+        east.getClient()
+            .call(NodeServiceGrpc.getListNodesMethod(), ListNodesRequest.getDefaultInstance());
+    assertThat(isolated.getMovingGroupCount()).isOne();
+    assertThat(isolated.getNodes(0).getReplicaCount()).isOne();
+    isolation.heal();
+    waitUntilSettled(status -> status.getNodes(0).getReplicaCount() == 0);
+    assertThat(listEastVoters(east.getNodes().getLast())).doesNotContain("east-1");
   }
 
   private static List<String> listEastVoters(SimulatedNode observer) {

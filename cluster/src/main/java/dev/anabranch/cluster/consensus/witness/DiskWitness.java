@@ -30,9 +30,9 @@ import org.slf4j.LoggerFactory;
  * counts towards a majority. During an incarnation the node writes a numbered disk heartbeat to its
  * log every 200 ms and, once that is durable, sends it to its witnesses, which store it in their
  * own logs. After a restart the node asks them about the last heartbeat on its disk. If disks are
- * trusted, one witness answers and none finds it old, the replicas that counted in that heartbeat's
- * incarnation count again. The same holds for the few incarnations before it; see {@link
- * RecoveredIncarnations}.
+ * trusted, one peer answers and no witness finds it old, the replicas that counted in that
+ * heartbeat's incarnation count again. The same holds for the few incarnations before it; see
+ * {@link RecoveredIncarnations}.
  *
  * <p>That is no proof: a witness that was down or cut off has not seen the node's last heartbeats.
  */
@@ -244,6 +244,10 @@ public final class DiskWitness {
       }
     }
     DiskQuery query = recoveredIncarnations.createQuery(incarnationId);
-    witnesses.forEach(witness -> transport.send(witness, QUERY, query));
+    // All witnesses can be in one failure zone. Any other peer has no objection.
+    (trustsDisks ? replicas.getMembers() : witnesses)
+        .stream()
+            .filter(peer -> !peer.equals(transport.getLocalNode()))
+            .forEach(peer -> transport.send(peer, QUERY, query));
   }
 }

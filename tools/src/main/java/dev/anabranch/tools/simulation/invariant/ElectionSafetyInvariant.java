@@ -2,6 +2,7 @@ package dev.anabranch.tools.simulation.invariant;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.Maps;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.GroupKind;
 import dev.anabranch.cluster.consensus.ReplicaStatus;
@@ -19,6 +20,13 @@ final class ElectionSafetyInvariant {
   /** The groups of a site that is founded again are new groups, whose terms start over. */
   void removeSiteGroups(String site) {
     leaders.keySet().removeIf(term -> term.site().equals(site));
+  }
+
+  /** Returns an action that adds the leaders that the groups of {@code site} have had until now. */
+  Runnable saveSiteGroups(String site) {
+    Map<Term, NodeId> saved =
+        Map.copyOf(Maps.filterKeys(leaders, term -> term.site().equals(site)));
+    return () -> leaders.putAll(saved);
   }
 
   void observeStatus(NodeId node, ReplicaStatus status) {

@@ -141,6 +141,20 @@ public final class InvariantMonitor implements WorkerListener {
     invariants.removeIf(ConfirmedHistoryInvariant.class::isInstance);
   }
 
+  /**
+   * Records that every disk of {@code site} is copied. Run the result once the copies have replaced
+   * the disks: they hold the terms and entries until now, and no later ones.
+   */
+  public Runnable observeCopyOfAllDisks(String site) {
+    Runnable leaderRestoration = electionInvariant.saveSiteGroups(site);
+    Runnable logRestoration = agreementInvariant.saveLogs(site);
+    return () -> {
+      observeLossOfAllDisks(site);
+      leaderRestoration.run();
+      logRestoration.run();
+    };
+  }
+
   public void observeStatus(NodeId node, ReplicaStatus status) {
     runCheck(electionInvariant, () -> electionInvariant.observeStatus(node, status));
   }

@@ -2,6 +2,7 @@ package dev.anabranch.tools.simulation.invariant;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import com.google.protobuf.ByteString;
@@ -61,6 +62,15 @@ public final class ReplicaAgreementInvariant implements Invariant {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Returns an action that adds the entries that the groups of {@code site} have applied until now.
+   */
+  Runnable saveLogs(String site) {
+    Map<LogIndex, Long> saved =
+        Map.copyOf(Maps.filterKeys(termsByIndex, index -> index.site().equals(site)));
+    return () -> termsByIndex.putAll(saved);
   }
 
   void forgetLogs(String site, boolean includesGlobalGroup) {

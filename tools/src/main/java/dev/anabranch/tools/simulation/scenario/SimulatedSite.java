@@ -1,5 +1,7 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.server.frontend.CallHeaders;
@@ -14,8 +16,10 @@ import dev.anabranch.tools.simulation.worker.SimulatedWorker;
 import dev.anabranch.tools.simulation.worker.WorkerContext;
 import dev.anabranch.tools.simulation.worker.WorkerOptions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The nodes and workers of one site. */
@@ -29,6 +33,7 @@ public final class SimulatedSite {
   private final ScenarioClient client;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final Set<NodeId> nodesWithReplacedDisk = new HashSet<>();
+  private final Map<List<VirtualDisk.Image>, Runnable> restorationListeners = new HashMap<>();
   private int firstNodeNumber = 1;
   private int workerCount;
 
@@ -124,7 +129,10 @@ public final class SimulatedSite {
   }
 
   public List<VirtualDisk.Image> copyDisks() {
-    return nodes.stream().map(node -> node.getMachine().getDisk().copyImage()).toList();
+    List<VirtualDisk.Image> images =
+        nodes.stream().map(node -> node.getMachine().getDisk().copyImage()).toList();
+    restorationListeners.put(images, monitor.observeCopyOfAllDisks(name));
+    return images;
   }
 
   /**
@@ -141,7 +149,7 @@ public final class SimulatedSite {
     for (int index = 0; index < nodes.size(); index++) {
       nodes.get(index).getMachine().getDisk().restoreImage(images.get(index));
     }
-    monitor.observeLossOfAllDisks(name);
+    requireNonNull(restorationListeners.get(images)).run();
   }
 
   public void killNodes() {

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.Message;
+import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.consensus.ReplicaStatus;
+import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.transition.Transition;
@@ -47,6 +50,36 @@ final class InvariantMonitorTest {
     scheduler.runFor(Duration.ZERO);
     assertThat(monitor.getLedger().getTree("shipment").getWinningTip().getId())
         .isEqualTo(claim.getId());
+  }
+
+  @Test
+  void rejectsSecondLeaderOfTermThatRestoredDisksStillHold() {
+    observeLeader(1, "east-1");
+    Runnable restoration = monitor.observeCopyOfAllDisks("east");
+    observeLeader(2, "east-1");
+    restoration.run();
+
+    observeLeader(2, "east-2");
+    scheduler.runFor(Duration.ZERO);
+    observeLeader(1, "east-2");
+
+    assertViolation("ElectionSafetyInvariant");
+  }
+
+  private void observeLeader(long term, String name) {
+    var leader = new NodeId("east", name);
+    monitor.observeStatus(
+        leader,
+        new ReplicaStatus(
+            GroupId.forPartition(0),
+            term,
+            leader,
+            List.of(leader),
+            List.of(),
+            List.of(),
+            false,
+            0,
+            null));
   }
 
   @Test

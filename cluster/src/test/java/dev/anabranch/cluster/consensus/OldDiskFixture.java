@@ -1,0 +1,113 @@
+package dev.anabranch.cluster.consensus;
+
+import static dev.anabranch.cluster.consensus.ReplicaCluster.SMALL_LOG;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.environment.VirtualDisk;
+import dev.anabranch.tools.simulation.environment.VirtualMachine;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+
+/** Three nodes that restart on their own, old or empty disks. */
+abstract class OldDiskFixture {
+  static final List<NodeId> NODES = ReplicaCluster.createNodeIds("east", 3);
+  static final NodeId FORGETFUL = NODES.get(0);
+  static final NodeId INTACT = NODES.get(1);
+  static final NodeId BYSTANDER = NODES.get(2);
+  static final List<NodeId> CENTRAL_NODES = ReplicaCluster.createNodeIds("central", 3);
+  static final List<NodeId> WEST_NODES = ReplicaCluster.createNodeIds("west", 3);
+  static final Duration WITNESS_WINDOW = Duration.ofSeconds(2);
+  static final Duration EXCLUSION_TIME = Duration.ofSeconds(4);
+  static final ConsensusOptions TRUSTED_DISKS = SMALL_LOG.withTrustsDisks(true);
+
+  enum Absence {
+    CUT_OFF,
+    PAUSED,
+    KILLED
+  }
+
+  enum DiskLoss {
+    EMPTY,
+    COPIED_WHILE_RUNNING,
+    COPIED_WHILE_STOPPED,
+    COPIED_DURING_ABSENCE
+  }
+
+  ReplicaCluster cluster;
+  ConsensusOptions options = SMALL_LOG;
+
+  @BeforeEach
+  void startCluster() {
+    cluster = ReplicaCluster.startCluster(1, options, NODES, 3);
+    cluster.waitUntilCaughtUp();
+  }
+
+  void verifyWaitOnCopy(VirtualDisk.Image image, Runnable bystanderReturn) {
+    cluster.getMachine(INTACT).killProcess();
+    cluster.getMachine(FORGETFUL).killProcess();
+    cluster.getScheduler().runFor(Duration.ofMillis(10));
+    cluster.getMachine(FORGETFUL).getDisk().restoreImage(image);
+    cluster.startNode(FORGETFUL);
+    bystanderReturn.run();
+    assertNoWritesFor(Duration.ofSeconds(30));
+
+    cluster.startNode(INTACT);
+    cluster.verifyConvergence();
+  }
+
+  /** Replaces the cluster with one that has {@code membership.trust-restarted-disks} on. */
+  void trustDisks() {
+    options = TRUSTED_DISKS;
+    startCluster();
+  }
+
+  /** Replaces the cluster with one partition on {@code NODES} and a global group of nine voters. */
+  void startGlobalCluster() {
+    List<NodeId> voters =
+        Stream.of(CENTRAL_NODES, WEST_NODES, NODES).flatMap(List::stream).toList();
+    cluster = new ReplicaCluster(1, options);
+    cluster.declareGroup(GroupId.forPartition(0), NODES);
+    cluster.declareGroup(GroupId.GLOBAL_METADATA, voters);
+    voters.forEach(cluster::startNode);
+    cluster.waitUntilCaughtUp();
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+  }
+
+  void runUntilOnlyGlobalVoterIsRecovering(NodeId node) {
+    cluster
+        .getScheduler()
+        .runUntil("the admission of " + node, () -> !isRecovering(node, GroupId.forPartition(0)));
+    cluster.getScheduler().runFor(Duration.ofSeconds(1));
+    assertThat(isRecovering(node, GroupId.GLOBAL_METADATA)).isTrue();
+  }
+
+  boolean isRecovering(NodeId node, GroupId group) {
+    return cluster.findStatus(node, group).map(ReplicaStatus::recovering).orElse(true);
+  }
+
+  /** Returns the action that brings it back. */
+  Runnable removeBystander(Absence absence) {
+    VirtualMachine bystander = cluster.getMachine(BYSTANDER);
+    return switch (absence) {
+      case CUT_OFF -> cluster.getNetwork().cutRoutes(Route.matchNode(BYSTANDER))::heal;
+      case PAUSED -> {
+        bystander.pauseProcess();
+        yield bystander::resumeProcess;
+      }
+      case KILLED -> {
+        bystander.killProcess();
+        yield () -> cluster.startNode(BYSTANDER);
+      }
+    };
+  }
+
+  void assertNoWritesFor(Duration duration) {
+    List<Long> initialCounts = cluster.getAcknowledgedCounts();
+    cluster.getScheduler().runFor(duration);
+    assertThat(cluster.getAcknowledgedCounts()).isEqualTo(initialCounts);
+  }
+}

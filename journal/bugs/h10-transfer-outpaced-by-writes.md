@@ -1,0 +1,8 @@
+# H10: a state transfer never finished under a high write rate
+
+- **Found by** a simulator test with a slow link (`journal/write-ahead-log.md`).
+- **Symptom.** A replica stayed in its copy for as long as writes outpaced `resources.transfer-rate`.
+- **Cause.** The cursor also copies the rows that are written ahead of it.
+- **Fix.** A copy runs at no less than 1.5 times the write rate of its group, which the replica measures from the entries that it applies.
+- **Test.** `CatchUpTest.finishesCopyWhileWritesOutpaceRateLimit`.
+- **Cost.** The limit is exceeded under such a load. A link that cannot carry 2.5 times the writes still prevents the end.
