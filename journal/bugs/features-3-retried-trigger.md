@@ -8,3 +8,7 @@
   initiation input too. For a trigger from format version 2, the recent request IDs decide.
 - **Test:** `ScheduleRollbackScenarioTest.triggerThatIsRetriedAtTheNewSiteRunsOnce`
 - **Cost:** None.
+
+The first fix still failed one of two runs of the tester's script: the workflow's tail arrived before the schedule's, and its activity ran
+before the suspension. `StrandedStartCheck` now holds such a workflow until the schedule has reconciled (`StrandedScheduledRunTest`). After a
+forced failover, a scheduled workflow therefore asks its schedule before each task, until it has completed a workflow task at the new site.

@@ -98,7 +98,7 @@ record ChildCheck(Partition partition, CheckChildRequest request) {
                     .thenCompose(mode -> buildResponse(parent, mode)));
   }
 
-  private static PeerMethod<CheckChildRequest, CheckChildResponse> createMethod(String name) {
+  static PeerMethod<CheckChildRequest, CheckChildResponse> createMethod(String name) {
     return new PeerMethod<>(
         name, TrafficClass.DATA, CheckChildRequest.parser(), CheckChildResponse.parser());
   }

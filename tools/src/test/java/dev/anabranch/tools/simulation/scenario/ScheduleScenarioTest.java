@@ -1,5 +1,6 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.chooseTimeOfAnotherLeader;
 import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.INTERVAL_SECONDS;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.SCHEDULE_ID;
@@ -391,13 +392,4 @@ final class ScheduleScenarioTest {
     return west;
   }
 
-  /** Returns a nominal time whose workflow has another partition leader than the schedule. */
-  private static Instant chooseTimeOfAnotherLeader(PartitionLeaders leaders) {
-    NodeId scheduleLeader = leaders.findLeader(SCHEDULE_WORKFLOW_ID);
-    return LongStream.range(1, 100)
-        .mapToObj(Instant::ofEpochSecond)
-        .filter(each -> !leaders.findLeader("shipment-" + each).equals(scheduleLeader))
-        .findFirst()
-        .orElseThrow();
-  }
 }

@@ -1,5 +1,7 @@
 package dev.anabranch.tools.simulation.scenario;
 
+import java.util.stream.LongStream;
+import dev.anabranch.cluster.transport.NodeId;
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import dev.anabranch.tools.simulation.client.RequestFactory;
@@ -137,5 +139,15 @@ final class ScheduleSteps {
         .getActionBuilder()
         .getStartWorkflowBuilder()
         .setInput(scenario.getScripts().registerScript(List.of(steps)));
+  }
+
+  /** Returns a nominal time whose workflow has another partition leader than the schedule. */
+  static Instant chooseTimeOfAnotherLeader(PartitionLeaders leaders) {
+    NodeId scheduleLeader = leaders.findLeader("temporal-sys-scheduler:" + SCHEDULE_ID);
+    return LongStream.range(1, 100)
+        .mapToObj(Instant::ofEpochSecond)
+        .filter(each -> !leaders.findLeader("shipment-" + each).equals(scheduleLeader))
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -1,0 +1,57 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import java.time.Instant;
+import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import org.junit.jupiter.params.provider.ValueSource;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.chooseTimeOfAnotherLeader;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.SCHEDULE_ID;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createPausedSchedule;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createTrigger;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.patchSchedule;
+import java.time.Duration;
+
+/** A schedule and its workflow are in different partitions, whose tails arrive separately. */
+final class StrandedScheduledRunTest {
+  private static final int PARTITION_COUNT = 3;
+  private static final String SCHEDULE_WORKFLOW_ID = "temporal-sys-scheduler:" + SCHEDULE_ID;
+
+  private final Scenario scenario =
+      Scenario.start(ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT));
+  private final ScenarioClient west = scenario.getSite("west").getClient();
+  private final PartitionLeaders leaders = new PartitionLeaders(scenario, PARTITION_COUNT);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void workflowWaitsForTheTailOfItsSchedule(boolean hasRival) {
+    scenario.runFor(Duration.ofSeconds(15));
+    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    Instant time = chooseTimeOfAnotherLeader(leaders);
+    String workflowId = "shipment-" + time;
+    NetworkFault workflowHold = leaders.holdReplicationOf(workflowId);
+    NetworkFault scheduleHold = leaders.holdReplicationOf(SCHEDULE_WORKFLOW_ID);
+    patchSchedule(scenario.getSite("east").getClient(), createTrigger(time));
+    scenario.runFor(Duration.ofSeconds(2));
+    west.failOverByForce();
+    scenario.getSite("west").startWorker();
+
+    workflowHold.heal();
+    scenario.runFor(Duration.ofSeconds(10));
+    assertThat(west.getHistory(workflowId, "")).hasSize(2);
+    if (hasRival) {
+      patchSchedule(west, createTrigger());
+      scenario.runFor(Duration.ofMillis(500));
+    }
+    scheduleHold.heal();
+    scenario.runFor(Duration.ofSeconds(15));
+
+    assertThat(west.describeRun(workflowId, "").getWorkflowExecutionInfo().getStatus())
+        .isEqualTo(
+            hasRival ? WORKFLOW_EXECUTION_STATUS_TERMINATED : WORKFLOW_EXECUTION_STATUS_COMPLETED);
+    scenario.finish();
+  }
+}
