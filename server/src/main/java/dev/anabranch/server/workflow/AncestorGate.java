@@ -1,7 +1,5 @@
 package dev.anabranch.server.workflow;
 
-import dev.anabranch.cluster.transport.PeerMethod;
-import dev.anabranch.protocol.frontend.CheckChildResponse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.GroupId;
@@ -9,10 +7,12 @@ import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
 import dev.anabranch.cluster.runtime.BoundedMap;
 import dev.anabranch.cluster.runtime.NodeClock;
+import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.engine.child.ChildModes;
 import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.frontend.CheckChildRequest;
+import dev.anabranch.protocol.frontend.CheckChildResponse;
 import dev.anabranch.protocol.matching.TaskHint;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.state.RunState;
@@ -31,7 +31,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Suspends the orphans whose chains began under format version 1, which has no record for a
  * suspension. Such a child asks its ancestors before it starts a task, if a failover can have
- * rolled back one of their starts. It also applies the {@link StrandedStartCheck}. Confined to the partition's loop.
+ * rolled back one of their starts. It also applies the {@link StrandedStartCheck}. Confined to the
+ * partition's loop.
  */
 final class AncestorGate {
   private static final Duration PERMIT_LIFETIME = Duration.ofMillis(200);
@@ -57,7 +58,8 @@ final class AncestorGate {
   /** Returns whether the current run needs {@link #requestPermit} before it starts a task. */
   boolean mustWait(Decision decision) {
     RunState run = decision.getRun();
-    if (!ChildCheck.isRequired(run) && !StrandedStartCheck.isRequired(partition.getWriteGate(), decision)) {
+    if (!ChildCheck.isRequired(run)
+        && !StrandedStartCheck.isRequired(partition.getWriteGate(), decision)) {
       return false;
     }
     NamespaceRecord namespace = node.directory().findById(decision.getContext().namespaceId());
@@ -76,7 +78,12 @@ final class AncestorGate {
   /** Completes with whether {@code run} can start tasks. Terminates it if no run can adopt it. */
   CompletableFuture<Boolean> requestPermit(WorkflowKey key, RunState run) {
     CheckChildRequest request = ChildCheck.createRequest(key.namespaceId(), run);
-    return readMode(ChildCheck.isRequired(run) ? ChildCheck.selectMethod(request) : StrandedStartCheck.METHOD, request, 1)
+    return readMode(
+            ChildCheck.isRequired(run)
+                ? ChildCheck.selectMethod(request)
+                : StrandedStartCheck.METHOD,
+            request,
+            1)
         .handleAsync(
             // An ancestor that does not answer can have lost the start.
             (mode, failure) -> failure == null ? mode : ChildMode.CHILD_MODE_SUSPENDED,
@@ -102,19 +109,21 @@ final class AncestorGate {
     backlog.reloadNamespace(namespaceId);
   }
 
-  private CompletableFuture<ChildMode> readMode(PeerMethod<CheckChildRequest, CheckChildResponse> method, CheckChildRequest request, int ancestorCount) {
+  private CompletableFuture<ChildMode> readMode(
+      PeerMethod<CheckChildRequest, CheckChildResponse> method,
+      CheckChildRequest request,
+      int ancestorCount) {
     Topology topology = node.topology();
     GroupId group = ChildCheck.getParentKey(request).getGroupId(topology.getPartitionCount());
     return node.router()
-        .callLeader(
-            topology.getLocalNode().site(),
-            group, method,
-            request,
-            RETRY_INTERVAL)
+        .callLeader(topology.getLocalNode().site(), group, method, request, RETRY_INTERVAL)
         .thenCompose(
             response ->
                 response.hasParentCheck() && ancestorCount < MAX_ANCESTOR_COUNT
-                    ? readMode(ChildCheck.selectMethod(response.getParentCheck()), response.getParentCheck(), ancestorCount + 1)
+                    ? readMode(
+                        ChildCheck.selectMethod(response.getParentCheck()),
+                        response.getParentCheck(),
+                        ancestorCount + 1)
                     : completedFuture(response.getMode()));
   }
 

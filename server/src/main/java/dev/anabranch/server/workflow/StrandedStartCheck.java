@@ -1,26 +1,26 @@
 package dev.anabranch.server.workflow;
 
-import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.history.HistorySegment;
-import java.util.List;
-import dev.anabranch.server.store.WorkflowKey;
-import dev.anabranch.protocol.partition.InputOccurrence;
-import dev.anabranch.server.partition.WriteGate;
-import dev.anabranch.protocol.transition.ChildMode;
-import dev.anabranch.protocol.identifiers.TransitionId;
-import dev.anabranch.engine.child.Orphans;
-import dev.anabranch.protocol.partition.WorkflowHead;
-import dev.anabranch.server.store.WorkflowRows;
 import dev.anabranch.cluster.transport.PeerMethod;
-import dev.anabranch.engine.state.InputIds;
-import dev.anabranch.server.partition.Partition;
 import dev.anabranch.engine.child.ChildModes;
-import dev.anabranch.server.partition.InputLookup;
-import dev.anabranch.server.partition.WorkflowSnapshot;
-import java.util.concurrent.CompletableFuture;
+import dev.anabranch.engine.child.Orphans;
 import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.frontend.CheckChildRequest;
 import dev.anabranch.protocol.frontend.CheckChildResponse;
+import dev.anabranch.protocol.history.HistorySegment;
+import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.InputOccurrence;
+import dev.anabranch.protocol.partition.WorkflowHead;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.ChildMode;
+import dev.anabranch.server.partition.InputLookup;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowSnapshot;
+import dev.anabranch.server.partition.WriteGate;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.store.WorkflowRows;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Holds a scheduled workflow that arrives in a stranded tail until its schedule has its own tail.
@@ -69,7 +69,8 @@ final class StrandedStartCheck {
         .thenApply(
             mustWait ->
                 CheckChildResponse.newBuilder()
-                    .setMode(mustWait ? ChildMode.CHILD_MODE_SUSPENDED : ChildMode.CHILD_MODE_RUNNING)
+                    .setMode(
+                        mustWait ? ChildMode.CHILD_MODE_SUSPENDED : ChildMode.CHILD_MODE_RUNNING)
                     .build());
   }
 

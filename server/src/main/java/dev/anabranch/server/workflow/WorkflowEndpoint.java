@@ -70,7 +70,9 @@ public final class WorkflowEndpoint {
     endpoint.register(
         ChildCheck.METHOD,
         (leader, request) -> new ChildCheck(leader.partition(), request).checkChild());
-    endpoint.register(StrandedStartCheck.METHOD, (leader, request) -> StrandedStartCheck.checkStart(leader.partition(), request));
+    endpoint.register(
+        StrandedStartCheck.METHOD,
+        (leader, request) -> StrandedStartCheck.checkStart(leader.partition(), request));
     ExecutionHandlers.registerHandlers(this);
     WorkflowTaskHandlers.registerHandlers(this);
     ActivityHandlers.registerHandlers(this);

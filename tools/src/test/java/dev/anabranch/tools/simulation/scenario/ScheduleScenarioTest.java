@@ -1,9 +1,9 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.chooseTimeOfAnotherLeader;
 import static dev.anabranch.tools.simulation.scenario.FailoverFixture.SMALL;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.INTERVAL_SECONDS;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.SCHEDULE_ID;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.chooseTimeOfAnotherLeader;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createDefinition;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createPausedSchedule;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createSchedule;
@@ -28,7 +28,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.Timestamp;
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
-import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
 import io.temporal.api.schedule.v1.Schedule;
@@ -41,7 +40,6 @@ import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 final class ScheduleScenarioTest {
@@ -391,5 +389,4 @@ final class ScheduleScenarioTest {
     scenario.runFor(Duration.ofSeconds(10));
     return west;
   }
-
 }

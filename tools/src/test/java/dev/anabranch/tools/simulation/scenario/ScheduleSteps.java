@@ -1,9 +1,8 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import java.util.stream.LongStream;
-import dev.anabranch.cluster.transport.NodeId;
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
+import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** The calls on one schedule that its scenario tests share. */
 final class ScheduleSteps {

@@ -1,19 +1,20 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import java.time.Instant;
-import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP;
-import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.anabranch.tools.simulation.environment.NetworkFault;
-import org.junit.jupiter.params.provider.ValueSource;
-import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
-import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.chooseTimeOfAnotherLeader;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.SCHEDULE_ID;
+import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.chooseTimeOfAnotherLeader;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createPausedSchedule;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.createTrigger;
 import static dev.anabranch.tools.simulation.scenario.ScheduleSteps.patchSchedule;
+import static io.temporal.api.enums.v1.ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_SKIP;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_COMPLETED;
+import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.tools.simulation.environment.NetworkFault;
 import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A schedule and its workflow are in different partitions, whose tails arrive separately. */
 final class StrandedScheduledRunTest {
