@@ -8,5 +8,6 @@
   commits its pending inputs and lost runs before the switch. Those rows count for nothing until the switch. Rebuilds of large entries
   reserve memory. A workflow keeps at most 50 MiB of results for salvage, and beyond that none: a part of a tail could omit a compensation.
 - **Rejected.** Paging after the switch needs a durable cursor that release 0.2.0 would ignore. Loading results on demand would make decisions asynchronous.
-- **Test.** `StoredWorkScenarioTest.switchCommitsTheInputsOfALongTailInPages`, also with a restart between the pages.
+- **Test.** `StoredWorkScenarioTest.switchCommitsTheInputsOfALongTailInPages`, also with a restart between the pages, and
+  `switchKeepsAllResultsOfATailOrNone`. A directory that release 0.2.0 had crashed on restarted with the fix, and stayed up.
 - **Cost.** Steps of a tail with over 50 MiB of results run again. They are reported as before.

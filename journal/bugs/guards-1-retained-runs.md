@@ -5,7 +5,7 @@
 - **Cause.** Purges, rebuilds and truncations parsed all run rows of the ID into one list.
 - **Fix.** `RunRecordScan` reads paced pages, one run at a time. A purge keeps the IDs of deleted and lost runs and of the oldest
   remaining one (`PurgeCandidates`). A rebuild keeps the runs that differ between the two branches, without payloads (`ChangedRuns`).
-  A truncation does likewise, and no longer loads all late signals. No row changes, so a crashed directory opens.
+  A truncation does likewise, and no longer loads all late signals. No row changes, and three sites that release 0.2.0 had crashed restarted with the fix and served the workflow.
 - **Tests.** `StoredWorkScenarioTest.purgeHoldsFewOfTheRetainedRuns` and `rebuildHoldsFewOfTheRetainedRuns` count live objects during the scan.
 - **Cost.** A rebuild of several runs takes two more reads. Each purge still reads all run rows of its ID.
 - **Not bounded.** A rebuild commits the index rows of all runs that it adds at once, and those contain the runs' memos.

@@ -4,4 +4,5 @@
 - **Symptom.** 150 s after the deletion of a namespace of 300 MiB, the store still had over 300 MiB.
 - **Cause.** The range deletions were still in `BufferedStore`, which passed writes on only at 256 KiB. RocksDB had not seen them, so nothing compacted.
 - **Fix.** The buffer is also drained every 2 s.
-- **Test.** `BufferedStoreTest.idleStorePassesADeletionOn`.
+- **Test.** `BufferedStoreTest.idleStorePassesADeletionOn`. On a process, the store fell to 17 MiB within 70 s of the deletion.
+- **Still open.** While 1,200 MiB expired under a retention of 1 s, the store still peaked at 837 MiB, and had 76 MiB 40 s later. Compactions are paced.

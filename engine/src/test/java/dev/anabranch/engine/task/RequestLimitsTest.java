@@ -27,8 +27,11 @@ import dev.anabranch.protocol.ClientMessages;
 import dev.anabranch.protocol.transition.Transition;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.Payload;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.common.v1.Priority;
+import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.failure.v1.Failure;
+import io.temporal.api.history.v1.MarkerRecordedEventAttributes;
 import io.temporal.api.protocol.v1.Message;
 import io.temporal.api.taskqueue.v1.StickyExecutionAttributes;
 import io.temporal.api.update.v1.Outcome;
@@ -152,21 +155,25 @@ class RequestLimitsTest {
 
   @Test
   void refusesARecordBeforeTheTransitionExceedsItsLimit() {
-    var signal = SignalWorkflowExecutionRequest.newBuilder().setSignalName("large");
-    signal.getInputBuilder().addPayloadsBuilder().setData(ByteString.copyFrom(new byte[2_000_000]));
+    var payload = Payload.newBuilder().setData(ByteString.copyFrom(new byte[2_000_000]));
+    var marker =
+        MarkerRecordedEventAttributes.newBuilder()
+            .putDetails("data", Payloads.newBuilder().addPayloads(payload).build());
 
-    assertFailsWith(
-        Code.INVALID_ARGUMENT,
-        () ->
-            branch.execute(
-                decision -> {
-                  for (int index = 0; index < 40; index++) {
-                    SignalHandler.signalWorkflow(
-                        decision,
-                        signal.setRequestId("request-" + index).build(),
-                        /* earlier= */ null);
-                  }
-                }));
+    assertThat(
+            assertFailsWith(
+                Code.INVALID_ARGUMENT,
+                () ->
+                    branch.execute(
+                        decision -> {
+                          for (int index = 0; index < 40; index++) {
+                            decision.appendEvent(
+                                decision
+                                    .createEvent(EventType.EVENT_TYPE_MARKER_RECORDED)
+                                    .setMarkerRecordedEventAttributes(marker));
+                          }
+                        })))
+        .hasMessageContaining("would add at least 68");
   }
 
   @Test

@@ -38,7 +38,7 @@ final class OversizedHistoryScenarioTest extends MemoryFixture {
     east.getClient().signalWorkflow(WORKFLOW_ID, "after the reset point");
     Payloads result = TextPayloads.encodeText("x".repeat(2_000_000));
     for (int index = 0; index < ACTIVITY_COUNT; index++) {
-      completeActivity(result);
+      completeActivity(east.getClient(), result);
     }
 
     run = east.getClient().describeRun(WORKFLOW_ID, "").getWorkflowExecutionInfo().getExecution();
@@ -61,21 +61,19 @@ final class OversizedHistoryScenarioTest extends MemoryFixture {
         .doesNotContain(EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLETED);
   }
 
-  private void completeActivity(Payloads result) {
+  static void completeActivity(ScenarioClient client, Payloads result) {
     var poll =
         PollActivityTaskQueueRequest.newBuilder()
             .setNamespace(Scenario.NAMESPACE)
             .setTaskQueue(Runs.toNormalQueue(QUEUE_NAME));
-    var task =
-        east.getClient().call(WorkflowServiceGrpc.getPollActivityTaskQueueMethod(), poll.build());
-    east.getClient()
-        .call(
-            WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(),
-            RespondActivityTaskCompletedRequest.newBuilder()
-                .setNamespace(Scenario.NAMESPACE)
-                .setTaskToken(task.getTaskToken())
-                .setResult(result)
-                .build());
+    var task = client.call(WorkflowServiceGrpc.getPollActivityTaskQueueMethod(), poll.build());
+    client.call(
+        WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod(),
+        RespondActivityTaskCompletedRequest.newBuilder()
+            .setNamespace(Scenario.NAMESPACE)
+            .setTaskToken(task.getTaskToken())
+            .setResult(result)
+            .build());
   }
 
   static Command createActivity(int index) {

@@ -10,6 +10,7 @@ import dev.anabranch.tools.simulation.ledger.PartitionRows;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.common.v1.Header;
 import io.temporal.api.common.v1.Memo;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Work whose size the age of a workflow controls, and that each new leader would repeat. */
@@ -123,6 +125,32 @@ final class StoredWorkScenarioTest extends MemoryFixture {
                 .flatMap(record -> record.getInputsList().stream())
                 .map(RolledBackInput::getSignalName))
         .containsExactlyElementsOf(signalNames);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 4", "27, 0"})
+  void switchKeepsAllResultsOfATailOrNone(int stepCount, int expectedRowCount) {
+    ManualTasks.startWorkflow(scenario, WORKFLOW_ID, OversizedHistoryScenarioTest.QUEUE_NAME);
+    ManualTasks.completeTask(
+        east.getClient(),
+        OversizedHistoryScenarioTest.QUEUE_NAME,
+        IntStream.range(0, stepCount)
+            .mapToObj(OversizedHistoryScenarioTest::createActivity)
+            .toList());
+    scenario.awaitReplication();
+    east.holdReplication();
+    Payloads result = TextPayloads.encodeText("x".repeat(2_000_000));
+    for (int index = 0; index < stepCount; index++) {
+      OversizedHistoryScenarioTest.completeActivity(east.getClient(), result);
+    }
+
+    central.getClient().failOverByForce();
+    central.getClient().signalWorkflow(WORKFLOW_ID, "winning");
+    scenario.healFaults();
+    scenario.getScheduler().runUntil("the switch", () -> countRows(PartitionTable.ROLLBACK) > 0);
+
+    assertThat(countRows(PartitionTable.SALVAGEABLE_STEP)).isEqualTo(expectedRowCount);
+    assertThat(east.getClient().listRollbacks().getFirst().getStepsCount()).isEqualTo(stepCount);
   }
 
   private List<WorkflowExecution> createRuns() {
