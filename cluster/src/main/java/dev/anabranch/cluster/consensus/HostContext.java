@@ -16,5 +16,6 @@ record HostContext(
     StoreFlusher storeFlusher,
     TransferPacer transferPacer,
     DiskWitness witness,
+    FoundingFilter foundingFilter,
     ConsensusOptions options,
     IntSupplier deploymentFormat) {}

@@ -1,4 +1,5 @@
 package dev.anabranch.cluster.consensus;
+import dev.anabranch.protocol.membership.RestoreInfo;
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.consensus.StateChunk;
@@ -11,6 +12,11 @@ import java.util.OptionalLong;
  * them. Thread-safe.
  */
 public interface InitialState {
+  /** Returns what the founders compare, so that they import the same rows. */
+  default RestoreInfo describeRestore() {
+    return RestoreInfo.getDefaultInstance();
+  }
+
   /** Returns the index at which the rows of {@code group} were read, if there are any. */
   OptionalLong findAppliedIndex(GroupId group);
 

@@ -82,8 +82,7 @@ public final class LocalReplicaHost implements ReplicaHost {
                 recovery.witnessState(),
                 isDiskSuspect,
                 options.trustsDisks()),
-            options,
-            deploymentFormat);
+            new FoundingFilter(transport.getLocalNode().site()), options, deploymentFormat);
     return new LocalReplicaHost(host, recovery.replicas());
   }
 
@@ -188,6 +187,11 @@ public final class LocalReplicaHost implements ReplicaHost {
   }
 
   @Override
+  public FoundingFilter getFoundingFilter() {
+    return host.foundingFilter();
+  }
+
+  @Override
   public Duration getSyncLatency() {
     return host.witness().getSyncLatency();
   }
@@ -219,6 +223,9 @@ public final class LocalReplicaHost implements ReplicaHost {
   }
 
   private void dispatchMessages(NodeId source, RaftMessageBatch batch) {
+    if (!host.foundingFilter().admitSender(source, batch.getFoundingId())) {
+      return;
+    }
     Map<ReplicaLoop, List<RaftMessage>> messagesByLoop = new LinkedHashMap<>();
     for (RaftMessage message : batch.getMessagesList()) {
       if (GroupId.isValidNumber(message.getGroup())) {

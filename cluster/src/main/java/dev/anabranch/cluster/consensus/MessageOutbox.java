@@ -18,11 +18,13 @@ final class MessageOutbox {
   }
 
   private final Transport transport;
+  private final FoundingFilter foundingFilter;
   private final PeerMessageType<RaftMessageBatch> messageType;
   private final Map<NodeId, PeerBatch> batches = new LinkedHashMap<>();
 
-  MessageOutbox(Transport transport, PeerMessageType<RaftMessageBatch> messageType) {
+  MessageOutbox(Transport transport, FoundingFilter foundingFilter, PeerMessageType<RaftMessageBatch> messageType) {
     this.transport = transport;
+    this.foundingFilter = foundingFilter;
     this.messageType = messageType;
   }
 
@@ -42,6 +44,6 @@ final class MessageOutbox {
   }
 
   private void sendBatch(NodeId target, PeerBatch batch) {
-    transport.send(target, messageType, batch.messages.build());
+    transport.send(target, messageType, batch.messages.setFoundingId(foundingFilter.getFoundingId()).build());
   }
 }

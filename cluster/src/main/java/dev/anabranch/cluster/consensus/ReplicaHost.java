@@ -31,6 +31,8 @@ public interface ReplicaHost extends AutoCloseable {
    */
   CompletableFuture<Void> createGroup(GroupId group, List<NodeId> voters);
 
+  FoundingFilter getFoundingFilter();
+
   /** Adds a member that receives the log but does not vote. Completes when that has committed. */
   CompletableFuture<Void> addLearner(GroupId group, NodeId node);
 

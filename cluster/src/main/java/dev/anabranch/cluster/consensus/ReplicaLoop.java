@@ -48,7 +48,7 @@ final class ReplicaLoop {
     this.host = host;
     this.loop = loop;
     this.listener = listener;
-    outbox = new MessageOutbox(host.transport(), messageType);
+    outbox = new MessageOutbox(host.transport(), host.foundingFilter(), messageType);
     bulkReadExecutor = MoreExecutors.newSequentialExecutor(host.runtime().getBackgroundExecutor());
   }
 

@@ -28,7 +28,7 @@ public final class WriteBatch implements KeyValueWriter {
   private long encodedBytes;
 
   /** Makes the writes that {@link #drainEncoded} returned on {@code writer}. */
-  static void replayWrites(ByteString encoded, KeyValueWriter writer) {
+  public static void replayWrites(ByteString encoded, KeyValueWriter writer) {
     CodedInputStream input = encoded.newCodedInput();
     try {
       while (!input.isAtEnd()) {

@@ -44,6 +44,9 @@ final class MemberAgent {
   /** Bounds the wait for the global group, so that a node of an isolated site becomes ready. */
   private static final Duration GLOBAL_ADMISSION_TIMEOUT = Duration.ofSeconds(3);
 
+  /** A node that reaches no other node of its site must still vote in the global group. */
+  private static final Duration FOUNDING_CONFIRMATION_TIMEOUT = Duration.ofSeconds(3);
+
   private final MembershipOptions options;
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -52,6 +55,7 @@ final class MemberAgent {
   private final LeaderRouter router;
   private final ClusterView view;
   private final SiteStateFile stateFile;
+  private final GlobalFounding globalFounding;
   private final NodeId localNode;
   private final NodeClock clock;
   private final PerformanceProbe probe;
@@ -83,9 +87,12 @@ final class MemberAgent {
     this.view = view;
     this.stateFile = stateFile;
     this.localNode = options.localNode();
+    this.globalFounding = new GlobalFounding(runtime, transport, view, options.restore());
     SiteState storedState = stateFile.readState();
     if (storedState != null) {
       view.updateState(storedState);
+      replicaHost.getFoundingFilter().setFoundingId(storedState.getFoundingId());
+      replicaHost.getFoundingFilter().setConfirmed(storedState.getFoundingId() == 0 || storedState.getMembersCount() == 1);
       formed = true;
     }
     transport.register(
@@ -103,6 +110,7 @@ final class MemberAgent {
 
   void start() {
     if (formed) {
+      loop.schedule(FOUNDING_CONFIRMATION_TIMEOUT, () -> replicaHost.getFoundingFilter().setConfirmed(true));
       joinSite();
       return;
     }
@@ -111,11 +119,11 @@ final class MemberAgent {
             transport,
             view,
             options.foundingDelay(),
-            state -> {
+            state -> globalFounding.checkRestore(state, () -> {
               adoptState(state);
               formed = true;
               joinSite();
-            })
+            }))
         .pollNodes();
   }
 
@@ -166,11 +174,21 @@ final class MemberAgent {
   private void joinSite() {
     SiteState state = view.getState();
     boolean alone = state.getMembersCount() == 1;
-    if (state.getFounding() || alone) {
-      view.getSiteGroups().forEach(group -> bootstrapGroup(group, getPlacedNodes(group)));
+    String backupId = state.getRestore().getBackupId();
+    boolean hasOtherBackup = state.getFounding() && !backupId.equals(options.restore().getBackupId());
+    if (hasOtherBackup) {
+      LOG.warn(
+          "Site {} is being founded {}. That waits until this node starts in the same way",
+          localNode.site(),
+          backupId.isEmpty() ? "without --restore-from" : "with --restore-from and the backup " + backupId);
     }
-    if (!state.getGlobalFounded() || (alone && state.getGlobalFoundersCount() == 1)) {
-      bootstrapGroup(GroupId.GLOBAL_METADATA, WireNames.decodeNodes(state.getGlobalFoundersList()));
+    if (state.getFounding() || alone) {
+      view.getSiteGroups().stream()
+          .filter(group -> !hasOtherBackup || group.kind() == GroupKind.SITE_METADATA)
+          .forEach(group -> bootstrapGroup(group, getPlacedNodes(group)));
+    }
+    if (!hasOtherBackup && (!state.getGlobalFounded() || (alone && state.getGlobalFoundersCount() == 1))) {
+      globalFounding.orderFounders(founders -> bootstrapGroup(GroupId.GLOBAL_METADATA, founders));
     }
     lastRemoteResponseNanos = clock.getMonotonicNanos();
     joinNanos = lastRemoteResponseNanos;
@@ -258,6 +276,7 @@ final class MemberAgent {
       runtime.halt(reason, new IllegalStateException(reason));
       return;
     }
+    replicaHost.getFoundingFilter().setConfirmed(true);
     if (!router.isLeader(GroupId.SITE_METADATA)) {
       lastRemoteResponseNanos = clock.getMonotonicNanos();
     }
@@ -293,6 +312,7 @@ final class MemberAgent {
 
   private void adoptState(SiteState state) {
     view.updateState(state);
+    replicaHost.getFoundingFilter().setFoundingId(state.getFoundingId());
     stateFile.writeState(state);
   }
 

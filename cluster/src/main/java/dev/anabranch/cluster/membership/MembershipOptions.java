@@ -1,4 +1,5 @@
 package dev.anabranch.cluster.membership;
+import dev.anabranch.protocol.membership.RestoreInfo;
 
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.membership.Member;
@@ -14,6 +15,7 @@ import java.util.List;
  * @param replicaCount applies when the site is founded
  * @param deadNodeTimeout how long a node can be silent before its replicas are rebuilt elsewhere
  * @param foundingDelay how long an empty node waits for a contact from an existing site
+ * @param restore the backup with which this node has started, or the default instance
  */
 public record MembershipOptions(
     NodeId localNode,
@@ -21,7 +23,8 @@ public record MembershipOptions(
     int partitionCount,
     int replicaCount,
     Duration deadNodeTimeout,
-    Duration foundingDelay) {
+    Duration foundingDelay,
+    RestoreInfo restore) {
   /** Covers the interval of announcements and the longest delay between two dials, twice. */
   public static final Duration FOUNDING_DELAY = Duration.ofSeconds(2);
 

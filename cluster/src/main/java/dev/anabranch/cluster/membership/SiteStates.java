@@ -33,6 +33,9 @@ final class SiteStates {
             .addAllMembers(members)
             .addAllPartitions(
                 Collections.nCopies(options.partitionCount(), Placement.getDefaultInstance()));
+    if (!options.restore().getBackupId().isEmpty()) {
+      state.setRestore(options.restore());
+    }
     for (SiteMembers site : options.sites()) {
       List<String> voters =
           PlacementPlanner.planMetadataVoters(

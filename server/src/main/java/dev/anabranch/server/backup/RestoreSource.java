@@ -1,4 +1,11 @@
 package dev.anabranch.server.backup;
+import java.util.Arrays;
+import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.cluster.storage.StoredRows;
+import dev.anabranch.protocol.namespace.DirectoryDelta;
+import dev.anabranch.protocol.backup.SnapshotId;
+import dev.anabranch.protocol.membership.RestoreInfo;
+import com.google.protobuf.util.Timestamps;
 
 import static java.util.Objects.requireNonNull;
 
@@ -28,11 +35,13 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class RestoreSource implements InitialState {
   private final BackupFiles files;
+  private final RestoreInfo info;
   private final Map<GroupId, SnapshotInfo> snapshots = new TreeMap<>();
   private final Map<GroupId, Long> readPositions = new ConcurrentHashMap<>();
 
-  private RestoreSource(BackupFiles files) {
+  private RestoreSource(BackupFiles files, RestoreInfo info) {
     this.files = files;
+    this.info = info;
   }
 
   /**
@@ -45,7 +54,7 @@ public final class RestoreSource implements InitialState {
       BackupFiles files, NodeConfig config, boolean areAllSitesLost) throws IOException {
     BackupManifest manifest = files.readManifest();
     checkEqual("deployment", manifest.getDeployment(), config.deployment());
-    // The first site founds the global group, and the last running site can have been another one.
+    // The manuals of earlier releases gave the first site the backup of the last running site.
     boolean restoresOnlyDirectory =
         areAllSitesLost
             && manifest.getUsesDirectoryCopy()
@@ -59,9 +68,15 @@ public final class RestoreSource implements InitialState {
       throw new IOException(
           "the backup's site had declared the other sites lost, so restoring it needs --all-sites-lost");
     }
-    var source = new RestoreSource(files);
+    RestoreInfo.Builder info = RestoreInfo.newBuilder().setBackupId(manifest.getBackupId());
+    if (areAllSitesLost || config.sites().size() == 1) {
+      info.getDirectoryBuilder()
+          .setRevision(readDirectoryRevision(files, manifest.getSnapshotsList().getLast().getId()))
+          .setCreateMillis(Timestamps.toMillis(manifest.getCreateTime()));
+    }
+    var source = new RestoreSource(files, info.build());
     for (SnapshotInfo snapshot : manifest.getSnapshotsList()) {
-      if (snapshot.getId().hasPartition() || areAllSitesLost || config.sites().size() == 1) {
+      if (snapshot.getId().hasPartition() || info.hasDirectory()) {
         source.snapshots.put(BackupFiles.getGroup(snapshot.getId()), snapshot);
       }
     }
@@ -69,6 +84,11 @@ public final class RestoreSource implements InitialState {
       source.snapshots.keySet().retainAll(Set.of(GroupId.GLOBAL_METADATA));
     }
     return source;
+  }
+
+  @Override
+  public RestoreInfo describeRestore() {
+    return info;
   }
 
   @Override
@@ -84,6 +104,18 @@ public final class RestoreSource implements InitialState {
         files.readChunk(requireNonNull(snapshots.get(group)).getId(), position);
     readPositions.put(group, stored.endPosition());
     return stored.chunk().getLast() ? markRestored(group, stored.chunk()) : stored.chunk();
+  }
+
+  private static long readDirectoryRevision(BackupFiles files, SnapshotId id) throws IOException {
+    var header = new HeaderCollector();
+    long position = 0;
+    BackupFiles.StoredChunk stored;
+    do {
+      stored = files.readChunk(id, position);
+      WriteBatch.replayWrites(stored.chunk().getWrites(), header);
+      position = stored.endPosition();
+    } while (!stored.chunk().getLast());
+    return header.revision;
   }
 
   private static StateChunk markRestored(GroupId group, StateChunk lastChunk) {
@@ -105,5 +137,23 @@ public final class RestoreSource implements InitialState {
           "the backup has %s %s, but the configuration has %s"
               .formatted(key, backupValue, configValue));
     }
+  }
+
+  /** Finds the directory's revision among the rows of the global group. A chunk has only puts. */
+  private static final class HeaderCollector implements KeyValueWriter {
+    private long revision;
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+      if (Arrays.equals(key, MetadataTable.DIRECTORY_HEADER.startKey().build())) {
+        revision = StoredRows.parseRow(DirectoryDelta.parser(), value).getRevision();
+      }
+    }
+
+    @Override
+    public void delete(byte[] key) {}
+
+    @Override
+    public void deleteRange(byte[] startKey, byte[] endKey) {}
   }
 }

@@ -1,4 +1,7 @@
 package dev.anabranch.server.node;
+import dev.anabranch.protocol.membership.RestoreInfo;
+import dev.anabranch.cluster.consensus.InitialState;
+import org.jspecify.annotations.Nullable;
 
 import dev.anabranch.cluster.consensus.LocalReplicaHost;
 import dev.anabranch.cluster.consensus.ReplicaHost;
@@ -79,7 +82,7 @@ public final class Node implements AutoCloseable {
             this::getDeploymentFormat);
     membership =
         new Membership(
-            createMembershipOptions(config), runtime, environment.disk(), transport, replicaHost);
+            createMembershipOptions(config, environment.consensusOptions().initialState()), runtime, environment.disk(), transport, replicaHost);
     api = new ApiDispatcher(runtime.getMeterRegistry());
     GroupRouter router = membership.getRouter();
     Topology topology = membership.getTopology();
@@ -248,7 +251,7 @@ public final class Node implements AutoCloseable {
         .withRebuildFromCheckpoints(config.reconciliation().rebuildFromCheckpoints());
   }
 
-  private static MembershipOptions createMembershipOptions(NodeConfig config) {
+  private static MembershipOptions createMembershipOptions(NodeConfig config, @Nullable InitialState backup) {
     List<SiteMembers> sites = new ArrayList<>();
     for (NodeConfig.Site site : config.sites()) {
       SiteMembers.Builder members = SiteMembers.newBuilder().setSite(site.name());
@@ -268,6 +271,7 @@ public final class Node implements AutoCloseable {
         config.replicas(),
         config.membership().deadNodeTimeout(),
         // No other node can know an ephemeral port.
-        config.listen().peer().port() == 0 ? Duration.ZERO : MembershipOptions.FOUNDING_DELAY);
+        config.listen().peer().port() == 0 ? Duration.ZERO : MembershipOptions.FOUNDING_DELAY,
+ backup == null ? RestoreInfo.getDefaultInstance() : backup.describeRestore());
   }
 }

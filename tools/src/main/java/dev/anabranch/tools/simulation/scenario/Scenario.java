@@ -183,6 +183,16 @@ public final class Scenario {
     monitor.observeSettings(namespace, settings);
   }
 
+  /** Kills every node and empties its disk. */
+  public void loseAllSites() {
+    sites.values().forEach(SimulatedSite::killNodes);
+    runFor(Duration.ofSeconds(1));
+    getNodes().forEach(node -> node.getMachine().getDisk().wipe());
+    sites.keySet().forEach(monitor::observeLossOfAllDisks);
+    // The invariants record the global group under the empty site name.
+    monitor.observeLossOfAllDisks("");
+  }
+
   /** For a declaration or a restore of all sites that lacks confirmed transitions. */
   public void expectLossOfConfirmedHistory() {
     monitor.expectLossOfConfirmedHistory();

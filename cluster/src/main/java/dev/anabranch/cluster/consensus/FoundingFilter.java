@@ -1,0 +1,45 @@
+package dev.anabranch.cluster.consensus;
+
+import dev.anabranch.cluster.transport.NodeId;
+
+/**
+ * Keeps the replicas of two foundings of a site apart. A restore starts every group again at term
+ * 0, so the terms and indexes of an earlier disk mean nothing in it. Thread-safe.
+ *
+ * <p>Other sites do not know this site's founding ID. A node that restarts therefore ignores them
+ * until its own site has confirmed its ID, in case the global group was founded again too.
+ */
+public final class FoundingFilter {
+  private final String localSite;
+  private volatile long foundingId;
+  private volatile boolean isConfirmed = true;
+
+  FoundingFilter(String localSite) {
+    this.localSite = localSite;
+  }
+
+  /** 0 stands for an unknown founding, and matches every other. */
+  public void setFoundingId(long id) {
+    foundingId = id;
+  }
+
+  public void setConfirmed(boolean confirmed) {
+    isConfirmed = confirmed;
+  }
+
+  long getFoundingId() {
+    return foundingId;
+  }
+
+  /** Returns whether to process the Raft messages of {@code source}. */
+  boolean admitSender(NodeId source, long sourceFoundingId) {
+    if (!source.site().equals(localSite)) {
+      return isConfirmed;
+    }
+    long localId = foundingId;
+    if (!isConfirmed && sourceFoundingId == localId) {
+      isConfirmed = true;
+    }
+    return sourceFoundingId == localId || sourceFoundingId == 0 || localId == 0;
+  }
+}

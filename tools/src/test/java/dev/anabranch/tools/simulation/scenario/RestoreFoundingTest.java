@@ -1,0 +1,195 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.RetireSiteRequest;
+import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.server.backup.RestoreSource;
+import dev.anabranch.tools.simulation.environment.VirtualDisk;
+import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The nodes and sites of a restore start with different backups, options or disks. */
+class RestoreFoundingTest {
+  private static final ScenarioOptions THREE_SITES = ScenarioOptions.DEFAULT.withPartitionCount(3);
+  private static final ScenarioOptions ONE_SITE = THREE_SITES.withSites(List.of("east"));
+  private static final List<String> WORKFLOW_IDS = IntStream.range(0, 9).mapToObj(index -> "shipment-" + index).toList();
+  private static final Duration RESTORE_DURATION = Duration.ofSeconds(30);
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void firstSiteNeedsNoBackup(int nodeCount) throws IOException {
+    ScenarioOptions options = THREE_SITES.withNodesPerSite(nodeCount);
+    Scenario scenario = startWithWorkflows(options);
+    SimulatedSite central = scenario.getSite("central");
+    central.getClient().failOverGracefully();
+    SimulatedBackup backup = createBackup(central);
+
+    scenario.loseAllSites();
+    scenario.getSite("east").startNodes();
+    scenario.getSite("west").startNodes();
+    backup.restoreSite(central, options, true);
+    scenario.runFor(RESTORE_DURATION);
+
+    assertWorkflowsAcceptSignals(scenario);
+  }
+
+  @Test
+  void namespacesComeFromTheNewestBackup() throws IOException {
+    Scenario scenario = startWithWorkflows(THREE_SITES);
+    SimulatedSite east = scenario.getSite("east");
+    SimulatedSite central = scenario.getSite("central");
+    SimulatedSite west = scenario.getSite("west");
+    SimulatedBackup eastBackup = createBackup(east);
+    SimulatedBackup centralBackup = createBackup(central);
+    List.of(central, east, central).forEach(site -> site.getClient().failOverGracefully());
+    scenario.createNamespace("freight", "west", SettingsUpdate.getDefaultInstance());
+    SimulatedBackup westBackup = createBackup(west);
+
+    scenario.loseAllSites();
+    eastBackup.restoreSite(east, THREE_SITES, true);
+    westBackup.restoreSite(west, THREE_SITES, true);
+    centralBackup.restoreSite(central, THREE_SITES, true);
+    scenario.runFor(RESTORE_DURATION);
+
+    assertWorkflowsAcceptSignals(scenario);
+    assertThat(scenario.createClient("east", "freight").listRuns()).isEmpty();
+  }
+
+  @Test
+  void restoreWaitsForASiteWithoutABackupWhichIsThenRetired() throws IOException {
+    Scenario scenario = startWithWorkflows(THREE_SITES);
+    SimulatedSite east = scenario.getSite("east");
+    SimulatedSite west = scenario.getSite("west");
+    SimulatedBackup eastBackup = createBackup(east);
+    SimulatedBackup centralBackup = createBackup(scenario.getSite("central"));
+    scenario.loseAllSites();
+    eastBackup.restoreSite(east, THREE_SITES, true);
+    centralBackup.restoreSite(scenario.getSite("central"), THREE_SITES, true);
+    scenario.runFor(RESTORE_DURATION);
+    assertThat(scenario.getNodes()).noneMatch(SimulatedNode::isReady);
+
+    west.startNodes();
+    awaitReadiness(scenario);
+    west.killNodes();
+    scenario.runFor(RESTORE_DURATION.multipliedBy(2));
+    east.getClient().call(AdminServiceGrpc.getRetireSiteMethod(), RetireSiteRequest.newBuilder().setSite("west").build());
+
+    assertWorkflowsAcceptSignals(scenario);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"east", "west"})
+  void allSitesLostIsRefusedWhileAnotherSiteHasTheNamespaces(String siteName) throws IOException {
+    Scenario scenario = startWithWorkflows(THREE_SITES);
+    SimulatedSite site = scenario.getSite(siteName);
+    SimulatedBackup backup = createBackup(site);
+    site.getNodes().forEach(node -> node.getMachine().expectHalts(cause -> String.valueOf(cause).contains("--all-sites-lost")));
+
+    backup.restoreSite(site, THREE_SITES, true);
+    scenario.runFor(RESTORE_DURATION);
+
+    assertThat(site.getNodes().getFirst().getMachine().getHaltCauses()).hasSize(1);
+    assertThat(site.getNodes()).noneMatch(SimulatedNode::isReady);
+    site.killNodes();
+    for (SimulatedNode node : site.getNodes()) {
+      startFromBackup(node, backup, THREE_SITES);
+    }
+    scenario.runFor(RESTORE_DURATION);
+    scenario.waitUntil("the recovery of all replicas", () -> scenario.getNodes().stream().allMatch(SimulatedNode::hasRecovered));
+    assertWorkflowsAcceptSignals(scenario);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void siteWaitsForANodeThatLacksTheBackup(int nodeIndex) throws IOException {
+    Scenario scenario = startWithWorkflows(ONE_SITE);
+    SimulatedSite east = scenario.getSite("east");
+    SimulatedNode mistaken = east.getNodes().get(nodeIndex);
+    SimulatedBackup backup = createBackup(east);
+    scenario.loseAllSites();
+
+    mistaken.start();
+    for (SimulatedNode node : east.getNodes()) {
+      startFromBackup(node, backup, ONE_SITE);
+    }
+    scenario.runFor(RESTORE_DURATION);
+
+    assertThat(east.getNodes()).noneMatch(SimulatedNode::isReady);
+    mistaken.getMachine().killProcess();
+    startFromBackup(mistaken, backup, ONE_SITE);
+    awaitReadiness(scenario);
+    assertWorkflowsAcceptSignals(scenario);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void nodeWithADiskFromBeforeTheRestoreHaltsAlone(int siteCount) throws IOException {
+    ScenarioOptions options = siteCount == 1 ? ONE_SITE : THREE_SITES;
+    Scenario scenario = startWithWorkflows(options);
+    for (int restartCount = 0; restartCount < 4; restartCount++) {
+      scenario.getSites().forEach(SimulatedSite::killNodes);
+      scenario.healFaults();
+      scenario.runFor(RESTORE_DURATION);
+    }
+    SimulatedSite east = scenario.getSite("east");
+    SimulatedNode outdated = east.getNodes().getLast();
+    SimulatedBackup backup = createBackup(east);
+    VirtualDisk.Image image = outdated.getMachine().getDisk().copyImage();
+    scenario.loseAllSites();
+    backup.restoreSite(east, options, true);
+    scenario.healFaults();
+    scenario.runFor(RESTORE_DURATION);
+    assertWorkflowsAcceptSignals(scenario);
+
+    outdated.getMachine().cutPower();
+    outdated.getMachine().getDisk().restoreImage(image);
+    outdated.getMachine().expectHalts(cause -> String.valueOf(cause).contains("another founding"));
+    outdated.startRestored();
+    scenario.runFor(RESTORE_DURATION);
+
+    assertThat(scenario.getNodes()).filteredOn(node -> !node.isReady()).containsExactly(outdated);
+    for (String id : WORKFLOW_IDS) {
+      assertThat(east.getClient().getHistory(id, "")).filteredOn(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes).hasSize(1);
+    }
+  }
+
+  private static Scenario startWithWorkflows(ScenarioOptions options) {
+    Scenario scenario = Scenario.start(options);
+    WORKFLOW_IDS.forEach(id -> scenario.getSite("east").getClient().startWorkflow(id, new Step.AwaitSignal("arrived")));
+    scenario.runFor(Duration.ofSeconds(10));
+    return scenario;
+  }
+
+  private SimulatedBackup createBackup(SimulatedSite site) throws IOException {
+    var backup = new SimulatedBackup(Files.createDirectory(directory.resolve(site.getName())));
+    backup.downloadFiles(site.getClient(), SimulatedBackup.openBackup(site.getClient()));
+    return backup;
+  }
+
+  private static void startFromBackup(SimulatedNode node, SimulatedBackup backup, ScenarioOptions options) throws IOException {
+    node.startFromBackup(RestoreSource.openBackup(backup.getFiles(), options.createConfig(node.getNodeId()), false));
+  }
+
+  private static void awaitReadiness(Scenario scenario) {
+    scenario.waitUntil("readiness of all nodes", () -> scenario.getNodes().stream().allMatch(SimulatedNode::isReady));
+  }
+
+  private static void assertWorkflowsAcceptSignals(Scenario scenario) {
+    String activeSite = scenario.getSite("east").getClient().describeNamespace().getNamespace().getActiveSite();
+    WORKFLOW_IDS.forEach(id -> scenario.getSite(activeSite).getClient().signalWorkflow(id, "departed"));
+  }
+}
