@@ -1,8 +1,8 @@
 package dev.anabranch.cluster.consensus;
-import dev.anabranch.protocol.membership.RestoreInfo;
 
 import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.consensus.StateChunk;
+import dev.anabranch.protocol.membership.RestoreInfo;
 import java.io.IOException;
 import java.util.OptionalLong;
 

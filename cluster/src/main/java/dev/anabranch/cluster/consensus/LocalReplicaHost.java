@@ -82,7 +82,9 @@ public final class LocalReplicaHost implements ReplicaHost {
                 recovery.witnessState(),
                 isDiskSuspect,
                 options.trustsDisks()),
-            new FoundingFilter(transport.getLocalNode().site()), options, deploymentFormat);
+            new FoundingFilter(transport.getLocalNode().site()),
+            options,
+            deploymentFormat);
     return new LocalReplicaHost(host, recovery.replicas());
   }
 

@@ -22,7 +22,10 @@ final class MessageOutbox {
   private final PeerMessageType<RaftMessageBatch> messageType;
   private final Map<NodeId, PeerBatch> batches = new LinkedHashMap<>();
 
-  MessageOutbox(Transport transport, FoundingFilter foundingFilter, PeerMessageType<RaftMessageBatch> messageType) {
+  MessageOutbox(
+      Transport transport,
+      FoundingFilter foundingFilter,
+      PeerMessageType<RaftMessageBatch> messageType) {
     this.transport = transport;
     this.foundingFilter = foundingFilter;
     this.messageType = messageType;
@@ -44,6 +47,7 @@ final class MessageOutbox {
   }
 
   private void sendBatch(NodeId target, PeerBatch batch) {
-    transport.send(target, messageType, batch.messages.setFoundingId(foundingFilter.getFoundingId()).build());
+    transport.send(
+        target, messageType, batch.messages.setFoundingId(foundingFilter.getFoundingId()).build());
   }
 }

@@ -21,24 +21,33 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The first of a group's founders imports a backup and wins the first election. Each site is
  * represented by its first global founder, and the one with the newest backup of the namespaces
- * moves to the front. Without any backup, the first site's does. So that these nodes agree, they ask
- * all other founders first; the first election needs all of them anyway.
+ * moves to the front. Without any backup, the first site's does. So that these nodes agree, they
+ * ask all other founders first; the first election needs all of them anyway.
  *
  * <p>A representative with such a backup refuses to form if the group exists at another site. The
  * importer waits until each has formed, so none mistakes the new group for an old one.
  */
-record GlobalFounding(NodeRuntime runtime, Transport transport, ClusterView view, RestoreInfo localRestore) {
+record GlobalFounding(
+    NodeRuntime runtime, Transport transport, ClusterView view, RestoreInfo localRestore) {
   private static final Logger LOG = LoggerFactory.getLogger(GlobalFounding.class);
   private static final Comparator<DirectoryBackup> BACKUP_ORDER =
-      Comparator.comparingLong(DirectoryBackup::getRevision).thenComparingLong(DirectoryBackup::getCreateMillis);
+      Comparator.comparingLong(DirectoryBackup::getRevision)
+          .thenComparingLong(DirectoryBackup::getCreateMillis);
 
   /** Runs {@code formation}, or halts if this node would restore namespaces that are not lost. */
   void checkRestore(SiteState state, Runnable formation) {
-    if (state.getGlobalFounded() || !localRestore.hasDirectory() || !isMultiSite() || !isRepresentative(view.getLocalNode())) {
+    if (state.getGlobalFounded()
+        || !localRestore.hasDirectory()
+        || !isMultiSite()
+        || !isRepresentative(view.getLocalNode())) {
       formation.run();
       return;
     }
-    new FounderSurvey(runtime.getControlLoop(), transport, view, (_, _) -> true,
+    new FounderSurvey(
+            runtime.getControlLoop(),
+            transport,
+            view,
+            (_, _) -> true,
             answers -> findSurvivor(answers).ifPresentOrElse(this::refuseRestore, formation))
         .pollFounders();
   }
@@ -46,12 +55,19 @@ record GlobalFounding(NodeRuntime runtime, Transport transport, ClusterView view
   /** Passes the founders, in the order with which this node must create the group. */
   void orderFounders(Consumer<List<NodeId>> founderConsumer) {
     NodeId localNode = view.getLocalNode();
-    boolean offersDirectory = isRepresentative(localNode) && view.getState().getRestore().hasDirectory();
+    boolean offersDirectory =
+        isRepresentative(localNode) && view.getState().getRestore().hasDirectory();
     if (!isMultiSite()) {
       founderConsumer.accept(listFounders());
     } else if (offersDirectory || listFounders().getFirst().equals(localNode)) {
-      new FounderSurvey(runtime.getControlLoop(), transport, view,
-              (node, answer) -> answer.getFormed() || !isRepresentative(node) || !answer.getState().getRestore().hasDirectory(),
+      new FounderSurvey(
+              runtime.getControlLoop(),
+              transport,
+              view,
+              (node, answer) ->
+                  answer.getFormed()
+                      || !isRepresentative(node)
+                      || !answer.getState().getRestore().hasDirectory(),
               answers -> handleAnswers(answers, founderConsumer))
           .pollFounders();
     } else {
@@ -59,7 +75,8 @@ record GlobalFounding(NodeRuntime runtime, Transport transport, ClusterView view
     }
   }
 
-  private void handleAnswers(Map<NodeId, DescribeSiteResponse> answers, Consumer<List<NodeId>> founderConsumer) {
+  private void handleAnswers(
+      Map<NodeId, DescribeSiteResponse> answers, Consumer<List<NodeId>> founderConsumer) {
     if (findSurvivor(answers).isPresent()) {
       // With a backup, this node could import it into a group that has other rows.
       if (!localRestore.hasDirectory()) {
@@ -72,7 +89,9 @@ record GlobalFounding(NodeRuntime runtime, Transport transport, ClusterView view
     for (NodeId node : listFounders()) {
       DescribeSiteResponse answer = answers.get(node);
       RestoreInfo restore = (answer == null ? view.getState() : answer.getState()).getRestore();
-      if (isRepresentative(node) && restore.hasDirectory() && (newest == null || BACKUP_ORDER.compare(restore.getDirectory(), newest) > 0)) {
+      if (isRepresentative(node)
+          && restore.hasDirectory()
+          && (newest == null || BACKUP_ORDER.compare(restore.getDirectory(), newest) > 0)) {
         first = node;
         newest = restore.getDirectory();
       }
@@ -80,11 +99,14 @@ record GlobalFounding(NodeRuntime runtime, Transport transport, ClusterView view
     if (newest != null) {
       LOG.info("The namespaces are restored from the backup at site {}", first.site());
       if (first.equals(view.getLocalNode()) && !localRestore.equals(view.getState().getRestore())) {
-        LOG.warn("The restore waits until this node starts with --all-sites-lost and the backup {}", view.getState().getRestore().getBackupId());
+        LOG.warn(
+            "The restore waits until this node starts with --all-sites-lost and the backup {}",
+            view.getState().getRestore().getBackupId());
         return;
       }
     }
-    founderConsumer.accept(Stream.concat(Stream.of(first), listFounders().stream()).distinct().toList());
+    founderConsumer.accept(
+        Stream.concat(Stream.of(first), listFounders().stream()).distinct().toList());
   }
 
   private void refuseRestore(NodeId survivor) {
@@ -102,7 +124,10 @@ record GlobalFounding(NodeRuntime runtime, Transport transport, ClusterView view
   }
 
   private boolean isRepresentative(NodeId node) {
-    return listFounders().stream().filter(founder -> founder.site().equals(node.site())).limit(1).anyMatch(node::equals);
+    return listFounders().stream()
+        .filter(founder -> founder.site().equals(node.site()))
+        .limit(1)
+        .anyMatch(node::equals);
   }
 
   private boolean isMultiSite() {

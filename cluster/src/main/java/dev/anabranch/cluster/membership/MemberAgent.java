@@ -92,7 +92,9 @@ final class MemberAgent {
     if (storedState != null) {
       view.updateState(storedState);
       replicaHost.getFoundingFilter().setFoundingId(storedState.getFoundingId());
-      replicaHost.getFoundingFilter().setConfirmed(storedState.getFoundingId() == 0 || storedState.getMembersCount() == 1);
+      replicaHost
+          .getFoundingFilter()
+          .setConfirmed(storedState.getFoundingId() == 0 || storedState.getMembersCount() == 1);
       formed = true;
     }
     transport.register(
@@ -110,7 +112,8 @@ final class MemberAgent {
 
   void start() {
     if (formed) {
-      loop.schedule(FOUNDING_CONFIRMATION_TIMEOUT, () -> replicaHost.getFoundingFilter().setConfirmed(true));
+      loop.schedule(
+          FOUNDING_CONFIRMATION_TIMEOUT, () -> replicaHost.getFoundingFilter().setConfirmed(true));
       joinSite();
       return;
     }
@@ -119,11 +122,14 @@ final class MemberAgent {
             transport,
             view,
             options.foundingDelay(),
-            state -> globalFounding.checkRestore(state, () -> {
-              adoptState(state);
-              formed = true;
-              joinSite();
-            }))
+            state ->
+                globalFounding.checkRestore(
+                    state,
+                    () -> {
+                      adoptState(state);
+                      formed = true;
+                      joinSite();
+                    }))
         .pollNodes();
   }
 
@@ -175,19 +181,23 @@ final class MemberAgent {
     SiteState state = view.getState();
     boolean alone = state.getMembersCount() == 1;
     String backupId = state.getRestore().getBackupId();
-    boolean hasOtherBackup = state.getFounding() && !backupId.equals(options.restore().getBackupId());
+    boolean hasOtherBackup =
+        state.getFounding() && !backupId.equals(options.restore().getBackupId());
     if (hasOtherBackup) {
       LOG.warn(
           "Site {} is being founded {}. That waits until this node starts in the same way",
           localNode.site(),
-          backupId.isEmpty() ? "without --restore-from" : "with --restore-from and the backup " + backupId);
+          backupId.isEmpty()
+              ? "without --restore-from"
+              : "with --restore-from and the backup " + backupId);
     }
     if (state.getFounding() || alone) {
       view.getSiteGroups().stream()
           .filter(group -> !hasOtherBackup || group.kind() == GroupKind.SITE_METADATA)
           .forEach(group -> bootstrapGroup(group, getPlacedNodes(group)));
     }
-    if (!hasOtherBackup && (!state.getGlobalFounded() || (alone && state.getGlobalFoundersCount() == 1))) {
+    if (!hasOtherBackup
+        && (!state.getGlobalFounded() || (alone && state.getGlobalFoundersCount() == 1))) {
       globalFounding.orderFounders(founders -> bootstrapGroup(GroupId.GLOBAL_METADATA, founders));
     }
     lastRemoteResponseNanos = clock.getMonotonicNanos();

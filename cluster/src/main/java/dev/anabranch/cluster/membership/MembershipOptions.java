@@ -1,8 +1,8 @@
 package dev.anabranch.cluster.membership;
-import dev.anabranch.protocol.membership.RestoreInfo;
 
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.membership.Member;
+import dev.anabranch.protocol.membership.RestoreInfo;
 import dev.anabranch.protocol.membership.SiteMembers;
 import java.time.Duration;
 import java.util.Comparator;

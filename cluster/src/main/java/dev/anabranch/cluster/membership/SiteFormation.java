@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * <p>The node asks the configured nodes of its site. If one has a state, the site exists, and the
  * node adopts that state: it is new, or it lost its disk. The node founds the site only if all of
  * them have no state and would found the same site. Founders therefore agree on each group's first
- * voters and backup, and a node that cannot reach the existing site waits instead of founding a second one.
+ * voters and backup, and a node that cannot reach the existing site waits instead of founding a
+ * second one.
  *
  * <p>The site can live on nodes that no configuration here lists. They contact their silent
  * members, so the node first waits for the founding delay, and also asks every node that contacts

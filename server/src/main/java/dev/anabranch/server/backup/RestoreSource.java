@@ -1,26 +1,26 @@
 package dev.anabranch.server.backup;
-import java.util.Arrays;
-import dev.anabranch.cluster.storage.KeyValueWriter;
-import dev.anabranch.cluster.storage.StoredRows;
-import dev.anabranch.protocol.namespace.DirectoryDelta;
-import dev.anabranch.protocol.backup.SnapshotId;
-import dev.anabranch.protocol.membership.RestoreInfo;
-import com.google.protobuf.util.Timestamps;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.util.Timestamps;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.InitialState;
 import dev.anabranch.cluster.consensus.WriteBatch;
 import dev.anabranch.cluster.storage.KeyBuilder;
+import dev.anabranch.cluster.storage.KeyValueWriter;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.protocol.backup.BackupManifest;
+import dev.anabranch.protocol.backup.SnapshotId;
 import dev.anabranch.protocol.backup.SnapshotInfo;
 import dev.anabranch.protocol.consensus.StateChunk;
+import dev.anabranch.protocol.membership.RestoreInfo;
+import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.namespace.MetadataTable;
 import dev.anabranch.server.store.PartitionTable;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;

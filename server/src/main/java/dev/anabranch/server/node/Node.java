@@ -1,8 +1,6 @@
 package dev.anabranch.server.node;
-import dev.anabranch.protocol.membership.RestoreInfo;
-import dev.anabranch.cluster.consensus.InitialState;
-import org.jspecify.annotations.Nullable;
 
+import dev.anabranch.cluster.consensus.InitialState;
 import dev.anabranch.cluster.consensus.LocalReplicaHost;
 import dev.anabranch.cluster.consensus.ReplicaHost;
 import dev.anabranch.cluster.membership.GroupRouter;
@@ -13,6 +11,7 @@ import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.PeerTransport;
+import dev.anabranch.protocol.membership.RestoreInfo;
 import dev.anabranch.protocol.membership.SiteMembers;
 import dev.anabranch.server.admin.AdminModule;
 import dev.anabranch.server.backup.BackupApi;
@@ -51,6 +50,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node without its sockets, threads and files, which its {@link NodeEnvironment} supplies.
@@ -82,7 +82,11 @@ public final class Node implements AutoCloseable {
             this::getDeploymentFormat);
     membership =
         new Membership(
-            createMembershipOptions(config, environment.consensusOptions().initialState()), runtime, environment.disk(), transport, replicaHost);
+            createMembershipOptions(config, environment.consensusOptions().initialState()),
+            runtime,
+            environment.disk(),
+            transport,
+            replicaHost);
     api = new ApiDispatcher(runtime.getMeterRegistry());
     GroupRouter router = membership.getRouter();
     Topology topology = membership.getTopology();
@@ -251,7 +255,8 @@ public final class Node implements AutoCloseable {
         .withRebuildFromCheckpoints(config.reconciliation().rebuildFromCheckpoints());
   }
 
-  private static MembershipOptions createMembershipOptions(NodeConfig config, @Nullable InitialState backup) {
+  private static MembershipOptions createMembershipOptions(
+      NodeConfig config, @Nullable InitialState backup) {
     List<SiteMembers> sites = new ArrayList<>();
     for (NodeConfig.Site site : config.sites()) {
       SiteMembers.Builder members = SiteMembers.newBuilder().setSite(site.name());
@@ -272,6 +277,6 @@ public final class Node implements AutoCloseable {
         config.membership().deadNodeTimeout(),
         // No other node can know an ephemeral port.
         config.listen().peer().port() == 0 ? Duration.ZERO : MembershipOptions.FOUNDING_DELAY,
- backup == null ? RestoreInfo.getDefaultInstance() : backup.describeRestore());
+        backup == null ? RestoreInfo.getDefaultInstance() : backup.describeRestore());
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.cluster.consensus.GroupId;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.FailoverNamespaceResponse;
@@ -21,7 +22,6 @@ final class FailoverFixture {
   static final String WORKFLOW_ID = "shipment";
   static final ScenarioOptions SMALL = ScenarioOptions.DEFAULT.withNodesPerSite(1);
 
-  private static final int MAX_ELECTION_COUNT = 40;
   private static final int MAX_FENCE_POLL_COUNT = 1_000;
 
   final Scenario scenario;
@@ -93,22 +93,21 @@ final class FailoverFixture {
     return requireNonNull(findLeader(site, group));
   }
 
-  /** Restarts the global leader until one is elected at {@code site}. */
+  /** Makes a node of {@code site} the global leader, and checks that it stays that. */
   void moveGlobalLeaderTo(SimulatedSite site) {
-    for (int count = 0; count < MAX_ELECTION_COUNT; count++) {
-      SimulatedNode leader = awaitLeader(site, GroupId.GLOBAL_METADATA);
-      if (site.getNodes().contains(leader)) {
-        scenario.runFor(Duration.ofSeconds(7));
-        assertThat(awaitLeader(site, GroupId.GLOBAL_METADATA)).isSameAs(leader);
-        return;
-      }
-      leader.getMachine().killProcess();
+    SimulatedNode previous = awaitLeader(site, GroupId.GLOBAL_METADATA);
+    if (!site.getNodes().contains(previous)) {
+      NodeId target = site.getNodes().getFirst().getNodeId();
+      Futures.logUnexpectedFailure(
+          requireNonNull(previous.findNode())
+              .getReplicaHost()
+              .transferLeadership(GroupId.GLOBAL_METADATA, target));
       scenario.runFor(Duration.ofSeconds(3));
-      leader.start();
-      scenario.waitUntil("readiness of " + leader.getNodeId(), leader::isReady);
-      scenario.runFor(Duration.ofSeconds(2));
     }
-    throw scenario.createFailure("no global leader was elected at " + site.getName());
+    SimulatedNode leader = awaitLeader(site, GroupId.GLOBAL_METADATA);
+    assertThat(site.getNodes()).contains(leader);
+    scenario.runFor(Duration.ofSeconds(7));
+    assertThat(awaitLeader(site, GroupId.GLOBAL_METADATA)).isSameAs(leader);
   }
 
   /** Returns the running node that believes that it leads {@code group}. */

@@ -24,7 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoreFoundingTest {
   private static final ScenarioOptions THREE_SITES = ScenarioOptions.DEFAULT.withPartitionCount(3);
   private static final ScenarioOptions ONE_SITE = THREE_SITES.withSites(List.of("east"));
-  private static final List<String> WORKFLOW_IDS = IntStream.range(0, 9).mapToObj(index -> "shipment-" + index).toList();
+  private static final List<String> WORKFLOW_IDS =
+      IntStream.range(0, 9).mapToObj(index -> "shipment-" + index).toList();
   private static final Duration RESTORE_DURATION = Duration.ofSeconds(30);
 
   @TempDir private Path directory;
@@ -86,7 +87,10 @@ class RestoreFoundingTest {
     awaitReadiness(scenario);
     west.killNodes();
     scenario.runFor(RESTORE_DURATION.multipliedBy(2));
-    east.getClient().call(AdminServiceGrpc.getRetireSiteMethod(), RetireSiteRequest.newBuilder().setSite("west").build());
+    east.getClient()
+        .call(
+            AdminServiceGrpc.getRetireSiteMethod(),
+            RetireSiteRequest.newBuilder().setSite("west").build());
 
     assertWorkflowsAcceptSignals(scenario);
   }
@@ -97,7 +101,11 @@ class RestoreFoundingTest {
     Scenario scenario = startWithWorkflows(THREE_SITES);
     SimulatedSite site = scenario.getSite(siteName);
     SimulatedBackup backup = createBackup(site);
-    site.getNodes().forEach(node -> node.getMachine().expectHalts(cause -> String.valueOf(cause).contains("--all-sites-lost")));
+    site.getNodes()
+        .forEach(
+            node ->
+                node.getMachine()
+                    .expectHalts(cause -> String.valueOf(cause).contains("--all-sites-lost")));
 
     backup.restoreSite(site, THREE_SITES, true);
     scenario.runFor(RESTORE_DURATION);
@@ -109,7 +117,9 @@ class RestoreFoundingTest {
       startFromBackup(node, backup, THREE_SITES);
     }
     scenario.runFor(RESTORE_DURATION);
-    scenario.waitUntil("the recovery of all replicas", () -> scenario.getNodes().stream().allMatch(SimulatedNode::hasRecovered));
+    scenario.waitUntil(
+        "the recovery of all replicas",
+        () -> scenario.getNodes().stream().allMatch(SimulatedNode::hasRecovered));
     assertWorkflowsAcceptSignals(scenario);
   }
 
@@ -163,13 +173,20 @@ class RestoreFoundingTest {
 
     assertThat(scenario.getNodes()).filteredOn(node -> !node.isReady()).containsExactly(outdated);
     for (String id : WORKFLOW_IDS) {
-      assertThat(east.getClient().getHistory(id, "")).filteredOn(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes).hasSize(1);
+      assertThat(east.getClient().getHistory(id, ""))
+          .filteredOn(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
+          .hasSize(1);
     }
   }
 
   private static Scenario startWithWorkflows(ScenarioOptions options) {
     Scenario scenario = Scenario.start(options);
-    WORKFLOW_IDS.forEach(id -> scenario.getSite("east").getClient().startWorkflow(id, new Step.AwaitSignal("arrived")));
+    WORKFLOW_IDS.forEach(
+        id ->
+            scenario
+                .getSite("east")
+                .getClient()
+                .startWorkflow(id, new Step.AwaitSignal("arrived")));
     scenario.runFor(Duration.ofSeconds(10));
     return scenario;
   }
@@ -180,16 +197,22 @@ class RestoreFoundingTest {
     return backup;
   }
 
-  private static void startFromBackup(SimulatedNode node, SimulatedBackup backup, ScenarioOptions options) throws IOException {
-    node.startFromBackup(RestoreSource.openBackup(backup.getFiles(), options.createConfig(node.getNodeId()), false));
+  private static void startFromBackup(
+      SimulatedNode node, SimulatedBackup backup, ScenarioOptions options) throws IOException {
+    node.startFromBackup(
+        RestoreSource.openBackup(backup.getFiles(), options.createConfig(node.getNodeId()), false));
   }
 
   private static void awaitReadiness(Scenario scenario) {
-    scenario.waitUntil("readiness of all nodes", () -> scenario.getNodes().stream().allMatch(SimulatedNode::isReady));
+    scenario.waitUntil(
+        "readiness of all nodes",
+        () -> scenario.getNodes().stream().allMatch(SimulatedNode::isReady));
   }
 
   private static void assertWorkflowsAcceptSignals(Scenario scenario) {
-    String activeSite = scenario.getSite("east").getClient().describeNamespace().getNamespace().getActiveSite();
-    WORKFLOW_IDS.forEach(id -> scenario.getSite(activeSite).getClient().signalWorkflow(id, "departed"));
+    String activeSite =
+        scenario.getSite("east").getClient().describeNamespace().getNamespace().getActiveSite();
+    WORKFLOW_IDS.forEach(
+        id -> scenario.getSite(activeSite).getClient().signalWorkflow(id, "departed"));
   }
 }
