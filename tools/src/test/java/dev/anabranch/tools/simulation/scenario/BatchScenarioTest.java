@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BatchScenarioTest {
   private static final String JOB_ID = "recall";
@@ -201,6 +202,55 @@ final class BatchScenarioTest {
     }
 
     assertThat(countSignals(client)).containsOnly(4L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The new site continues a batch whose stop is stranded",
+      withExceptions = AssertionError.class)
+  void strandedStopEndsTheBatchWhenItArrives() {
+    Scenario scenario = startWorkflows(SMALL);
+    SimulatedSite east = scenario.getSite("east");
+    ScenarioClient west = scenario.getSite("west").getClient();
+    startBatch(east.getClient(), createSignalRequest().setMaxOperationsPerSecond(0.1f));
+    scenario.runFor(Duration.ofSeconds(2));
+    NetworkFault hold = east.holdReplication();
+    east.getClient()
+        .call(
+            WorkflowServiceGrpc.getStopBatchOperationMethod(),
+            StopBatchOperationRequest.newBuilder()
+                .setNamespace(Scenario.NAMESPACE)
+                .setJobId(JOB_ID)
+                .build());
+
+    west.failOverByForce();
+    scenario.runFor(Duration.ofSeconds(15));
+    hold.heal();
+    scenario.runFor(Duration.ofSeconds(15));
+
+    assertThat(describeBatch(west).getState()).isEqualTo(BATCH_OPERATION_STATE_FAILED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A batch skips a workflow that continues as new before its page is read",
+      withExceptions = AssertionError.class)
+  void batchSignalsAWorkflowThatContinuesAsNewBeforeItsPage() {
+    Scenario scenario = Scenario.start(SMALL.withSites(List.of("east")));
+    ScenarioClient client = scenario.getSite("east").getClient();
+    scenario.getSite("east").startWorker();
+    for (String workflowId : WORKFLOW_IDS) {
+      client.startWorkflow(
+          workflowId,
+          new Step.Sleep(Duration.ofSeconds(4)),
+          new Step.ContinueAsNew(),
+          new Step.AwaitSignal("arrived"));
+    }
+
+    startBatch(client, createSignalRequest().setMaxOperationsPerSecond(1));
+    awaitEnd(client);
+
+    assertThat(countSignals(client)).containsOnly(1L);
   }
 
   @Test

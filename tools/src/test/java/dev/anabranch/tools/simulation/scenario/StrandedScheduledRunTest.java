@@ -13,8 +13,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A schedule and its workflow are in different partitions, whose tails arrive separately. */
 final class StrandedScheduledRunTest {
@@ -54,5 +57,38 @@ final class StrandedScheduledRunTest {
         .isEqualTo(
             hasRival ? WORKFLOW_EXECUTION_STATUS_TERMINATED : WORKFLOW_EXECUTION_STATUS_COMPLETED);
     scenario.finish();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A run whose close rolls back overlaps the run that the old site started after it",
+      withExceptions = AssertionError.class)
+  void skipPolicyHoldsWhenOnlyTheCloseOfTheEarlierRunIsStranded() {
+    ScenarioClient east = scenario.getSite("east").getClient();
+    scenario.runFor(Duration.ofSeconds(15));
+    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    Instant time = chooseTimeOfAnotherLeader(leaders);
+    Instant laterTime =
+        Stream.iterate(time.plusSeconds(1), each -> each.plusSeconds(1))
+            .filter(
+                each ->
+                    !leaders
+                        .findLeader("shipment-" + each)
+                        .equals(leaders.findLeader("shipment-" + time)))
+            .findFirst()
+            .orElseThrow();
+    patchSchedule(east, createTrigger(time));
+    scenario.runFor(Duration.ofSeconds(2));
+    leaders.holdReplicationOf("shipment-" + time);
+    scenario.getSite("east").startWorker();
+    east.awaitResult("shipment-" + time);
+    patchSchedule(east, createTrigger(laterTime));
+    scenario.runFor(Duration.ofSeconds(1));
+    scenario.getSite("east").holdReplication();
+
+    west.failOverByForce();
+    scenario.runFor(Duration.ofSeconds(10));
+
+    assertThat(west.listRuns()).filteredOn(run -> !run.hasCloseTime()).hasSizeLessThan(2);
   }
 }
