@@ -1,5 +1,12 @@
 package dev.anabranch.cli.backup;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.anabranch.tools.cluster.Polling;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.io.MoreFiles;
+import java.time.Duration;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.Files;
 import static dev.anabranch.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,6 +65,64 @@ class BackupIT {
           .isEqualTo(created);
       assertThat(runCommand("backup", "create", "--dir", backup).errorOutput())
           .contains("is not empty");
+    }
+  }
+
+  @Test
+  void restoredNodeRepairsItselfAfterBackupIsDeleted() throws IOException {
+    ClusterOptions options =
+        ClusterOptions.newBuilder()
+            .setSize(1, 3)
+            .setPartitionCount(1)
+            .addJvmOptions(ClusterOptions.SHORT_RUN_JVM_OPTIONS)
+            .build();
+    Path backup = directory.resolve("backup");
+    try (var cluster =
+            LocalCluster.create(directory.resolve("cluster"), options, LocalCluster.Lifetime.THIS_PROCESS);
+        var client = new SiteClient(cluster.getAddress("east"), LocalCluster.NAMESPACE)) {
+      startLargeWorkflow(client);
+      List<HistoryEvent> expectedHistory = client.readHistory(WORKFLOW_ID, "");
+      String address = cluster.getAddress("east");
+      runCommand("backup", "create", "--address", address, "--dir", backup, "--json").requireJson();
+      cluster.wipe("east");
+      cluster.start("east", "--restore-from", backup.toString());
+      cluster.waitUntilReady("east");
+      
+      String leader =
+          runCommand("node", "list", "--address", address, "--json").requireJson().at("/partitions/0/leader").asText();
+      Path dataDirectory = cluster.getDataDirectory(leader);
+// A restart empties the block cache. The node then gets its partition back.
+cluster.stop(leader);
+cluster.start(leader, "--restore-from", backup.toString());
+cluster.waitUntilReady(leader);
+MoreFiles.deleteRecursively(backup, RecursiveDeleteOption.ALLOW_INSECURE);
+
+      corruptTables(dataDirectory.resolve("store"));
+ var backupCount = new AtomicInteger();
+
+      // A backup reads every row of the leader, and fails on the corrupt one.
+      
+      Polling.waitUntil(
+          "the repair of the store", Duration.ofMinutes(2), () -> {
+runCommand("backup", "create", "--address", address, "--dir", directory.resolve("backup-" + backupCount.incrementAndGet()));
+return Files.exists(dataDirectory.resolve("store.corrupt")); });
+      cluster.waitUntilReady(leader);
+      try (var restored = new SiteClient(address, LocalCluster.NAMESPACE)) {
+        assertThat(restored.readHistory(WORKFLOW_ID, "")).isEqualTo(expectedHistory);
+      }
+    }
+  }
+
+  /** Inverts every 100th byte in the first half of each table, which its index follows. */
+  private static void corruptTables(Path storeDirectory) throws IOException {
+    try (var tables = Files.newDirectoryStream(storeDirectory, "*.sst")) {
+      for (Path table : tables) {
+        byte[] content = Files.readAllBytes(table);
+        for (int offset = 0; offset < content.length / 2; offset += 100) {
+          content[offset] ^= -1;
+        }
+        Files.write(table, content, StandardOpenOption.WRITE);
+      }
     }
   }
 

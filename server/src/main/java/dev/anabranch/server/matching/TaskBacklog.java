@@ -36,6 +36,7 @@ import java.util.function.Consumer;
  */
 public final class TaskBacklog implements StateListener {
   private static final Duration SWEEP_INTERVAL = Duration.ofMillis(500);
+  private static final Duration RELOAD_DELAY = Duration.ofSeconds(10);
   private static final int DEFAULT_PRIORITY = 3;
 
   /**
@@ -58,6 +59,7 @@ public final class TaskBacklog implements StateListener {
   /** Ordered by last change. */
   private final SequencedMap<BacklogRoute, QueueBacklog> queues = new LinkedHashMap<>();
 
+  private final Set<String> reloadingNamespaces = new HashSet<>();
   private final BacklogCounter counter;
   private final Counter indexedTasks;
   private final AtomicInteger nodeOfferedCount;
@@ -122,6 +124,20 @@ public final class TaskBacklog implements StateListener {
     if (queue != null) {
       queue.removeRow(row.key());
       offerDueTasks(route);
+    }
+  }
+
+  /** Calls {@link #reloadNamespace} after a delay, once for all calls until then. */
+  public void scheduleReload(String namespaceId) {
+    if (reloadingNamespaces.add(namespaceId)) {
+      session
+          .getLoop()
+          .schedule(
+              RELOAD_DELAY,
+              () -> {
+                reloadingNamespaces.remove(namespaceId);
+                reloadNamespace(namespaceId);
+              });
     }
   }
 

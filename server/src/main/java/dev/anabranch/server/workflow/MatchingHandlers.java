@@ -64,6 +64,11 @@ final class MatchingHandlers {
             (task, failure) -> {
               if (failure != null && isPermanent(ApiException.fromFailure(failure))) {
                 leader.backlog().skipTask(QueueKey.fromProto(poller.getQueue()), hint);
+                // The end of a quarantine reloads the namespace. Nothing reports the end of another
+                // error.
+                if (ApiException.fromFailure(failure).getCode() != Code.FAILED_PRECONDITION) {
+                  leader.backlog().scheduleReload(key.namespaceId());
+                }
               }
             });
   }

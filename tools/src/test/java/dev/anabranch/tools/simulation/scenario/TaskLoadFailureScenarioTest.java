@@ -1,0 +1,47 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import dev.anabranch.server.partition.PartitionOptions;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.server.store.PartitionTable;
+import dev.anabranch.tools.simulation.ledger.PartitionRows;
+import dev.anabranch.tools.simulation.worker.Step;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+final class TaskLoadFailureScenarioTest {
+  @Test
+  void offersATaskAgainAfterOneUnexpectedErrorInTheLoadOfItsWorkflow() {
+    Scenario scenario =
+        Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(1).withPartition(PartitionOptions.DEFAULTS.withCacheBytes(0).withDiskCacheBytes(0)));
+    SimulatedSite east = scenario.getSite("east");
+    east.getClient().startWorkflow("shipment", Step.runActivity());
+    
+    scenario.runFor(Duration.ofSeconds(5));
+    east.getNodes().getFirst().getProcess().getStore().flush();
+ east.killNodes();
+ east.startNodes();
+ scenario.runFor(Duration.ofSeconds(5));
+AtomicInteger readCount = new AtomicInteger();
+    scenario.getScheduler().getLog().failOnErrors(_ -> true);
+    east.getNodes()
+        .getFirst()
+        .getMachine()
+        .getDisk()
+        .setReadListener(
+            key -> {
+              if (PartitionRows.isInTable(key, PartitionTable.WORKFLOW_HEAD)
+                  && readCount.incrementAndGet() == 1) {
+                throw new IllegalStateException("injected failure of one read");
+              }
+            });
+
+    east.startWorker();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertThat(readCount).hasPositiveValue();
+    assertThat(scenario.getLedger().findTree("shipment").getWinningTip().isOpen()).isFalse();
+  }
+}
