@@ -1,25 +1,25 @@
 package dev.anabranch.cli.backup;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.anabranch.tools.cluster.Polling;
-import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.io.MoreFiles;
-import java.time.Duration;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.Files;
 import static dev.anabranch.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import dev.anabranch.tools.client.SiteClient;
 import dev.anabranch.tools.cluster.ClusterOptions;
 import dev.anabranch.tools.cluster.LocalCluster;
+import dev.anabranch.tools.cluster.Polling;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.client.WorkflowOptions;
 import io.temporal.client.WorkflowStub;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -78,7 +78,8 @@ class BackupIT {
             .build();
     Path backup = directory.resolve("backup");
     try (var cluster =
-            LocalCluster.create(directory.resolve("cluster"), options, LocalCluster.Lifetime.THIS_PROCESS);
+            LocalCluster.create(
+                directory.resolve("cluster"), options, LocalCluster.Lifetime.THIS_PROCESS);
         var client = new SiteClient(cluster.getAddress("east"), LocalCluster.NAMESPACE)) {
       startLargeWorkflow(client);
       List<HistoryEvent> expectedHistory = client.readHistory(WORKFLOW_ID, "");
@@ -87,25 +88,37 @@ class BackupIT {
       cluster.wipe("east");
       cluster.start("east", "--restore-from", backup.toString());
       cluster.waitUntilReady("east");
-      
+
       String leader =
-          runCommand("node", "list", "--address", address, "--json").requireJson().at("/partitions/0/leader").asText();
+          runCommand("node", "list", "--address", address, "--json")
+              .requireJson()
+              .at("/partitions/0/leader")
+              .asText();
       Path dataDirectory = cluster.getDataDirectory(leader);
-// A restart empties the block cache. The node then gets its partition back.
-cluster.stop(leader);
-cluster.start(leader, "--restore-from", backup.toString());
-cluster.waitUntilReady(leader);
-MoreFiles.deleteRecursively(backup, RecursiveDeleteOption.ALLOW_INSECURE);
+      // A restart empties the block cache. The node then gets its partition back.
+      cluster.stop(leader);
+      cluster.start(leader, "--restore-from", backup.toString());
+      cluster.waitUntilReady(leader);
+      MoreFiles.deleteRecursively(backup, RecursiveDeleteOption.ALLOW_INSECURE);
 
       corruptTables(dataDirectory.resolve("store"));
- var backupCount = new AtomicInteger();
+      var backupCount = new AtomicInteger();
 
       // A backup reads every row of the leader, and fails on the corrupt one.
-      
+
       Polling.waitUntil(
-          "the repair of the store", Duration.ofMinutes(2), () -> {
-runCommand("backup", "create", "--address", address, "--dir", directory.resolve("backup-" + backupCount.incrementAndGet()));
-return Files.exists(dataDirectory.resolve("store.corrupt")); });
+          "the repair of the store",
+          Duration.ofMinutes(2),
+          () -> {
+            runCommand(
+                "backup",
+                "create",
+                "--address",
+                address,
+                "--dir",
+                directory.resolve("backup-" + backupCount.incrementAndGet()));
+            return Files.exists(dataDirectory.resolve("store.corrupt"));
+          });
       cluster.waitUntilReady(leader);
       try (var restored = new SiteClient(address, LocalCluster.NAMESPACE)) {
         assertThat(restored.readHistory(WORKFLOW_ID, "")).isEqualTo(expectedHistory);

@@ -2,8 +2,10 @@ package dev.anabranch.cluster.consensus;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.anabranch.cluster.consensus.raft.GroupMembers;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.KeyValueStore;
+import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.cluster.wal.LogPosition;
 import dev.anabranch.cluster.wal.LogScan;
 import dev.anabranch.cluster.wal.LogScanner;
@@ -29,8 +31,8 @@ record DiskRecovery(
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskRecovery.class);
 
   /** Reads the disk without changing it. */
-  static DiskRecovery readDisk(Disk disk, KeyValueStore store, boolean isUnreplicated)
-      throws IOException {
+  static DiskRecovery readDisk(
+      Disk disk, KeyValueStore store, NodeId localNode, boolean isUnreplicated) throws IOException {
     SortedMap<GroupId, LogReplay> replays = new TreeMap<>();
     var witnessState = new AtomicReference<>(WitnessState.getDefaultInstance());
     LogScan scan =
@@ -62,7 +64,7 @@ record DiskRecovery(
       logDamage = "it has no segment";
     }
     for (RecoveredReplica replica : replicas) {
-      checkRepairable(replica, logDamage, isUnreplicated);
+      checkRepairable(replica, logDamage, localNode, isUnreplicated);
     }
     if (logDamage != null && isUnreplicated) {
       throw createRefusal(logDamage, "a site with replicas: 1");
@@ -76,13 +78,19 @@ record DiskRecovery(
 
   /** A replica that has lost its store does not know its voters. */
   private static void checkRepairable(
-      RecoveredReplica replica, @Nullable String logDamage, boolean isUnreplicated)
+      RecoveredReplica replica,
+      @Nullable String logDamage,
+      NodeId localNode,
+      boolean isUnreplicated)
       throws IOException {
     int voterCount = replica.index().getLatestMembers().voters().size();
     boolean isOnlyVoter =
         voterCount == 1
             || (voterCount == 0 && isUnreplicated && replica.group().kind() == GroupKind.PARTITION);
-    if (isOnlyVoter && (logDamage != null || replica.hasLostEntries())) {
+    // An only voter has elected itself. A learner can have the entries of an earlier only voter.
+    boolean hasElectedItself =
+        GroupMembers.decodeMember(replica.hardState().getVotedFor()).equals(localNode);
+    if (isOnlyVoter && (logDamage != null || (hasElectedItself && replica.hasLostEntries()))) {
       throw createRefusal(logDamage, replica.group().toString());
     }
   }

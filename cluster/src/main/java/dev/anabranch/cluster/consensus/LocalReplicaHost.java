@@ -64,7 +64,8 @@ public final class LocalReplicaHost implements ReplicaHost {
       ConsensusOptions options,
       IntSupplier deploymentFormat)
       throws IOException {
-    DiskRecovery recovery = DiskRecovery.readDisk(disk, store, options.unreplicated());
+    DiskRecovery recovery =
+        DiskRecovery.readDisk(disk, store, transport.getLocalNode(), options.unreplicated());
     var writeAheadLog = WriteAheadLog.open(runtime, disk, options.segmentBytes(), recovery.scan());
     boolean isDiskSuspect = options.restored() || recovery.hasLostRecords();
     var host =

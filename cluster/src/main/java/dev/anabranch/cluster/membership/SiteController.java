@@ -45,6 +45,11 @@ final class SiteController implements GroupLeader {
 
   private static final int TICKS_PER_ANNOUNCEMENT = 2;
 
+  /**
+   * For a site of an earlier release. It is fixed, so that copies of its old disks get the same.
+   */
+  private static final long UPGRADED_FOUNDING_ID = 2;
+
   private final LeaderSession session;
   private final MembershipOptions options;
   private final ClusterView view;
@@ -207,10 +212,11 @@ final class SiteController implements GroupLeader {
       updateSlowNodes();
     } else if (view.getSiteGroups().stream().allMatch(group -> tracker.findReport(group) != null)) {
       LOG.info("Site {} is founded", site);
-      stageState(stagedState.toBuilder().setFounding(false).build());
+      stageState(
+          stagedState.toBuilder().setFounding(false).setFoundingId(random.nextLong() | 1).build());
     }
     if (!stagedState.getFounding() && stagedState.getFoundingId() == 0) {
-      stageState(stagedState.toBuilder().setFoundingId(random.nextLong() | 1).build());
+      stageState(stagedState.toBuilder().setFoundingId(UPGRADED_FOUNDING_ID).build());
     }
     if (++tickCount % TICKS_PER_ANNOUNCEMENT == 0) {
       announceToSilentMembers();

@@ -8,6 +8,7 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.storage.Disk;
 import dev.anabranch.cluster.storage.StorageCorruptionException;
 import dev.anabranch.cluster.transport.NodeId;
+import dev.anabranch.tools.simulation.environment.Scheduler;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.environment.VirtualMachine;
 import java.io.IOException;
@@ -148,6 +149,35 @@ class DiskFaultTest {
     corruptStore(cluster);
 
     assertThatThrownBy(() -> cluster.startNode(LEADER)).hasMessageContaining("do not meet");
+  }
+
+  /** The learner's log has the first entries only, in which it was the only voter. */
+  @Test
+  void startsFormerOnlyReplicaThatStoppedWhileItCaughtUpAsLearner() {
+    ConsensusOptions options = ConsensusOptions.DEFAULT.withUnreplicated(true);
+    var cluster = ReplicaCluster.startCluster(1, options, List.of(LEADER), 1);
+    NodeId successor = NODES.get(1);
+    Scheduler scheduler = cluster.getScheduler();
+    cluster.startNode(successor);
+    cluster.getLedger(GROUP).setLoad(Duration.ofMillis(10), 10_000);
+    cluster.waitForWrites(500);
+    scheduler.awaitResult(cluster.getHost(LEADER).addLearner(GROUP, successor));
+    cluster.waitUntilCaughtUp();
+    scheduler.awaitResult(cluster.getHost(LEADER).promoteLearner(GROUP, successor));
+    scheduler.awaitResult(cluster.getHost(LEADER).transferLeadership(GROUP, successor));
+    cluster.waitUntilCaughtUp();
+    scheduler.awaitResult(cluster.getHost(successor).removeMember(GROUP, LEADER));
+    scheduler.awaitResult(cluster.getHost(LEADER).dropReplica(GROUP));
+    cluster.getMachine(LEADER).getDisk().setSyncLatency(Duration.ofMillis(200));
+    scheduler.awaitResult(cluster.getHost(successor).addLearner(GROUP, LEADER));
+    scheduler.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.findStatus(LEADER, GROUP).orElseThrow().voters()).containsExactly(LEADER);
+    cluster.getMachine(LEADER).killProcess();
+    cluster.getMachine(LEADER).getDisk().setSyncLatency(Duration.ofMillis(1));
+
+    cluster.startNode(LEADER);
+
+    cluster.verifyConvergence();
   }
 
   @Test

@@ -1,8 +1,8 @@
 package dev.anabranch.tools.simulation.scenario;
 
-import dev.anabranch.server.partition.PartitionOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.server.partition.PartitionOptions;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.ledger.PartitionRows;
 import dev.anabranch.tools.simulation.worker.Step;
@@ -15,16 +15,20 @@ final class TaskLoadFailureScenarioTest {
   @Test
   void offersATaskAgainAfterOneUnexpectedErrorInTheLoadOfItsWorkflow() {
     Scenario scenario =
-        Scenario.start(ScenarioOptions.DEFAULT.withSites(List.of("east")).withNodesPerSite(1).withPartition(PartitionOptions.DEFAULTS.withCacheBytes(0).withDiskCacheBytes(0)));
+        Scenario.start(
+            ScenarioOptions.DEFAULT
+                .withSites(List.of("east"))
+                .withNodesPerSite(1)
+                .withPartition(PartitionOptions.DEFAULTS.withCacheBytes(0).withDiskCacheBytes(0)));
     SimulatedSite east = scenario.getSite("east");
     east.getClient().startWorkflow("shipment", Step.runActivity());
-    
+
     scenario.runFor(Duration.ofSeconds(5));
     east.getNodes().getFirst().getProcess().getStore().flush();
- east.killNodes();
- east.startNodes();
- scenario.runFor(Duration.ofSeconds(5));
-AtomicInteger readCount = new AtomicInteger();
+    east.killNodes();
+    east.startNodes();
+    scenario.runFor(Duration.ofSeconds(5));
+    AtomicInteger readCount = new AtomicInteger();
     scenario.getScheduler().getLog().failOnErrors(_ -> true);
     east.getNodes()
         .getFirst()
