@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BetweenWorkflowsTest {
   private static final Command START_CHILD = startChild("leg", PARENT_CLOSE_POLICY_TERMINATE);
@@ -206,6 +207,23 @@ class BetweenWorkflowsTest {
     winner.completeTask(signalWorkflow("leg", "depart"));
     winner.deliverMessagesTo(child);
     assertThat(child.getSignalNames()).containsExactly("depart", "depart");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The next run derives another ID before it learns of the lost send",
+      withExceptions = AssertionError.class)
+  void deliversASignalOnceWhenTheNextRunSendsItBeforeTheLosingBranchArrives() {
+    child.start(_ -> {});
+    TestBranch winner = parent.fork();
+    parent.completeTask(signalWorkflow("leg", "depart"));
+    parent.deliverMessagesTo(child);
+
+    winner.completeTask(continueAsNew());
+    winner.completeTask(signalWorkflow("leg", "depart"));
+    winner.deliverMessagesTo(child);
+
+    assertThat(child.getSignalNames()).containsExactly("depart");
   }
 
   @Test

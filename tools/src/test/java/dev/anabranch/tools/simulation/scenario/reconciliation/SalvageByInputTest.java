@@ -85,6 +85,31 @@ class SalvageByInputTest extends PaymentFixture {
   }
 
   @Test
+  void unmarkedStepThatFollowsASalvagedOneWaitsForTheRestOfAStrandedTail() {
+    setActivityTypes();
+    east.holdReplication();
+    runCharge(east, "reserve");
+    sendLargeSignals(east);
+    runCharge(east, "release");
+    east.killNodes();
+    central.getClient().failOverByForce();
+    scheduleCharges(central, "reserve");
+    scenario.runAfterNextCommit(east::killNodes);
+    scenario.healFaults();
+    central
+        .getClient()
+        .pollUntil("the salvage", () -> getStepResults(central), results -> !results.isEmpty());
+
+    scheduleCharges(central, "release");
+    scenario.runFor(Duration.ofSeconds(5));
+    assertThat(getStepResults(central)).containsExactly("reserve@east");
+    assertThat(startCharge(central).getTaskToken()).isEmpty();
+    finishScenario();
+
+    assertThat(getStepResults(central)).containsExactly("reserve@east", "release@east");
+  }
+
+  @Test
   void stepWaitsForTheRestOfAStrandedTail() {
     east.holdReplication();
     String firstSignal = sendSignal(east, "first");
