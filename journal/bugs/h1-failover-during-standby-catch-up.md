@@ -14,6 +14,9 @@
 - **Rejected:** keeping the site detached for its whole catch-up. A detached site is sent nothing, and a site that is sent entries
   must know that it may not confirm them. It would also not cover a standby that restarts too quickly to be detached.
 - **Tests:** `RecoveringStandbyTest`. Two of its cases check that the activation still waits where it must.
+- **On real processes:** `failover` seeds 3, 4 and 9 pass. With one node per site on four busy cores, and the standby's catch-up held, the third
+  site was writable 9.4, 8.7 and 9.3 s after a kill that followed the standby's restart by 1, 5 and 15 s, and 7.0 s after one that followed a wipe by 1 s.
+  It had all confirmed starts. Each is one run.
 - **Remaining waits:** the third site lags behind the bound of a standby that was never detached; the active site dies before the
   standby has reached it; or it dies within 5 s of a start with empty disks, when the global group has no majority that remembers its log.
 - **Cost:** a returning site is attached one round trip later, or a minute later if one of its partitions has no leader. A

@@ -1,14 +1,12 @@
 package dev.anabranch.server.namespace;
 
 import com.google.protobuf.Empty;
-import com.google.rpc.Code;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
-import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.namespace.DirectoryCommand;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.protocol.namespace.DirectoryRevision;
@@ -110,11 +108,8 @@ public final class DirectoryClient {
         result = result.exceptionallyCompose(_ -> probeThrough(site.getName()));
       }
     }
-    return result.exceptionally(
-        _ -> {
-          throw new ApiException(
-              Code.UNAVAILABLE, "the global metadata group has no reachable leader");
-        });
+    // A leader that is slower than a probe must still get the command.
+    return result.exceptionally(_ -> localSite);
   }
 
   private CompletableFuture<String> probeThrough(String site) {

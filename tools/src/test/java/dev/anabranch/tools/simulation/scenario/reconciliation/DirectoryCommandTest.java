@@ -10,12 +10,15 @@ import dev.anabranch.cluster.membership.Membership;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
+import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
+import dev.anabranch.protocol.admin.SiteRole;
 import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.scenario.Scenario;
+import dev.anabranch.tools.simulation.scenario.ScenarioClient;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.temporal.api.namespace.v1.NamespaceConfig;
 import io.temporal.api.workflowservice.v1.UpdateNamespaceRequest;
@@ -24,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of the directory is in force when its command reports success, and stays so. */
 class DirectoryCommandTest extends ThreeSiteFixture {
@@ -132,6 +136,29 @@ class DirectoryCommandTest extends ThreeSiteFixture {
 
     assertThat(getSignals(west)).containsExactly(confirmed);
     finishScenario();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A restarted, isolated site reports itself active for a namespace of one site, which it does not serve",
+      withExceptions = AssertionError.class)
+  void restartedIsolatedSiteIsUnconfirmedForANamespaceOfOneSite() {
+    ScenarioClient client = scenario.createClient("west", "local");
+    client.call(
+        AdminServiceGrpc.getCreateNamespaceMethod(),
+        CreateNamespaceRequest.newBuilder()
+            .setNamespace("local")
+            .setActiveSite("west")
+            .addSites("west")
+            .build());
+    client.awaitActive();
+    west.isolate();
+    west.cutPower();
+    west.startNodes();
+    scenario.runFor(SETTLING_TIME);
+
+    assertThat(client.describeNamespace().getRole()).isEqualTo(SiteRole.SITE_ROLE_UNCONFIRMED);
   }
 
   private void requireMultiSiteDurability() {

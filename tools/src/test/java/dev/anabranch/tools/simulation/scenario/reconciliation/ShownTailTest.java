@@ -7,6 +7,7 @@ import dev.anabranch.tools.simulation.environment.Route;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby loses its disks after it has shown a stranded tail that the active site lacks. */
 class ShownTailTest extends ThreeSiteFixture {
@@ -14,26 +15,7 @@ class ShownTailTest extends ThreeSiteFixture {
 
   @Test
   void standbyServesNoShorterHistoryWhileTheSourceOfTheTailIsDown() {
-    startReplicated(AWAIT_RELEASE);
-    NetworkFault isolation = east.isolate();
-    String stranded = sendSignal(east, "stranded");
-    central.getClient().failOverByForce();
-    scenario.runFor(SETTLING_TIME);
-    holdReplication(east, central);
-    NetworkFault relayCut =
-        scenario
-            .getNetwork()
-            .cutRoutes(Route.matchReplication().and(Route.matchBothWays("west", "central")));
-    isolation.heal();
-    west.getClient()
-        .pollUntil("the stranded tail", () -> getSignals(west), List.of(stranded)::equals);
-
-    scenario.getNetwork().cutRoutes(Route.matchBothWays("east", "west"));
-    west.killNodes();
-    west.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
-    relayCut.heal();
-    west.startNodes();
-    scenario.runFor(SETTLING_TIME);
+    String stranded = showTailAndWipeWest();
     east.killNodes();
     scenario.runFor(SETTLING_TIME);
 
@@ -58,5 +40,43 @@ class ShownTailTest extends ThreeSiteFixture {
     scenario.runFor(SETTLING_TIME);
 
     assertThat(getSignals(west)).containsExactly(stranded);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A wiped site that becomes active omits a stranded tail that it had shown, until the tail's source is reachable",
+      withExceptions = AssertionError.class)
+  void siteThatBecomesActiveServesNoShorterHistory() {
+    String stranded = showTailAndWipeWest();
+
+    west.getClient().failOverByForce();
+
+    assertThat(getSignals(west)).containsExactly(stranded);
+  }
+
+  /** Returns the signal of the tail, which then only east has. */
+  private String showTailAndWipeWest() {
+    startReplicated(AWAIT_RELEASE);
+    NetworkFault isolation = east.isolate();
+    String stranded = sendSignal(east, "stranded");
+    central.getClient().failOverByForce();
+    scenario.runFor(SETTLING_TIME);
+    holdReplication(east, central);
+    NetworkFault relayCut =
+        scenario
+            .getNetwork()
+            .cutRoutes(Route.matchReplication().and(Route.matchBothWays("west", "central")));
+    isolation.heal();
+    west.getClient()
+        .pollUntil("the stranded tail", () -> getSignals(west), List.of(stranded)::equals);
+
+    scenario.getNetwork().cutRoutes(Route.matchBothWays("east", "west"));
+    west.killNodes();
+    west.getNodes().forEach(node -> node.getMachine().getDisk().wipe());
+    relayCut.heal();
+    west.startNodes();
+    scenario.runFor(SETTLING_TIME);
+    return stranded;
   }
 }
