@@ -99,20 +99,11 @@ public final class Node implements AutoCloseable {
             config.namespaces(),
             environment.maxFormatVersion());
     environment.network().requireFormatVersion(failover.getDirectory()::getFormatVersion);
-    ReplicationContext replication =
-        new ReplicationContext(
-            runtime,
-            topology,
-            router,
-            failover.getDirectory(),
-            failover.getDirectoryClient(),
-            failover.getAuthority(),
-            new ReplicationMetrics(runtime.getMeterRegistry()),
-            config.replication().logLimit().bytes(),
-            new ConcurrentHashMap<>());
     PartitionHost partitionHost =
         new PartitionHost(
-            replication, createPartitionOptions(config, environment), environment.disk());
+            createReplicationContext(runtime, config),
+            createPartitionOptions(config, environment),
+            environment.disk());
     workflowApi =
         new WorkflowApi(
             runtime,
@@ -148,6 +139,19 @@ public final class Node implements AutoCloseable {
     new NodeApi(membership).registerHandlers(api);
     wireBackup(runtime, config);
     consoleGateway = new ConsoleGateway(runtime.getClock(), transport, topology, api);
+  }
+
+  private ReplicationContext createReplicationContext(NodeRuntime runtime, NodeConfig config) {
+    return new ReplicationContext(
+        runtime,
+        membership.getTopology(),
+        membership.getRouter(),
+        failover.getDirectory(),
+        failover.getDirectoryClient(),
+        failover.getAuthority(),
+        new ReplicationMetrics(runtime.getMeterRegistry()),
+        config.replication().logLimit().bytes(),
+        new ConcurrentHashMap<>());
   }
 
   private int getDeploymentFormat() {

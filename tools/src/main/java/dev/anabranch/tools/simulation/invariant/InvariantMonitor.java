@@ -136,6 +136,13 @@ public final class InvariantMonitor implements WorkerListener {
     electionInvariant.removeSiteGroups(site);
   }
 
+  /** Stops the checks that take a transition for stored at a site that has lost it since. */
+  public void expectLossOfUnsavedHistory() {
+    invariants.removeIf(
+        invariant ->
+            invariant.equals(dispatchInvariant) || invariant instanceof StableHistoryInvariant);
+  }
+
   /** Stops checking R9, from which a declaration and a restore of all sites are exempt. */
   public void expectLossOfConfirmedHistory() {
     invariants.removeIf(ConfirmedHistoryInvariant.class::isInstance);

@@ -193,6 +193,11 @@ public final class Scenario {
     monitor.observeLossOfAllDisks("");
   }
 
+  /** For a restore of all sites from backups that lack some transitions. */
+  public void expectLossOfUnsavedHistory() {
+    monitor.expectLossOfUnsavedHistory();
+  }
+
   /** For a declaration or a restore of all sites that lacks confirmed transitions. */
   public void expectLossOfConfirmedHistory() {
     monitor.expectLossOfConfirmedHistory();

@@ -8,14 +8,20 @@ import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DeclareSitesLostRequest;
+import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.environment.Route;
+import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
+import dev.anabranch.tools.simulation.scenario.SimulatedBackup;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.enums.v1.EventType;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,10 +29,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PendingChildCheckTest extends ThreeSiteFixture {
   private static final List<String> PARENT_IDS =
       IntStream.range(0, 12).mapToObj(index -> "parent-" + index).toList();
+  private static final ScenarioOptions TWO_PARTITIONS =
+      OPTIONS.withNodesPerSite(3).withPartitionCount(2);
   private static final Duration CHILD_DURATION = Duration.ofSeconds(40);
 
   PendingChildCheckTest() {
-    super(OPTIONS.withNodesPerSite(3).withPartitionCount(2));
+    super(TWO_PARTITIONS);
   }
 
   @ParameterizedTest
@@ -48,6 +56,24 @@ class PendingChildCheckTest extends ThreeSiteFixture {
     assertParentsFinish(west);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void parentsFinishAfterARestoreOfAllSites(boolean losesResults, @TempDir Path directory)
+      throws IOException {
+    runChildrenWhileAPartitionLags(losesResults);
+    var backup = new SimulatedBackup(directory);
+    backup.downloadFiles(west.getClient(), SimulatedBackup.openBackup(west.getClient()));
+    scenario.expectLossOfUnsavedHistory();
+    scenario.loseAllSites();
+
+    backup.restoreSite(west, TWO_PARTITIONS, true);
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(30));
+
+    assertParentsFinish(
+        scenario.getSite(west.getClient().describeNamespace().getNamespace().getActiveSite()));
+  }
+
   /** West misses the results of the children, or else their starts. */
   private void runChildrenWhileAPartitionLags(boolean losesResults) {
     scenario.expectLossOfConfirmedHistory();
@@ -67,6 +93,7 @@ class PendingChildCheckTest extends ThreeSiteFixture {
       awaitParentEvents(EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED);
     }
     scenario.runFor(Duration.ofSeconds(5));
+    assertThat(countRows(west, PartitionTable.OUTBOX)).isZero();
   }
 
   private void awaitParentEvents(EventType type) {
