@@ -128,15 +128,7 @@ public final class Node implements AutoCloseable {
         .registerCalls(workflowApi, api);
     OutboxModule.attachTo(partitionHost, runtime, topology, router);
     wireJobs(runtime.getClock(), partitionHost);
-    new AdminModule(
-            runtime,
-            router,
-            topology,
-            membership::describeElectionWaits,
-            failover,
-            config.deployment())
-        .registerCalls(api);
-    new NodeApi(membership).registerHandlers(api);
+    wireAdmin(runtime, config);
     wireBackup(runtime, config);
     consoleGateway = new ConsoleGateway(runtime.getClock(), transport, topology, api);
   }
@@ -156,6 +148,18 @@ public final class Node implements AutoCloseable {
 
   private int getDeploymentFormat() {
     return failover.getDirectory().getFormatVersion();
+  }
+
+  private void wireAdmin(NodeRuntime runtime, NodeConfig config) {
+    new AdminModule(
+            runtime,
+            membership.getRouter(),
+            membership.getTopology(),
+            membership::describeElectionWaits,
+            failover,
+            config.deployment())
+        .registerCalls(api);
+    new NodeApi(membership).registerHandlers(api);
   }
 
   private void wireBackup(NodeRuntime runtime, NodeConfig config) {

@@ -2,10 +2,13 @@ package dev.anabranch.tools.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.RetireSiteRequest;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
 import dev.anabranch.server.backup.RestoreSource;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -168,7 +171,17 @@ class RestoreFoundingTest {
     outdated.getMachine().cutPower();
     outdated.getMachine().getDisk().restoreImage(image);
     outdated.getMachine().expectHalts(cause -> String.valueOf(cause).contains("another founding"));
+    // Its replicas reach their peers before its first heartbeat reaches the site's leader.
+    NetworkFault cut =
+        scenario
+            .getNetwork()
+            .cutRoutes(
+                Route.matchNode(outdated.getNodeId())
+                    .and(Route.matchClass(TrafficClass.CONTROL))
+                    .and(route -> !route.isBetweenSites()));
     outdated.startRestored();
+    scenario.runFor(Duration.ofSeconds(2));
+    cut.heal();
     scenario.runFor(RESTORE_DURATION);
 
     assertThat(scenario.getNodes()).filteredOn(node -> !node.isReady()).containsExactly(outdated);
