@@ -8,4 +8,5 @@
 - **Tests.** `MemberChangeTest.keepsEmptyFormerMembersFromElectingOutdatedOne` and `ReturningNodeTest.emptyFoundersElectNoOutdatedOne`, each with a pause and with a cut.
 - **Rejected.** Asking the site metadata leader: the three nodes can be cut off from it, and can themselves be an outdated metadata group.
 - **What remains.** Old copies of the disks of a majority of former members look like a site after a power cut.
+  `MemberChangeTest.keepsFormerMembersOnDiskCopiesFromElectingOutdatedOne` shows it, and is expected to fail.
 - **Cost.** A group that has lost most of its disks waits for an operator.

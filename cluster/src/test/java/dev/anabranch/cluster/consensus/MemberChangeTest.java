@@ -1,5 +1,6 @@
 package dev.anabranch.cluster.consensus;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.anabranch.cluster.consensus.ReplicaCluster.SMALL_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -86,6 +87,31 @@ class MemberChangeTest {
 
     assertThat(cluster.findStatus(outdated, GROUP).orElseThrow().leader()).isNull();
     cluster.verifyConvergence();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Two former members on disk copies and an outdated third one form a second group",
+      withExceptions = AssertionError.class)
+  void keepsFormerMembersOnDiskCopiesFromElectingOutdatedOne() {
+    NodeId outdated = NODES.get(0);
+    List<NodeId> removedNodes = NODES.subList(1, 3);
+    var images = removedNodes.stream().map(node -> cluster.getMachine(node).getDisk().copyImage()).toList();
+    cluster.getMachine(outdated).pauseProcess();
+    cluster.getScheduler().runFor(Duration.ofSeconds(10));
+    awaitResult(getLeaderHost().removeMember(GROUP, outdated));
+    replaceMember(NODES.get(1), NODES.get(3));
+    replaceMember(NODES.get(2), NODES.get(4));
+    for (int index = 0; index < removedNodes.size(); index++) {
+      cluster.getMachine(removedNodes.get(index)).killProcess();
+      cluster.getMachine(removedNodes.get(index)).getDisk().restoreImage(images.get(index));
+      cluster.startNode(removedNodes.get(index));
+    }
+
+    cluster.getMachine(outdated).resumeProcess();
+    cluster.getScheduler().runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.findStatus(outdated, GROUP).orElseThrow().leader()).isNull();
   }
 
   @Test

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 final class TaskLoadFailureScenarioTest {
   @Test
-  void offersATaskAgainAfterOneUnexpectedErrorInTheLoadOfItsWorkflow() {
+  void offersATaskAgainAfterLoadsOfItsWorkflowHaveFailedForASecond() {
     Scenario scenario =
         Scenario.start(
             ScenarioOptions.DEFAULT
@@ -28,7 +28,8 @@ final class TaskLoadFailureScenarioTest {
     east.killNodes();
     east.startNodes();
     scenario.runFor(Duration.ofSeconds(5));
-    AtomicInteger readCount = new AtomicInteger();
+    AtomicInteger failureCount = new AtomicInteger();
+ long endNanos = scenario.getScheduler().getNowNanos() + Duration.ofSeconds(1).toNanos();
     scenario.getScheduler().getLog().failOnErrors(_ -> true);
     east.getNodes()
         .getFirst()
@@ -37,15 +38,15 @@ final class TaskLoadFailureScenarioTest {
         .setReadListener(
             key -> {
               if (PartitionRows.isInTable(key, PartitionTable.WORKFLOW_HEAD)
-                  && readCount.incrementAndGet() == 1) {
-                throw new IllegalStateException("injected failure of one read");
+                  && scenario.getScheduler().getNowNanos() < endNanos) { failureCount.incrementAndGet();
+                throw new IllegalStateException("injected failure of a read");
               }
             });
 
     east.startWorker();
     scenario.runFor(Duration.ofSeconds(30));
 
-    assertThat(readCount).hasPositiveValue();
+    assertThat(failureCount).hasPositiveValue();
     assertThat(scenario.getLedger().findTree("shipment").getWinningTip().isOpen()).isFalse();
   }
 }
