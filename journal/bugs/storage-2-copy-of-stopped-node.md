@@ -10,5 +10,6 @@
   and `refusesTwoCopiesFromWhileTheThirdNodeWasDown`. `AwaitedNodeTest` covers the report and the failover. The simulator and the check now copy disks
   at any moment.
 - **Failed attempt.** Long waits exposed two candidates that answered each other's pre-votes without pause. Each now repeats its request once per tick.
+  A returned node also became ready while it was still suspended, if another disk was slow (`survivesAnotherFailureOnceReturnedNodeHasRecovered`).
 - **Cost.** A power cut that one node does not survive needs another site or an operator. An excluded voter that returns cannot replace one that failed
   meanwhile, even if it never restarted, which plain Raft allows. The same holds for a site in the global group.

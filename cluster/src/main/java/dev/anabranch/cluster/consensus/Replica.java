@@ -333,7 +333,9 @@ final class Replica {
   }
 
   private boolean isCatchingUp() {
-    return replicatedLog.isRecovering() || !transfer.isComplete();
+    return replicatedLog.isRecovering()
+        || !transfer.isComplete()
+        || log.getMembers().suspendedVoters().contains(host.transport().getLocalNode());
   }
 
   private long getAppliedIndex() {

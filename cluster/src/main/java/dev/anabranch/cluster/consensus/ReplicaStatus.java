@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param leader the leader of {@code term}, if this replica has heard from it recently
  * @param voters empty until a new replica has received the members from its leader
  * @param laggingMembers on the leader, the members that are unreachable, recovering or far behind
- * @param recovering whether the replica has yet to catch up since it started, or is copying the
- *     state
+ * @param recovering whether the replica has yet to catch up since it started, is copying the state,
+ *     or is suspended
  * @param electionWait set on a voter that has had no leader for several seconds
  */
 public record ReplicaStatus(

@@ -1,6 +1,5 @@
 package dev.anabranch.cluster.consensus;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.anabranch.cluster.consensus.ReplicaCluster.SMALL_LOG;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemberChangeTest {
   private static final List<NodeId> NODES = ReplicaCluster.createNodeIds("east", 6);
@@ -96,7 +96,8 @@ class MemberChangeTest {
   void keepsFormerMembersOnDiskCopiesFromElectingOutdatedOne() {
     NodeId outdated = NODES.get(0);
     List<NodeId> removedNodes = NODES.subList(1, 3);
-    var images = removedNodes.stream().map(node -> cluster.getMachine(node).getDisk().copyImage()).toList();
+    var images =
+        removedNodes.stream().map(node -> cluster.getMachine(node).getDisk().copyImage()).toList();
     cluster.getMachine(outdated).pauseProcess();
     cluster.getScheduler().runFor(Duration.ofSeconds(10));
     awaitResult(getLeaderHost().removeMember(GROUP, outdated));

@@ -240,6 +240,25 @@ class OldDiskTest extends OldDiskFixture {
     cluster.verifyConvergence();
   }
 
+  /** The end of an exclusion needs both other disks, and the admission only the leader's. */
+  @Test
+  void survivesAnotherFailureOnceReturnedNodeHasRecovered() {
+    cluster = ReplicaCluster.startCluster(1, options, NODES, 1);
+    cluster.waitUntilCaughtUp();
+    cluster.getMachine(BYSTANDER).killProcess();
+    cluster.getScheduler().runFor(EXCLUSION_TIME);
+    cluster.getMachine(INTACT).getDisk().setSyncLatency(Duration.ofSeconds(1));
+    cluster.startNode(BYSTANDER);
+    cluster
+        .getScheduler()
+        .runUntil("recovery", () -> !isRecovering(BYSTANDER, GroupId.forPartition(0)));
+
+    cluster.getMachine(FORGETFUL).cutPower();
+    cluster.getMachine(INTACT).getDisk().setSyncLatency(Duration.ofMillis(1));
+
+    cluster.waitForWrites(50);
+  }
+
   @Test
   void countsVoterThatOnlyTheFailedLeaderCouldNotReach() {
     cluster = ReplicaCluster.startCluster(1, options, NODES, 1);

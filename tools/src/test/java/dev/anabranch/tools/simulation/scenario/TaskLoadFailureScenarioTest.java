@@ -29,7 +29,7 @@ final class TaskLoadFailureScenarioTest {
     east.startNodes();
     scenario.runFor(Duration.ofSeconds(5));
     AtomicInteger failureCount = new AtomicInteger();
- long endNanos = scenario.getScheduler().getNowNanos() + Duration.ofSeconds(1).toNanos();
+    long endNanos = scenario.getScheduler().getNowNanos() + Duration.ofSeconds(1).toNanos();
     scenario.getScheduler().getLog().failOnErrors(_ -> true);
     east.getNodes()
         .getFirst()
@@ -38,7 +38,8 @@ final class TaskLoadFailureScenarioTest {
         .setReadListener(
             key -> {
               if (PartitionRows.isInTable(key, PartitionTable.WORKFLOW_HEAD)
-                  && scenario.getScheduler().getNowNanos() < endNanos) { failureCount.incrementAndGet();
+                  && scenario.getScheduler().getNowNanos() < endNanos) {
+                failureCount.incrementAndGet();
                 throw new IllegalStateException("injected failure of a read");
               }
             });
