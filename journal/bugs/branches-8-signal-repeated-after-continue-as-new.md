@@ -1,4 +1,4 @@
-# A signal between workflows arrived twice if its sender continued as new (branches-8)
+# A signal between workflows arrived twice if its sender continued as new (branches-8), open
 
 **Found by:** An independent tester (a model), branches. The winner got the re-injected cause in its next run, and forwarded
 it under another message ID.
@@ -6,10 +6,11 @@ it under another message ID.
 **Cause:** A message ID derives from the sender's lineage, which continue-as-new and a reopening change. Counting equal
 messages over the whole chain would need unbounded state.
 
-**Fix:** Sending a signal is an input of the sender. If only a losing branch has it, the winner's chain keeps its ID and
-fingerprint, up to 2,000, and the next equal command takes that ID.
+**Failed attempt:** 9d85af32 made each send an input, and gave a lost send's ID to the chain's next equal command. An
+independent tester (a model) found that a much later signal took a stale ID and was lost (g-4), and that release 0.2.0
+re-injected the new input as a cancellation and corrupted the history (g-2). It is reverted.
 
-**Test:** `BetweenWorkflowsTest.deliversASignalOnceWhenOnlyOneBranchOfItsSenderContinuesAsNew`.
+**Left to try:** The same, gated on the format version, with entries that last only for the workflow task that handles the
+re-injected inputs.
 
-**Cost:** One index row for each signal that a workflow sends, and one entry in the rollback record for each lost one. A
-winner that sends the signal in another run before the lost send has reached its site still repeats it.
+**Test:** `BetweenWorkflowsTest.deliversASignalOnceWhenTheWinnerSendsItInItsNextRun` is expected to fail.

@@ -10,7 +10,6 @@ import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAI
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Fields;
-import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.ReservedIds;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.task.CommandContext;
@@ -18,7 +17,6 @@ import dev.anabranch.engine.task.CommandException;
 import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.state.PendingExternalRequest;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.history.v1.RequestCancelExternalWorkflowExecutionInitiatedEventAttributes;
@@ -105,14 +103,9 @@ public final class ExternalCommandHandler {
   }
 
   private static void initiateRequest(Decision decision, HistoryEvent.Builder event) {
-    RunState run = decision.getRun();
-    String messageId = LostSends.getNextId(run, MessageIds.getFingerprint(event.build()));
-    TransitionRecord.Builder record = TransitionRecord.newBuilder();
-    // A repeated cancel has no effect.
-    if (event.hasSignalExternalWorkflowExecutionInitiatedEventAttributes()) {
-      record.setInput(InputIds.createChainReceipt(InputIds.forSend(messageId), run));
-    }
-    decision.appendEvent(event, record);
+    String messageId =
+        MessageIds.getNextId(decision.getRun(), MessageIds.getFingerprint(event.build()));
+    decision.appendEvent(event);
     enqueueRequest(decision, messageId, event.build());
   }
 

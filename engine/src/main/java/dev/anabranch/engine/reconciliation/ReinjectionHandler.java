@@ -156,10 +156,6 @@ public final class ReinjectionHandler {
       Orphans.recordOrphan(decision, input);
       return false;
     }
-    if (event.hasSignalExternalWorkflowExecutionInitiatedEventAttributes()) {
-      // Its undelivered record makes it one of the LostSends.
-      return false;
-    }
     if (event.hasWorkflowExecutionStartedEventAttributes()) {
       ChildResults.reportLostChild(decision, event.getWorkflowExecutionStartedEventAttributes());
       return false;

@@ -65,20 +65,9 @@ public final class SalvageConditions {
     return firstScheduledEventId < lastTriggerEventId;
   }
 
-  /**
-   * An attempt that the winner has started can succeed. It ends only if a later step depends on
-   * {@code failure}.
-   */
-  static boolean appliesFailure(
-      PendingActivity activity, CompletedStep failure, Collection<CompletedStep> lostSteps) {
-    return activity.getStartTransitionId().getFailoverVersion() <= failure.getFailoverVersion()
-        || lostSteps.stream()
-            .anyMatch(
-                lost ->
-                    lost.getRunId().equals(failure.getRunId())
-                        && lost.getFailoverVersion() == failure.getFailoverVersion()
-                        && lost.getOriginSequence() > failure.getOriginSequence()
-                        && getScheduledEventId(lost) > getScheduledEventId(failure));
+  /** An attempt that the winner has started decides itself: no lost compensation has undone it. */
+  static boolean appliesFailure(PendingActivity activity, CompletedStep failure) {
+    return activity.getStartTransitionId().getFailoverVersion() <= failure.getFailoverVersion();
   }
 
   private static long getScheduledEventId(CompletedStep step) {

@@ -131,8 +131,7 @@ public final class SalvageHandler {
     CompletedStep step = stepsByKey.get(activity.getStepKey());
     return step != null
             && SalvageConditions.isSalvageable(run, step, stepsByKey.values())
-            && (!step.hasFailureEvent()
-                || SalvageConditions.appliesFailure(activity, step, stepsByKey.values()))
+            && (!step.hasFailureEvent() || SalvageConditions.appliesFailure(activity, step))
         ? step
         : null;
   }

@@ -17,7 +17,6 @@ import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
-import dev.anabranch.engine.update.UpdateApplier;
 import dev.anabranch.engine.versioning.VersioningApplier;
 import dev.anabranch.protocol.state.PendingActivity;
 import dev.anabranch.protocol.state.RunState;
@@ -68,10 +67,6 @@ public final class RunApplier {
       run.addAllTerminatedOrphanIds(state.getRunOrBuilder().getTerminatedOrphanIdsList());
       run.setContinuesScheduledRun(ChildModes.isScheduledChain(state.getRun()));
     }
-    if (started.getLineage().getRunIndex() > 0
-        || started.getBaseRunId().equals(state.getRunOrBuilder().getRunId())) {
-      run.addAllLostSends(state.getRunOrBuilder().getLostSendsList());
-    }
     state.setRun(run).clearDeletedRunId();
     Suspensions.trimDetachedChildren(state);
   }
@@ -110,7 +105,6 @@ public final class RunApplier {
       case EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED -> {
         // A buffered signal is counted when it enters the history.
         if (event.getEventId() != 0) {
-          UpdateApplier.applyLaterInput(run, event);
           run.setSignalCount(run.getSignalCount() + 1);
         }
       }
@@ -175,9 +169,6 @@ public final class RunApplier {
 
   private static void applyCancelRequested(RunState.Builder run, HistoryEvent event) {
     run.setCancelRequested(true);
-    if (event.getEventId() != 0) {
-      UpdateApplier.applyLaterInput(run, event);
-    }
     if (StandaloneActivityHandler.isStandalone(run)) {
       String reason = event.getWorkflowExecutionCancelRequestedEventAttributes().getCause();
       run.setStandaloneActivity(run.getStandaloneActivity().toBuilder().setCancelReason(reason));

@@ -18,7 +18,6 @@ import dev.anabranch.engine.task.EventBuffer;
 import dev.anabranch.engine.task.WorkflowTaskScheduler;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.state.RunState;
-import dev.anabranch.protocol.state.RunStateOrBuilder;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.InputReceipt;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -100,16 +99,12 @@ public final class SignalHandler {
 
   /** Returns whether {@code run} has received as many signals as the limit allows. */
   public static boolean isAtSignalLimit(RunState run, WorkflowLimits limits) {
-    return countSignals(run) >= limits.maxSignalCount();
-  }
 
-  /** Returns how many signals {@code run} has received, buffered ones included. */
-  public static int countSignals(RunStateOrBuilder run) {
     long bufferedCount =
         run.getBufferedEventsList().stream()
             .filter(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
             .count();
-    return run.getSignalCount() + (int) bufferedCount;
+    return run.getSignalCount() + bufferedCount >= limits.maxSignalCount();
   }
 
   /** Throws a retryable error while the run retries a close, so that signals cannot starve it. */

@@ -4,13 +4,11 @@ import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.RunStateOrBuilder;
 import dev.anabranch.protocol.transition.InputReceipt;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The permanent IDs of inputs (R7). A prefix keeps the kinds of input apart. */
 public final class InputIds {
   private static final String SIGNAL_PREFIX = "signal/";
   private static final String MESSAGE_PREFIX = "message/";
-  private static final String SEND_PREFIX = "send/";
   private static final String CANCEL_PREFIX = "cancel/";
   private static final String TERMINATION_PREFIX = "terminate/";
   private static final String UPDATE_PREFIX = "update/";
@@ -71,16 +69,6 @@ public final class InputIds {
   /** The ID of a message between workflows, at its target. */
   public static String forMessage(String messageId) {
     return MESSAGE_PREFIX + messageId;
-  }
-
-  /** The ID under which a workflow records that it sent the signal {@code messageId}. */
-  public static String forSend(String messageId) {
-    return SEND_PREFIX + messageId;
-  }
-
-  /** Returns the message ID in a result of {@link #forSend}, and null for any other input ID. */
-  public static @Nullable String findSentMessageId(String inputId) {
-    return inputId.startsWith(SEND_PREFIX) ? inputId.substring(SEND_PREFIX.length()) : null;
   }
 
   /** The ID under which a parent records that it initiated a child. */

@@ -6,7 +6,6 @@ import dev.anabranch.engine.activity.ActivityApplier;
 import dev.anabranch.engine.activity.CompletedInputs;
 import dev.anabranch.engine.child.ChildApplier;
 import dev.anabranch.engine.child.Suspensions;
-import dev.anabranch.engine.message.LostSends;
 import dev.anabranch.engine.message.MessageApplier;
 import dev.anabranch.engine.reconciliation.InputsAfterClose;
 import dev.anabranch.engine.reconciliation.SalvageConditions;
@@ -110,7 +109,6 @@ public final class TransitionApplier {
     }
     if (record.hasInput()) {
       VersioningApplier.applyReceipt(state, record.getInput());
-      LostSends.applyReceipt(state, record);
     }
     switch (record.getKindCase()) {
       case EVENT -> appendEvent(record.getEvent());

@@ -1,6 +1,5 @@
 package dev.anabranch.engine.update;
 
-import dev.anabranch.engine.signal.SignalHandler;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.CompletedUpdate;
@@ -32,25 +31,9 @@ public final class UpdateApplier {
         update -> {
           update.setRequest(admitted.getRequest()).setAdmissionVersion(failoverVersion);
           return admitted.hasReinjection()
-              ? update
-                  .setReinjection(admitted.getReinjection())
-                  .setPrecedingSignalCount(SignalHandler.countSignals(run))
+              ? update.setReinjection(admitted.getReinjection())
               : update;
         });
-  }
-
-  /**
-   * Keeps the re-injected updates before {@code event}, a signal or cancel that enters the history.
-   */
-  public static void applyLaterInput(RunState.Builder run, HistoryEvent event) {
-    for (int index = 0; index < run.getUpdatesCount(); index++) {
-      PendingUpdate update = run.getUpdates(index);
-      if (update.hasReinjection()
-          && update.getSequencingEventId() == 0
-          && update.getPrecedingSignalCount() <= run.getSignalCount()) {
-        run.setUpdates(index, update.toBuilder().setSequencingEventId(event.getEventId() - 1));
-      }
-    }
   }
 
   public static void applyAdmittedEvent(RunState.Builder run, HistoryEvent event) {

@@ -83,10 +83,7 @@ public final class Updates {
             Message.newBuilder()
                 .setId(update.getUpdateId() + "/request")
                 .setProtocolInstanceId(update.getUpdateId())
-                .setEventId(
-                    update.getSequencingEventId() != 0
-                        ? update.getSequencingEventId()
-                        : run.getWorkflowTask().getStartedEventId() - 1)
+                .setEventId(run.getWorkflowTask().getStartedEventId() - 1)
                 .setBody(Any.pack(update.getRequest()))
                 .build());
       }

@@ -25,7 +25,6 @@ import io.temporal.api.enums.v1.ParentClosePolicy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BetweenWorkflowsTest {
@@ -189,31 +188,11 @@ class BetweenWorkflowsTest {
     assertThat(winner.getRun().getExternalRequestsList()).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void deliversASignalOnceWhenOnlyOneBranchOfItsSenderContinuesAsNew(boolean isWinnerAhead) {
-    child.start(_ -> {});
-    TestBranch winner = parent.fork();
-    (isWinnerAhead ? winner : parent).completeTask(continueAsNew());
-    parent.completeTask(signalWorkflow("leg", "depart"));
-    parent.deliverMessagesTo(child);
-    winner.reinjectFrom(parent);
-
-    winner.completeTask(signalWorkflow("leg", "depart"));
-    winner.deliverMessagesTo(child);
-    assertThat(child.getSignalNames()).containsExactly("depart");
-
-    winner.completeTask(continueAsNew());
-    winner.completeTask(signalWorkflow("leg", "depart"));
-    winner.deliverMessagesTo(child);
-    assertThat(child.getSignalNames()).containsExactly("depart", "depart");
-  }
-
   @Test
   @ExpectedToFail(
-      value = "The next run derives another ID before it learns of the lost send",
+      value = "A message ID derives from the index of its run",
       withExceptions = AssertionError.class)
-  void deliversASignalOnceWhenTheNextRunSendsItBeforeTheLosingBranchArrives() {
+  void deliversASignalOnceWhenTheWinnerSendsItInItsNextRun() {
     child.start(_ -> {});
     TestBranch winner = parent.fork();
     parent.completeTask(signalWorkflow("leg", "depart"));

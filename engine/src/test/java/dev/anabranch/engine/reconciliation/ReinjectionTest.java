@@ -14,15 +14,19 @@ import static io.temporal.api.enums.v1.WorkflowTaskFailedCause.WORKFLOW_TASK_FAI
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.rpc.Code;
+import dev.anabranch.engine.run.CancelHandler;
 import dev.anabranch.engine.run.DeletionHandler;
+import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.WorkflowLimits;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.protocol.transition.InputDisposition;
 import dev.anabranch.protocol.transition.WorkflowInput;
+import io.temporal.api.workflowservice.v1.RequestCancelWorkflowExecutionRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReinjectionTest {
   private final TestBranch loser = TestBranch.createStarted();
@@ -230,27 +234,39 @@ class ReinjectionTest {
     assertThat(winner.getInputIds()).isEqualTo(loser.getInputIds());
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void sequencesAnUpdateBetweenTheSignalsThatSurroundedIt(boolean hasStartedTask) {
+  @Test
+  @ExpectedToFail(
+      value = "A re-injected update follows all events of its workflow task",
+      withExceptions = AssertionError.class)
+  void updateEntersTheHistoryBeforeTheSignalThatFollowedIt() {
     TestBranch winner = loser.fork();
-    loser.signal("open");
     loser.admitUpdate("u");
     loser.completeTask(request -> request.addMessages(acceptUpdate("u")));
     loser.signal("check out");
-    if (hasStartedTask) {
-      winner.startTask();
-    }
 
     winner.reinjectFrom(loser);
-    if (hasStartedTask) {
-      winner.completeTask();
-    }
+    winner.completeTask(request -> request.addMessages(acceptUpdate("u")));
 
-    int eventId = (int) winner.startTask().response().getMessages(0).getEventId();
-    assertThat(List.of(winner.getEvent(eventId), winner.getEvent(eventId + 1)))
-        .map(event -> event.getWorkflowExecutionSignaledEventAttributes().getSignalName())
-        .containsExactly("open", "check out");
+    assertThat(winner.getEventTypes(1))
+        .filteredOn(type -> type.contains("Update") || type.contains("Signaled"))
+        .last()
+        .isEqualTo("WorkflowExecutionSignaled");
+  }
+
+  @Test
+  void cancelThatNamedTheBaseRunOfAResetSparesTheNewRun() {
+    loser.completeTask();
+    loser.terminate();
+    TestBranch winner = loser.fork();
+    var request =
+        RequestCancelWorkflowExecutionRequest.newBuilder()
+            .setWorkflowExecution(Runs.toExecution("shipment", loser.getRun().getRunId()))
+            .build();
+    loser.execute(
+        decision -> CancelHandler.requestCancel(decision, request, /* isDuplicate= */ false));
+    winner.reset(4);
+
+    assertThat(winner.reinjectFrom(loser)).containsExactly(INPUT_DISPOSITION_REFUSED);
   }
 
   @Test

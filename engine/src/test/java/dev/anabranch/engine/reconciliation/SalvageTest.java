@@ -100,19 +100,18 @@ class SalvageTest {
   }
 
   @Test
-  void attemptOfTheWinnerEndsOnlyIfTheLoserHasActedOnItsFailure() {
+  void lostFailureDoesNotEndAnAttemptOfTheWinner() {
     loser.completeTask(
         scheduleActivity(
             "charge", command -> command.getRetryPolicyBuilder().setMaximumAttempts(1)));
     TestBranch winner = loser.fork();
     loser.failActivity(loser.startActivity(5), "Declined");
-    winner.startActivity(5);
-    salvageSteps(winner);
-    assertThat(winner.getRun().getActivitiesList()).hasSize(1);
-
     runStep(loser, "release");
+    winner.startActivity(5);
+
     salvageSteps(winner);
-    assertThat(winner.getEventTypes(6)).contains("ActivityTaskFailed");
+
+    assertThat(winner.getRun().getActivitiesList()).hasSize(1);
   }
 
   @ParameterizedTest
