@@ -9,3 +9,4 @@
 - **Tests.** `StoredWorkScenarioTest.purgeHoldsFewOfTheRetainedRuns` and `rebuildHoldsFewOfTheRetainedRuns` count live objects during the scan.
 - **Cost.** A rebuild of several runs takes two more reads. Each purge still reads all run rows of its ID.
 - **Not bounded.** A rebuild commits the index rows of all runs that it adds at once, and those contain the runs' memos.
+  `rebuildCommitsTheIndexRowsOfManyRunsInPages` is expected to fail.

@@ -22,7 +22,9 @@ final class HeartbeatStorageScenarioTest extends MemoryFixture {
 
   @Test
   @ExpectedToFail(
-      "The details of every heartbeat stay on disk until their run is deleted, and count towards no limit")
+      value =
+          "The details of every heartbeat stay on disk until their run is deleted, and count towards no limit",
+      withExceptions = AssertionError.class)
   void supersededDetailsAreFreed() {
     String queueName = OversizedHistoryScenarioTest.QUEUE_NAME;
     ManualTasks.startWorkflow(scenario, "shipment", queueName);

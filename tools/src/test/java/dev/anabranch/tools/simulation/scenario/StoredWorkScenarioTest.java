@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.tools.simulation.client.TextPayloads;
+import dev.anabranch.tools.simulation.environment.BackgroundTaskHold;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.ledger.PartitionRows;
 import dev.anabranch.tools.simulation.worker.Step;
@@ -14,6 +15,7 @@ import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Work whose size the age of a workflow controls, and that each new leader would repeat. */
 final class StoredWorkScenarioTest extends MemoryFixture {
@@ -151,6 +154,43 @@ final class StoredWorkScenarioTest extends MemoryFixture {
 
     assertThat(countRows(PartitionTable.SALVAGEABLE_STEP)).isEqualTo(expectedRowCount);
     assertThat(east.getClient().listRollbacks().getFirst().getStepsCount()).isEqualTo(stepCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A rebuild that adds many runs with large memos holds and commits all their index rows at once",
+      withExceptions = AssertionError.class)
+  void rebuildCommitsTheIndexRowsOfManyRunsInPages() {
+    int runCount = 20;
+    startWorkflow(createStart(WORKFLOW_ID, MEBIBYTE));
+    scenario.awaitReplication();
+    east.holdReplication();
+    east.getClient().terminateWorkflow(WORKFLOW_ID);
+    central.getClient().failOverByForce();
+    BackgroundTaskHold slice = holdReads(1, "Rebuild").getFirst();
+    for (int index = 0; index < runCount; index++) {
+      central.getClient().terminateWorkflow(WORKFLOW_ID);
+      central
+          .getClient()
+          .call(
+              WorkflowServiceGrpc.getStartWorkflowExecutionMethod(),
+              createStart(WORKFLOW_ID, MEBIBYTE).build());
+    }
+    scenario.healFaults();
+    scenario.runFor(Duration.ofSeconds(20));
+    int initialRowCount = countRows(PartitionTable.VISIBILITY);
+
+    slice.releaseTask();
+    scenario
+        .getScheduler()
+        .runUntil(
+            "the first index rows",
+            () -> countRows(PartitionTable.VISIBILITY) > initialRowCount + runCount);
+    int firstRowCount = countRows(PartitionTable.VISIBILITY);
+    scenario.runFor(Duration.ofSeconds(20));
+
+    assertThat(firstRowCount).isLessThan(countRows(PartitionTable.VISIBILITY));
   }
 
   private List<WorkflowExecution> createRuns() {
