@@ -36,6 +36,7 @@ import dev.anabranch.server.partition.PartitionOptions;
 import dev.anabranch.server.replication.ReplicationContext;
 import dev.anabranch.server.replication.ReplicationMetrics;
 import dev.anabranch.server.schedule.ScheduleCalls;
+import dev.anabranch.server.schedule.ScheduleEdits;
 import dev.anabranch.server.schedule.ScheduleStep;
 import dev.anabranch.server.standalone.StandaloneActivityCalls;
 import dev.anabranch.server.update.UpdateCalls;
@@ -99,11 +100,7 @@ public final class Node implements AutoCloseable {
             config.namespaces(),
             environment.maxFormatVersion());
     environment.network().requireFormatVersion(failover.getDirectory()::getFormatVersion);
-    PartitionHost partitionHost =
-        new PartitionHost(
-            createReplicationContext(runtime, config),
-            createPartitionOptions(config, environment),
-            environment.disk());
+    PartitionHost partitionHost = createPartitionHost(config, environment);
     workflowApi =
         new WorkflowApi(
             runtime,
@@ -131,6 +128,15 @@ public final class Node implements AutoCloseable {
     wireAdmin(runtime, config);
     wireBackup(runtime, config);
     consoleGateway = new ConsoleGateway(runtime.getClock(), transport, topology, api);
+  }
+
+  private PartitionHost createPartitionHost(NodeConfig config, NodeEnvironment environment)
+      throws IOException {
+    return new PartitionHost(
+        createReplicationContext(environment.runtime(), config),
+        createPartitionOptions(config, environment),
+        environment.disk(),
+        ScheduleEdits::reinjectEdit);
   }
 
   private ReplicationContext createReplicationContext(NodeRuntime runtime, NodeConfig config) {

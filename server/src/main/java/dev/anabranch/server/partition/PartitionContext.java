@@ -20,6 +20,7 @@ public final class PartitionContext {
 
   private final NodeRuntime runtime;
   private final NamespaceDirectory directory;
+  private final InputReinjector scheduleEditReinjector;
   private final PartitionOptions options;
   private final DiskCacheDirectory diskCacheDirectory;
   private final PartitionMetrics metrics;
@@ -45,7 +46,9 @@ public final class PartitionContext {
       NodeRuntime runtime,
       NamespaceDirectory directory,
       PartitionOptions options,
-      DiskCacheDirectory diskCacheDirectory) {
+      DiskCacheDirectory diskCacheDirectory,
+      InputReinjector scheduleEditReinjector) {
+    this.scheduleEditReinjector = scheduleEditReinjector;
     this.runtime = runtime;
     this.directory = directory;
     this.options = options;
@@ -70,6 +73,10 @@ public final class PartitionContext {
 
   public NodeRuntime getRuntime() {
     return runtime;
+  }
+
+  public InputReinjector getScheduleEditReinjector() {
+    return scheduleEditReinjector;
   }
 
   public NamespaceDirectory getDirectory() {

@@ -20,7 +20,6 @@ import dev.anabranch.server.partition.RunHistory;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.partition.WorkflowTransaction;
-import dev.anabranch.server.schedule.ScheduleEdits;
 import dev.anabranch.server.store.WorkflowKey;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.util.ArrayList;
@@ -208,7 +207,7 @@ final class Reinjection {
       }
       InputDisposition disposition =
           InputIds.isScheduleEdit(getInputId(input))
-              ? ScheduleEdits.reinjectEdit(decision, input)
+              ? store.getContext().getScheduleEditReinjector().reinjectInput(decision, input)
               : ReinjectionHandler.reinjectInput(decision, input, events);
       Futures.runOnSuccess(update.getCommit(), () -> countDisposition(disposition));
     }
