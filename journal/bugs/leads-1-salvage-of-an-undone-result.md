@@ -1,4 +1,4 @@
-# Salvage gave a saga a reservation that the losing branch had released (leads-1)
+# Salvage gave a saga a reservation that the losing branch had released (leads-1, g-6)
 
 **Found by:** An independent tester (a model), leads. The reservation was salvaged, the declined charge ran again and
 succeeded, and the order shipped without a reservation.
@@ -7,13 +7,17 @@ succeeded, and the order shipped without a reservation.
 never reached the compensation.
 
 **Fix:** Failures and timeouts are salvaged too, and the outcomes of parallel steps in their order. A run that has salvaged a
-step dispatches nothing while the rest of the tail is arriving. If the losing branch chose a later step after a local
-activity, or after a timer while the winner has a new input, the winner can take another path: none of that run's remaining
-outcomes is then salvaged. `SavedStepInvariant` has the exception for the timer.
+step dispatches nothing while the rest of the tail is arriving.
 
-**Test:** `SalvageTest`.
+**Test:** `SalvageTest`, and `SalvageByInputTest.unmarkedStepThatFollowsASalvagedOneWaitsForTheRestOfAStrandedTail`.
 
-**Cost:** Steps repeat in those two cases, and are reported. After a salvaged step, activities wait for the end of the tail,
-for at most 5 minutes each. Failures are salvaged from format version 3 on. Not covered: a compensation that arrives after
-the winner has used the result, if no failure led to it; an input that arrives after the salvage and precedes the repeated
-timer; and a result that was replicated while its compensation was stranded, which needs no salvage.
+**Cost:** After a salvaged step, activities wait for the end of the tail, for at most 5 minutes each. Failures are salvaged
+from format version 3 on.
+
+**Failed attempt:** 9d85af32 salvaged nothing of a run if a local activity lay between two lost steps, or a timer did and the winner
+had a new input. The server cannot tell a compensation from any other later step, so an ordinary "charge, sleep, ship" charged
+twice, also at the site that had saved the result (g-6, found by an independent tester, a model). That breaks promise 1, and is reverted.
+
+**Open:** A compensation that a timer, a signal or a local activity selected can still be missed.
+`SalvageTest.resultIsNotSalvagedIfANewSignalCanPrecedeItsCompensation` is expected to fail. So can the compensation of a result that was
+replicated, which needs no salvage.

@@ -5,7 +5,6 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_COMPLE
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_STARTED;
 
 import dev.anabranch.engine.state.Decision;
-import dev.anabranch.engine.state.Fields;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
@@ -131,14 +130,11 @@ public final class Activities {
   }
 
   private static StepReceipt.Builder createReceipt(PendingActivity activity) {
-    StepReceipt.Builder receipt =
-        StepReceipt.newBuilder()
-            .setStepKey(activity.getStepKey())
-            .setActivityId(activity.getAttributes().getActivityId())
-            .setActivityType(activity.getAttributes().getActivityType().getName())
-            .setAttempt(activity.getAttempt());
-    Fields.copyIfSet(activity.getStepTriggers(), receipt::setTriggers);
-    return receipt;
+    return StepReceipt.newBuilder()
+        .setStepKey(activity.getStepKey())
+        .setActivityId(activity.getAttributes().getActivityId())
+        .setActivityType(activity.getAttributes().getActivityType().getName())
+        .setAttempt(activity.getAttempt());
   }
 
   static void closeAsCanceled(

@@ -3,7 +3,6 @@ package dev.anabranch.engine.activity;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.hash.Hasher;
-import dev.anabranch.engine.state.Fields;
 import dev.anabranch.engine.state.Fingerprints;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.engine.task.EventReferences;
@@ -43,7 +42,6 @@ public final class ActivityApplier {
             .setInBackoff(delayMillis > 0)
             .setStepKey(stepKey)
             .setAttempt(1);
-    Fields.copyIfSet(run.getStepTriggers(), activity::setStepTriggers);
     run.setLastStepKey(stepKey).addActivities(activity);
   }
 

@@ -106,14 +106,8 @@ public final class SalvageHandler {
 
   /** Returns the lost step that is no longer needed once the winner has {@code receipt}. */
   public static Optional<CompletedStep> findReplacedStep(
-      RunState run, Map<Long, CompletedStep> stepsByKey, StepReceipt receipt) {
+      Map<Long, CompletedStep> stepsByKey, StepReceipt receipt) {
     CompletedStep samePosition = stepsByKey.get(receipt.getStepKey());
-    if (samePosition != null
-        && !receipt.getSalvaged()
-        && SalvageConditions.canMissLaterStep(run, samePosition, stepsByKey.values())) {
-      // It still excludes the later steps: a compensation must run again with its step.
-      return Optional.empty();
-    }
     if (samePosition != null || !receipt.getSalvaged() || !receipt.hasInputKey()) {
       return Optional.ofNullable(samePosition);
     }
@@ -129,11 +123,13 @@ public final class SalvageHandler {
   private static @Nullable CompletedStep findByPosition(
       RunState run, PendingActivity activity, Map<Long, CompletedStep> stepsByKey) {
     CompletedStep step = stepsByKey.get(activity.getStepKey());
-    return step != null
-            && SalvageConditions.isSalvageable(run, step, stepsByKey.values())
-            && (!step.hasFailureEvent() || SalvageConditions.appliesFailure(activity, step))
-        ? step
-        : null;
+    if (step == null || !step.getRunId().equals(run.getRunId())) {
+      return null;
+    }
+    // An attempt that the winner has started decides itself: no lost compensation has undone it.
+    boolean hasOwnAttempt =
+        activity.getStartTransitionId().getFailoverVersion() > step.getFailoverVersion();
+    return step.hasFailureEvent() && hasOwnAttempt ? null : step;
   }
 
   private static Optional<CompletedStep> findByInput(

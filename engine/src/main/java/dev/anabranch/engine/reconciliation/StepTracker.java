@@ -151,7 +151,7 @@ public final class StepTracker {
         || ChildTracker.isInitiation(record);
   }
 
-  static boolean isLocalActivity(TransitionRecord record) {
+  private static boolean isLocalActivity(TransitionRecord record) {
     return LOCAL_ACTIVITY_MARKERS.contains(
         record.getEvent().getMarkerRecordedEventAttributes().getMarkerName());
   }

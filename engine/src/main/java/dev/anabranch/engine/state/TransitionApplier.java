@@ -8,7 +8,6 @@ import dev.anabranch.engine.child.ChildApplier;
 import dev.anabranch.engine.child.Suspensions;
 import dev.anabranch.engine.message.MessageApplier;
 import dev.anabranch.engine.reconciliation.InputsAfterClose;
-import dev.anabranch.engine.reconciliation.SalvageConditions;
 import dev.anabranch.engine.run.RunApplier;
 import dev.anabranch.engine.task.WorkflowTaskApplier;
 import dev.anabranch.engine.timer.TimerApplier;
@@ -103,7 +102,9 @@ public final class TransitionApplier {
   void applyRecord(TransitionRecord record) {
     TransitionId id = state.getTipId();
     long timeMillis = state.getTimestampMillis();
-    SalvageConditions.applyRecord(state, record);
+    if (record.getStep().getSalvaged() || record.getFailedStep().getSalvaged()) {
+      getRunBuilder().setLastSalvageVersion(id.getFailoverVersion());
+    }
     if (record.getStep().hasInputKey()) {
       CompletedInputs.addInput(state, record.getStep().getInputKey());
     }

@@ -300,8 +300,7 @@ public final class WorkflowWriter {
       if (step.getReceipt().getSalvaged()) {
         context.getMetrics().salvagedSteps().increment();
       }
-      SalvageHandler.findReplacedStep(
-              entry.getState().getRun(), entry.getSalvageableStepsByKey(), step.getReceipt())
+      SalvageHandler.findReplacedStep(entry.getSalvageableStepsByKey(), step.getReceipt())
           .ifPresent(replaced -> removeSalvageableStep(entry, replaced));
     }
   }

@@ -6,7 +6,6 @@ import static com.google.common.base.Verify.verifyNotNull;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.protobuf.ByteString;
-import dev.anabranch.engine.task.EventReferences;
 import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.tools.simulation.client.CallRecord;
 import dev.anabranch.tools.simulation.client.TextPayloads;
@@ -19,7 +18,6 @@ import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import java.util.HashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Set;
 
 /**
@@ -87,60 +85,13 @@ final class SavedStepInvariant implements Invariant {
   private void checkNotSaved(StoredTransition dispatch, RunEvent step) {
     for (StoredTransition completion : completionsByStep.get(step.getScheduledStepsHash())) {
       verify(
-          !completion.wasKnownBefore(dispatch)
-              || canMissLaterStep(dispatch, completion, step.getRunId()),
+          !completion.wasKnownBefore(dispatch),
           "%s starts %s, although %s stores its result in %s",
           dispatch,
           step,
           dispatch.getOriginSite(),
           completion);
     }
-  }
-
-  /**
-   * Returns whether the branch of {@code completion} ended one step that it had scheduled before a
-   * timer fired and one that it scheduled afterwards, while that of {@code dispatch} has accepted
-   * an input since. The input can precede the timer, and the second step can undo the first.
-   */
-  private static boolean canMissLaterStep(
-      StoredTransition dispatch, StoredTransition completion, String runId) {
-    long version = completion.getId().getFailoverVersion();
-    List<StoredTransition> winner = dispatch.getBranch();
-    boolean hasNewInput =
-        winner.stream()
-            .filter(transition -> transition.getId().getFailoverVersion() > version)
-            .flatMap(transition -> transition.getRecords().stream())
-            .anyMatch(
-                record ->
-                    record.hasInput()
-                        && !record.getInput().hasOriginId()
-                        && record.getInput().getChildMessageId().isEmpty());
-    List<RunEvent> events =
-        completion.getTree().getTransitions().stream()
-            .filter(transition -> transition.getId().getFailoverVersion() == version)
-            .flatMap(transition -> transition.getEvents().stream())
-            .filter(event -> event.getRunId().equals(runId))
-            .toList();
-    LongSummaryStatistics lostScheduledEventIds =
-        completion.getTree().getTransitions().stream()
-            .filter(
-                transition ->
-                    transition.getId().getFailoverVersion() == version
-                        && !winner.contains(transition))
-            .flatMap(transition -> transition.getRecords().stream())
-            .filter(record -> record.hasStep() || record.hasFailedStep())
-            .mapToLong(
-                record ->
-                    EventReferences.getInitiatingEventId(StoredTransition.getRecordedEvent(record)))
-            .summaryStatistics();
-    return hasNewInput
-        && events.stream()
-            .map(RunEvent::getEvent)
-            .anyMatch(
-                event ->
-                    event.hasTimerFiredEventAttributes()
-                        && event.getEventId() > lostScheduledEventIds.getMin()
-                        && event.getEventId() < lostScheduledEventIds.getMax());
   }
 
   /** A simulated worker's result starts with its input and "@". */
