@@ -117,7 +117,7 @@ final class Replica {
     replicatedLog.handleTick(tickNumber);
     sessions.handleTick();
     applier.handleTick(tickNumber);
-    log.discardUnusedReads();
+    log.handleTick();
     publishStatus();
     requestCycle();
   }

@@ -33,6 +33,7 @@ final class ReplicaLog implements RaftStorage {
   private final EntryIndex index;
   private final EntryCache cache = new EntryCache();
   private final EntryLoader loader;
+  private final SyncStallDetector stallDetector;
   private HardState hardState;
   private long durableIndex;
   private long votePosition;
@@ -42,6 +43,7 @@ final class ReplicaLog implements RaftStorage {
   ReplicaLog(RecoveredReplica recovered, WriteAheadLog writeAheadLog, EntryLoader loader) {
     this.writeAheadLog = writeAheadLog;
     this.loader = loader;
+    stallDetector = new SyncStallDetector(writeAheadLog);
     groupNumber = recovered.group().getNumber();
     index = recovered.index();
     hardState = recovered.hardState();
@@ -149,6 +151,16 @@ final class ReplicaLog implements RaftStorage {
     return writeAheadLog.getUnsyncedBytes() > MAX_UNSYNCED_BYTES;
   }
 
+  @Override
+  public boolean isStalled() {
+    return stallDetector.isStalled();
+  }
+
+  void handleTick() {
+    stallDetector.handleTick();
+    loader.discardResults();
+  }
+
   HardState getHardState() {
     return hardState;
   }
@@ -196,10 +208,6 @@ final class ReplicaLog implements RaftStorage {
 
   void evictEntries(long unneededIndex) {
     cache.evictEntries(unneededIndex, getDurableIndex());
-  }
-
-  void discardUnusedReads() {
-    loader.discardResults();
   }
 
   /** Forgets the entries up to {@code baseIndex}, whose effects must be in the store. */

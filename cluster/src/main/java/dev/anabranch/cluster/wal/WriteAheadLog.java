@@ -122,6 +122,10 @@ public final class WriteAheadLog implements AutoCloseable {
     writeExecutor.execute(this::writeNextBatch);
   }
 
+  public long getDurablePosition() {
+    return durablePosition;
+  }
+
   public boolean isDurable(long position) {
     return position < durablePosition;
   }

@@ -259,6 +259,25 @@ class OldDiskTest extends OldDiskFixture {
     cluster.waitForWrites(50);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumesAfterRestartWhileDiskOfAnotherNodeHangs(boolean isIdle) {
+    cluster.getLedgers().forEach(ledger -> ledger.setWriting(!isIdle));
+    cluster.getScheduler().runFor(WITNESS_WINDOW);
+    cluster.getMachine(BYSTANDER).getDisk().setSyncLatency(Duration.ofMinutes(10));
+    cluster.getScheduler().runFor(Duration.ofSeconds(20));
+
+    cluster.getMachine(FORGETFUL).killProcess();
+    cluster.startNode(FORGETFUL);
+    cluster.getLedgers().forEach(ledger -> ledger.setWriting(true));
+    cluster.waitForWrites(50);
+
+    cluster.getMachine(BYSTANDER).killProcess();
+    cluster.getMachine(BYSTANDER).getDisk().setSyncLatency(Duration.ofMillis(1));
+    cluster.startNode(BYSTANDER);
+    cluster.verifyConvergence();
+  }
+
   @Test
   void countsVoterThatOnlyTheFailedLeaderCouldNotReach() {
     cluster = ReplicaCluster.startCluster(1, options, NODES, 1);

@@ -35,6 +35,11 @@ final class AbsenceDetector {
     isAbsent = false;
   }
 
+  /** Records that the voter answers, but could not store a vote. */
+  void recordDiskStall() {
+    isAbsent = true;
+  }
+
   void handleDisconnect() {
     if (disconnectedTicks < 0 && silentTicks <= MAX_TICKS_BEFORE_DISCONNECT) {
       disconnectedTicks = 0;

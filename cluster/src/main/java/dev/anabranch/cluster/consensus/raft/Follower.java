@@ -156,7 +156,10 @@ final class Follower {
   }
 
   private void sendToLeader(AppendResponse.Builder response) {
-    response.setRound(round).setRecoveryNonce(state.getRecoveryNonce());
+    response
+        .setRound(round)
+        .setRecoveryNonce(state.getRecoveryNonce())
+        .setDiskStalled(storage.isStalled());
     if (!candidates.isEmpty()) {
       response.addAllCandidates(GroupMembers.encodeMembers(candidates));
       candidates.clear();

@@ -53,4 +53,7 @@ public interface RaftStorage {
 
   /** Returns whether the disk is so far behind that no entries should be added. */
   boolean isBacklogged();
+
+  /** Returns whether syncs take several seconds. */
+  boolean isStalled();
 }

@@ -131,7 +131,11 @@ final class Replicator {
 
   void handleResponse(AppendResponse response) {
     hasResponded = true;
-    absence.recordContact();
+    if (response.getDiskStalled()) {
+      absence.recordDiskStall();
+    } else {
+      absence.recordContact();
+    }
     answeredRound = Math.max(answeredRound, response.getRound());
     silentTicks = 0;
     trackRecovery(response.getRecoveryNonce());

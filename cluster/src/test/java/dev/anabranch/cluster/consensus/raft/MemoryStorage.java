@@ -111,6 +111,11 @@ final class MemoryStorage implements RaftStorage, ReplicatedState {
   }
 
   @Override
+  public boolean isStalled() {
+    return false;
+  }
+
+  @Override
   public boolean isBacklogged() {
     return false;
   }
