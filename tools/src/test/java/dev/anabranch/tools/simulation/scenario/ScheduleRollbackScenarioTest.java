@@ -27,6 +27,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
+import dev.anabranch.tools.simulation.environment.Route;
 import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
 import io.temporal.api.schedule.v1.Schedule;
 import io.temporal.api.schedule.v1.SchedulePatch;
@@ -78,7 +79,11 @@ final class ScheduleRollbackScenarioTest {
   @ValueSource(booleans = {true, false})
   void strandedTriggerDoesNotTerminateALaterWorkflow(boolean hasCompleted) {
     createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_TERMINATE_OTHER);
-    eastSite.holdReplication();
+    // Held frames would deliver the tail in parts, and a timeout between two parts undoes the
+    // close.
+    scenario
+        .getNetwork()
+        .cutRoutes(Route.matchReplication().and(route -> route.source().site().equals("east")));
     if (hasCompleted) {
       eastSite.startWorker();
     }
