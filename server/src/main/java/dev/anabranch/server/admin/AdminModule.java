@@ -9,6 +9,7 @@ import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.DescribeNamespaceResponse;
 import dev.anabranch.protocol.admin.ListNamespacesResponse;
+import dev.anabranch.protocol.admin.SiteRole;
 import dev.anabranch.server.failover.FailoverClient;
 import dev.anabranch.server.failover.FailoverModule;
 import dev.anabranch.server.frontend.ApiDispatcher;
@@ -114,6 +115,7 @@ public final class AdminModule {
   private CompletableFuture<DescribeNamespaceResponse> addNodeWaits(
       DescribeNamespaceResponse response) {
     return response.getUnavailablePartitionsCount() == 0
+            && response.getRole() != SiteRole.SITE_ROLE_UNCONFIRMED
         ? CompletableFuture.completedFuture(response)
         : nodeWaits.get().thenApply(waits -> response.toBuilder().addAllNodeWaits(waits).build());
   }

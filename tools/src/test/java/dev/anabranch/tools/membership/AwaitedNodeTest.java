@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partitions wait for a node that can have the only copy of a write. */
 final class AwaitedNodeTest {
@@ -84,6 +85,35 @@ final class AwaitedNodeTest {
     scenario.runFor(WAIT_TIME);
 
     assertThat(east.getClient().describeNamespace().getNamespace().getFailoversList()).isEmpty();
+  }
+
+  @Test
+  void namesTheNodeThatOnlyTheGlobalGroupWaitsFor() {
+    restartSiteSoonAfterAnotherWentSilent();
+
+    assertThat(east.getClient().describeNamespace().getNodeWaitsList())
+        .anySatisfy(
+            wait -> assertThat(wait).contains("global metadata group", "Waiting for west-1"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A site that restarts within 30 s of another's silent failure leaves no global quorum",
+      withExceptions = AssertionError.class)
+  void keepsLeaseIfOneSiteRestartsSoonAfterAnotherWentSilent() {
+    restartSiteSoonAfterAnotherWentSilent();
+
+    assertThat(east.getClient().describeNamespace().getLease().getRemainingMillis()).isPositive();
+  }
+
+  private void restartSiteSoonAfterAnotherWentSilent() {
+    startScenario(ScenarioOptions.DEFAULT.withNodesPerSite(1));
+    scenario.getSite("west").cutPower();
+    scenario.runFor(Duration.ofSeconds(20));
+    scenario.getSite("central").killNodes();
+    scenario.getSite("central").startNodes();
+    scenario.runFor(WAIT_TIME);
   }
 
   private void startScenario(ScenarioOptions options) {
