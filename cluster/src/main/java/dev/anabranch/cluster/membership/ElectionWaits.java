@@ -113,7 +113,7 @@ final class ElectionWaits {
       return "The disks of %s are empty. To resume from the data that is left, restart them once with --accept-data-loss."
           .formatted(formatNodes(wait.getEmptyVotersList()));
     }
-    return "Waiting for %s, which can have the only copy of a write. To give up such a node, start one with its name, an empty data directory and --accept-data-loss."
+    return "Waiting for %s, which can have the only copy of a write. Start it, or restore the connection to it. Only if it is lost for good, start a node with its name, an empty data directory and --accept-data-loss."
         .formatted(formatNodes(wait.getSilentVotersList()));
   }
 
