@@ -1,4 +1,4 @@
-# A cancellation of a closed run canceled the run that a reset had made of it (g-3)
+# A cancellation of a closed run canceled the run that a reset had made of it (g-3, g-7)
 
 **Found by:** An independent tester (a model), in the review of the fix of branches-9.
 

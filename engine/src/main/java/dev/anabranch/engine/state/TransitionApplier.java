@@ -102,15 +102,7 @@ public final class TransitionApplier {
   void applyRecord(TransitionRecord record) {
     TransitionId id = state.getTipId();
     long timeMillis = state.getTimestampMillis();
-    if (record.getStep().getSalvaged() || record.getFailedStep().getSalvaged()) {
-      getRunBuilder().setLastSalvageVersion(id.getFailoverVersion());
-    }
-    if (record.getStep().hasInputKey()) {
-      CompletedInputs.addInput(state, record.getStep().getInputKey());
-    }
-    if (record.hasInput()) {
-      VersioningApplier.applyReceipt(state, record.getInput());
-    }
+    applyReceipts(record);
     switch (record.getKindCase()) {
       case EVENT -> appendEvent(record.getEvent());
       case INHERITED_EVENT -> appendEvent(record.getInheritedEvent());
@@ -168,6 +160,18 @@ public final class TransitionApplier {
           throw new IllegalStateException(
               "Workflow %s has a record of a kind that this release does not know"
                   .formatted(state.getWorkflowId()));
+    }
+  }
+
+  private void applyReceipts(TransitionRecord record) {
+    if (record.getStep().getSalvaged() || record.getFailedStep().getSalvaged()) {
+      getRunBuilder().setLastSalvageVersion(state.getTipId().getFailoverVersion());
+    }
+    if (record.getStep().hasInputKey()) {
+      CompletedInputs.addInput(state, record.getStep().getInputKey());
+    }
+    if (record.hasInput()) {
+      VersioningApplier.applyReceipt(state, record.getInput());
     }
   }
 
