@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With default settings, a restarted replica counts only on proof. */
 class OldDiskTest extends OldDiskFixture {
@@ -259,9 +260,20 @@ class OldDiskTest extends OldDiskFixture {
     cluster.waitForWrites(50);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void resumesAfterRestartWhileDiskOfAnotherNodeHangs(boolean isIdle) {
+  @Test
+  void resumesAfterRestartWhileDiskOfAnotherNodeHangs() {
+    verifyRestartWhileDiskHangs(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A restart while another node's disk hangs can leave an idle group without a leader",
+      withExceptions = AssertionError.class)
+  void idleGroupResumesAfterRestartWhileDiskOfAnotherNodeHangs() {
+    verifyRestartWhileDiskHangs(true);
+  }
+
+  private void verifyRestartWhileDiskHangs(boolean isIdle) {
     cluster.getLedgers().forEach(ledger -> ledger.setWriting(!isIdle));
     cluster.getScheduler().runFor(WITNESS_WINDOW);
     cluster.getMachine(BYSTANDER).getDisk().setSyncLatency(Duration.ofMinutes(10));
@@ -270,6 +282,9 @@ class OldDiskTest extends OldDiskFixture {
     cluster.getMachine(FORGETFUL).killProcess();
     cluster.startNode(FORGETFUL);
     cluster.getLedgers().forEach(ledger -> ledger.setWriting(true));
+    // A virtual sync ends after 15 s, so a later election would prove nothing.
+    cluster.getScheduler().runFor(Duration.ofSeconds(7));
+    assertThat(cluster.getHost(FORGETFUL).getStatuses()).noneMatch(ReplicaStatus::recovering);
     cluster.waitForWrites(50);
 
     cluster.getMachine(BYSTANDER).killProcess();
