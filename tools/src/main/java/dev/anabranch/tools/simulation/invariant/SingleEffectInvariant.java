@@ -70,7 +70,7 @@ final class SingleEffectInvariant implements Invariant {
           verify(runId.isEmpty() || runIds.add(runId), "%s starts run %s again", transition, runId);
           InputReceipt input = record.getInput();
           if (!input.getOrphanStartId().isEmpty()) {
-            // The termination of an orphan takes the signal back.
+            // The termination of an orphan marks the signal as undelivered.
             inputIds.remove(input.getInputId());
           }
           verify(

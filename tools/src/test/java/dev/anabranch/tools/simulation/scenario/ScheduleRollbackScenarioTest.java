@@ -75,24 +75,28 @@ final class ScheduleRollbackScenarioTest {
     assertThat(describeSchedule(west).getInfo().getActionCount()).isOne();
   }
 
+  /** Held frames deliver the tail in parts, and a timeout between two parts can undo the close. */
+  @Test
+  void strandedTriggerWhoseTailArrivesInPartsDoesNotTerminateALaterWorkflow() {
+    triggerAtBothSites(eastSite::holdReplication, /* hasCompleted= */ true);
+
+    var statuses = west.listRuns().stream().map(WorkflowExecutionInfo::getStatus).toList();
+    long actionCount = describeSchedule(west).getInfo().getActionCount();
+    assertThat(List.of(statuses, actionCount))
+        .isIn(
+            List.of(
+                List.of(WORKFLOW_EXECUTION_STATUS_RUNNING, WORKFLOW_EXECUTION_STATUS_COMPLETED),
+                2L),
+            List.of(
+                List.of(WORKFLOW_EXECUTION_STATUS_RUNNING, WORKFLOW_EXECUTION_STATUS_TERMINATED),
+                1L));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void strandedTriggerDoesNotTerminateALaterWorkflow(boolean hasCompleted) {
-    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_TERMINATE_OTHER);
-    // Held frames would deliver the tail in parts, and a timeout between two parts undoes the
-    // close.
-    scenario
-        .getNetwork()
-        .cutRoutes(Route.matchReplication().and(route -> route.source().site().equals("east")));
-    if (hasCompleted) {
-      eastSite.startWorker();
-    }
-    patchSchedule(east, createTrigger());
-    scenario.runFor(Duration.ofSeconds(5));
-
-    west.failOverByForce();
-    patchSchedule(west, createTrigger());
-    reconcileSites();
+    triggerAtBothSites(
+        hasCompleted ? this::cutReplication : eastSite::holdReplication, hasCompleted);
 
     assertThat(west.listRuns())
         .extracting(WorkflowExecutionInfo::getStatus)
@@ -318,6 +322,26 @@ final class ScheduleRollbackScenarioTest {
     edits.run();
     west.failOverByForce();
     scenario.runFor(Duration.ofSeconds(5));
+  }
+
+  private void cutReplication() {
+    scenario
+        .getNetwork()
+        .cutRoutes(Route.matchReplication().and(route -> route.source().site().equals("east")));
+  }
+
+  private void triggerAtBothSites(Runnable replicationFault, boolean hasCompleted) {
+    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_TERMINATE_OTHER);
+    replicationFault.run();
+    if (hasCompleted) {
+      eastSite.startWorker();
+    }
+    patchSchedule(east, createTrigger());
+    scenario.runFor(Duration.ofSeconds(5));
+
+    west.failOverByForce();
+    patchSchedule(west, createTrigger());
+    reconcileSites();
   }
 
   private void reconcileSites() {
