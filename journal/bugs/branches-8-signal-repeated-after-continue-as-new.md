@@ -1,4 +1,4 @@
-# A signal between workflows arrived twice if its sender continued as new (branches-8), open
+# A signal between workflows arrived twice if its sender continued as new (branches-8)
 
 **Found by:** An independent tester (a model), branches. The winner got the re-injected cause in its next run, and forwarded
 it under another message ID.
@@ -10,7 +10,12 @@ messages over the whole chain would need unbounded state.
 independent tester (a model) found that a much later signal took a stale ID and was lost (g-4), and that release 0.2.0
 re-injected the new input as a cancellation and corrupted the history (g-2). It is reverted.
 
-**Left to try:** The same, gated on the format version, with entries that last only for the workflow task that handles the
-re-injected inputs.
+**Fix:** Every message between workflows leaves the outbox only once its sender's branch is confirmed (R9), as the messages of a
+close already did. A send that rolls back has then reached nobody, so its ID does not matter.
 
-**Test:** `BetweenWorkflowsTest.deliversASignalOnceWhenTheWinnerSendsItInItsNextRun` is expected to fail.
+**Test:** `UnconfirmedMessageScenarioTest.signalArrivesOnceIfTheWinnerSendsItInItsNextRun`. It replaces an engine test that delivered a
+losing branch's message by itself, which the server no longer does. The original script waits for the delivery while replication is held.
+
+**Cost:** One round trip to the nearest standby for each child start, signal and cancellation, or the replication lag if that is
+longer. None is delivered while no standby with a lease receives the log. The tests of orphans need the earlier behavior, which a tail of
+0.2.0 still has, so they and a third of the simulator's seeds set `reconciliation.confirm-messages` to `false`.

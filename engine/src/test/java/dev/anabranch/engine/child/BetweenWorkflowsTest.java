@@ -25,7 +25,6 @@ import io.temporal.api.enums.v1.ParentClosePolicy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BetweenWorkflowsTest {
   private static final Command START_CHILD = startChild("leg", PARENT_CLOSE_POLICY_TERMINATE);
@@ -186,23 +185,6 @@ class BetweenWorkflowsTest {
 
     assertThat(child.getSignalNames()).containsExactly("depart", "load", "depart");
     assertThat(winner.getRun().getExternalRequestsList()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A message ID derives from the index of its run",
-      withExceptions = AssertionError.class)
-  void deliversASignalOnceWhenTheWinnerSendsItInItsNextRun() {
-    child.start(_ -> {});
-    TestBranch winner = parent.fork();
-    parent.completeTask(signalWorkflow("leg", "depart"));
-    parent.deliverMessagesTo(child);
-
-    winner.completeTask(continueAsNew());
-    winner.completeTask(signalWorkflow("leg", "depart"));
-    winner.deliverMessagesTo(child);
-
-    assertThat(child.getSignalNames()).containsExactly("depart");
   }
 
   @Test

@@ -16,7 +16,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a parent sends on both branches reaches the child that replaces its orphan once. */
 class ReplacedChildTest {
@@ -105,26 +104,6 @@ class ReplacedChildTest {
     parent.completeTask(startChild(workflowId, PARENT_CLOSE_POLICY_ABANDON));
     parent.deliverMessagesTo(started);
     return started;
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A replacement has another lineage than its orphan",
-      withExceptions = AssertionError.class)
-  void replacementDoesNotRepeatTheSignalsOfItsOrphan() {
-    TestBranch receiver = new TestBranch("customs");
-    receiver.start(_ -> {});
-    loser.completeTask(START_ORPHAN);
-    loser.deliverMessagesTo(child);
-    child.completeTask(signalWorkflow("customs", "file"));
-    child.deliverMessagesTo(receiver);
-    winner.reinjectFrom(loser);
-    startReplacement(child);
-
-    child.completeTask(signalWorkflow("customs", "file"));
-    child.deliverMessagesTo(receiver);
-
-    assertThat(receiver.getSignalNames()).containsExactly("file");
   }
 
   private void sendToOrphan() {

@@ -123,7 +123,8 @@ public final class Node implements AutoCloseable {
             failover,
             new PinnedRunFinder(topology, router))
         .registerCalls(workflowApi, api);
-    OutboxModule.attachTo(partitionHost, runtime, topology, router);
+    OutboxModule.attachTo(
+        partitionHost, runtime, topology, router, config.reconciliation().confirmMessages());
     wireJobs(runtime.getClock(), partitionHost);
     wireAdmin(runtime, config);
     wireBackup(runtime, config);

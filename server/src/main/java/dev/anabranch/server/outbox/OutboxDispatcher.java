@@ -38,19 +38,24 @@ final class OutboxDispatcher implements GroupLeader {
   private final Partition partition;
   private final OutboxClient client;
   private final NodeRuntime runtime;
+  private final boolean confirmsMessages;
   private final Map<WorkflowKey, OutboxSender> senders = new HashMap<>();
 
   /** The namespaces with a scan in progress or scheduled, and whether another must follow it. */
   private final Map<String, Boolean> scans = new HashMap<>();
 
-  private OutboxDispatcher(Partition partition, OutboxClient client, NodeRuntime runtime) {
+  private OutboxDispatcher(
+      Partition partition, OutboxClient client, NodeRuntime runtime, boolean confirmsMessages) {
     this.partition = partition;
     this.client = client;
     this.runtime = runtime;
+    this.confirmsMessages = confirmsMessages;
   }
 
-  static OutboxDispatcher attachTo(Partition partition, OutboxClient client, NodeRuntime runtime) {
-    OutboxDispatcher dispatcher = new OutboxDispatcher(partition, client, runtime);
+  static OutboxDispatcher attachTo(
+      Partition partition, OutboxClient client, NodeRuntime runtime, boolean confirmsMessages) {
+    OutboxDispatcher dispatcher =
+        new OutboxDispatcher(partition, client, runtime, confirmsMessages);
     partition.addStateListener(dispatcher::handleStateChange);
     partition
         .getWriteGate()
@@ -93,7 +98,12 @@ final class OutboxDispatcher implements GroupLeader {
       }
       sender =
           new OutboxSender(
-              partition, client, runtime, key, isComplete -> removeSender(key, isComplete));
+              partition,
+              client,
+              runtime,
+              key,
+              confirmsMessages,
+              isComplete -> removeSender(key, isComplete));
       senders.put(key, sender);
     }
     sender.readMessages();

@@ -13,11 +13,15 @@ public final class OutboxModule {
 
   /** Call it before the node starts. */
   public static void attachTo(
-      PartitionHost partitionHost, NodeRuntime runtime, Topology topology, GroupRouter router) {
+      PartitionHost partitionHost,
+      NodeRuntime runtime,
+      Topology topology,
+      GroupRouter router,
+      boolean confirmsMessages) {
     OutboxClient client = new OutboxClient(topology, router);
     LeaderEndpoint<OutboxDispatcher> endpoint =
         partitionHost.attachService(
-            partition -> OutboxDispatcher.attachTo(partition, client, runtime));
+            partition -> OutboxDispatcher.attachTo(partition, client, runtime, confirmsMessages));
     partitionHost
         .attachService(
             partition -> new PendingChildCheck(partition, client, partitionHost.getDirectory()))

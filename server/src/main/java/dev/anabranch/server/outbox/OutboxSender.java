@@ -35,8 +35,8 @@ import org.slf4j.event.Level;
  *
  * <ol>
  *   <li>A message leaves only after the sender's branch has committed at the current version (R4).
- *   <li>A child's result or a parent-close policy leaves only after that branch is confirmed (R9).
- *       With multi-site steps, so does a start, a signal or a cancellation.
+ *   <li>A message leaves only after that branch is confirmed (R9), unless it is about a child's
+ *       mode.
  *   <li>Messages to one workflow ID are delivered in the order in which they were enqueued.
  *   <li>A message leaves the outbox only after its effect is confirmed.
  * </ol>
@@ -59,6 +59,7 @@ final class OutboxSender {
   private final OutboxClient client;
   private final NodeRuntime runtime;
   private final WorkflowKey key;
+  private final boolean confirmsMessages;
   private final Consumer<Boolean> stopListener;
   private final ChildResultLookup resultLookup;
 
@@ -76,6 +77,7 @@ final class OutboxSender {
   /**
    * Creates a sender, which starts with {@link #readMessages}.
    *
+   * @param confirmsMessages if false, only the messages of a close await the confirmation
    * @param stopListener is told, when the sender stops, whether it has confirmed all its messages
    */
   OutboxSender(
@@ -83,11 +85,13 @@ final class OutboxSender {
       OutboxClient client,
       NodeRuntime runtime,
       WorkflowKey key,
+      boolean confirmsMessages,
       Consumer<Boolean> stopListener) {
     this.partition = partition;
     this.client = client;
     this.runtime = runtime;
     this.key = key;
+    this.confirmsMessages = confirmsMessages;
     this.stopListener = stopListener;
     this.resultLookup = new ChildResultLookup(partition, key);
   }
@@ -171,7 +175,7 @@ final class OutboxSender {
     }
     boolean followsClose = !message.getChildMessageId().isEmpty();
     return gate.hasMultiSiteSteps(key.namespaceId())
-        || (followsClose && gate.hasConfirmationQuorum(key.namespaceId()));
+        || ((confirmsMessages || followsClose) && gate.hasConfirmationQuorum(key.namespaceId()));
   }
 
   private CompletableFuture<DeliverMessageResponse> deliverMessage(

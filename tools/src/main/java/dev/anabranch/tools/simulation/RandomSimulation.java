@@ -91,6 +91,7 @@ public final class RandomSimulation {
     ScenarioOptions options =
         DeploymentGenerator.withDiskTrustOfSeed(
             DeploymentGenerator.generateOptions(random).withSeed(scheduler.getSeed()));
+    options = DeploymentGenerator.withMessageConfirmationOfSeed(options);
     reclaimsTombstones =
         allowsShortTombstoneRetention && DeploymentGenerator.hasShortTombstoneRetention(options);
     if (!allowsShortTombstoneRetention) {

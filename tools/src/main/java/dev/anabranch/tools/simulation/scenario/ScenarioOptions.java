@@ -91,6 +91,11 @@ public record ScenarioOptions(
         seed, sites, nodesPerSite, partitionCount, consensus, partition, configValues, merged);
   }
 
+  /** Lets a branch that can still lose start children and send signals, as release 0.2.0 does. */
+  public ScenarioOptions withUnconfirmedMessages() {
+    return withConfigValue("reconciliation.confirm-messages", false);
+  }
+
   public ScenarioOptions withAutomaticFailover(boolean isEnabled) {
     return withSettings(SettingsUpdate.newBuilder().setAutomaticFailover(isEnabled));
   }

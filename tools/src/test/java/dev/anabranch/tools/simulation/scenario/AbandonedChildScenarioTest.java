@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class AbandonedChildScenarioTest {
   private static final Duration DELIVERY_DELAY = Duration.ofSeconds(5);
 
-  private final Scenario scenario = Scenario.start(SMALL);
+  private final Scenario scenario = Scenario.start(SMALL.withUnconfirmedMessages());
   private final ScenarioClient east = scenario.getSite("east").getClient();
   private final ScenarioClient west = scenario.getSite("west").getClient();
   private final RequestFactory requests = scenario.getRequests();

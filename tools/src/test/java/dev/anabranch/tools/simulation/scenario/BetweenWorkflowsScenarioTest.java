@@ -35,7 +35,8 @@ class BetweenWorkflowsScenarioTest {
   private static final Step AWAIT_ARRIVAL = new Step.AwaitSignal("arrived");
 
   private final Scenario scenario =
-      Scenario.start(ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT));
+      Scenario.start(
+          ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT).withUnconfirmedMessages());
   private final ScenarioClient east = scenario.getSite("east").getClient();
   private final ScenarioClient west = scenario.getSite("west").getClient();
   private final PartitionLeaders leaders = new PartitionLeaders(scenario, PARTITION_COUNT);

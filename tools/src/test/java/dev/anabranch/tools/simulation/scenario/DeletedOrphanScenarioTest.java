@@ -44,7 +44,9 @@ final class DeletedOrphanScenarioTest {
     "true, ALL_RUNS_AND_ID_REUSE, 3"
   })
   void commandsReachTheChildrenOfFreedHistory(boolean isAdopted, Deletion deletion, int stopCount) {
-    Scenario scenario = Scenario.start(ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT));
+    Scenario scenario =
+        Scenario.start(
+            ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT).withUnconfirmedMessages());
     scenario.runFor(DELIVERY_DELAY);
     PartitionLeaders leaders = new PartitionLeaders(scenario, PARTITION_COUNT);
     String parentId = chooseParentId(leaders);
@@ -73,7 +75,10 @@ final class DeletedOrphanScenarioTest {
   void tombstoneOfASuspendedOrphanOutlivesItsRetention(boolean isAdopted) {
     int stopCount = 3;
     Scenario scenario =
-        Scenario.start(SMALL.withConfigValue("reconciliation.tombstone-retention", "2s"));
+        Scenario.start(
+            SMALL
+                .withUnconfirmedMessages()
+                .withConfigValue("reconciliation.tombstone-retention", "2s"));
     startParent(scenario, "shipment");
     ScenarioClient west = scenario.getSite("west").getClient();
     NetworkFault hold = scenario.getSite("east").holdReplication();
@@ -100,6 +105,7 @@ final class DeletedOrphanScenarioTest {
         Scenario.start(
             ScenarioOptions.DEFAULT
                 .withPartitionCount(PARTITION_COUNT)
+                .withUnconfirmedMessages()
                 .withConfigValue("reconciliation.tombstone-retention", "2s"));
     scenario.runFor(DELIVERY_DELAY);
     PartitionLeaders leaders = new PartitionLeaders(scenario, PARTITION_COUNT);

@@ -65,6 +65,18 @@ final class ManualTasks {
     return command.build();
   }
 
+  static Command createSignal(String workflowId, String signalName) {
+    Command.Builder command =
+        Command.newBuilder()
+            .setCommandType(CommandType.COMMAND_TYPE_SIGNAL_EXTERNAL_WORKFLOW_EXECUTION);
+    command
+        .getSignalExternalWorkflowExecutionCommandAttributesBuilder()
+        .setSignalName(signalName)
+        .getExecutionBuilder()
+        .setWorkflowId(workflowId);
+    return command.build();
+  }
+
   static Command createCompletion() {
     return Command.newBuilder()
         .setCommandType(CommandType.COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION)

@@ -47,6 +47,7 @@ final class OrphanAdoptionScenarioTest {
       Scenario.start(
           ScenarioOptions.DEFAULT
               .withPartitionCount(PARTITION_COUNT)
+              .withUnconfirmedMessages()
               .withConfigValue("reconciliation.tombstone-retention", "10s"));
   private final ScenarioClient east = scenario.getSite("east").getClient();
   private final ScenarioClient central = scenario.getSite("central").getClient();

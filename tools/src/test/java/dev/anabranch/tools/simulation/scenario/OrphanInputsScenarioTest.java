@@ -24,7 +24,11 @@ final class OrphanInputsScenarioTest {
   private static final String CHILD_ID = "leg";
 
   private final Scenario scenario =
-      Scenario.start(ScenarioOptions.DEFAULT.withNodesPerSite(1).withPartitionCount(1));
+      Scenario.start(
+          ScenarioOptions.DEFAULT
+              .withNodesPerSite(1)
+              .withPartitionCount(1)
+              .withUnconfirmedMessages());
   private final ScenarioClient east = scenario.getSite("east").getClient();
   private final ScenarioClient west = scenario.getSite("west").getClient();
   private final List<String> signalIds = new ArrayList<>();

@@ -26,7 +26,10 @@ final class UpgradeOrphanScenarioTest {
   private static final Duration DELIVERY_DELAY = Duration.ofSeconds(5);
 
   private final Scenario scenario =
-      Scenario.start(FailoverFixture.SMALL, new VirtualEnvironment(1), FormatVersions.VERSION_1);
+      Scenario.start(
+          FailoverFixture.SMALL.withUnconfirmedMessages(),
+          new VirtualEnvironment(1),
+          FormatVersions.VERSION_1);
   private final ScenarioClient west = scenario.getSite("west").getClient();
 
   @BeforeEach

@@ -14,7 +14,10 @@ class DeletedOrphanStepsTest extends PaymentFixture {
   private static final Duration RECLAMATION_DELAY = Duration.ofMinutes(5);
 
   DeletedOrphanStepsTest() {
-    super(OPTIONS.withConfigValue("reconciliation.tombstone-retention", "2m"));
+    super(
+        OPTIONS
+            .withUnconfirmedMessages()
+            .withConfigValue("reconciliation.tombstone-retention", "2m"));
   }
 
   @BeforeEach

@@ -22,6 +22,10 @@ import org.junit.jupiter.api.Test;
 class LostChildStepsTest extends PaymentFixture {
   private static final String PARENT_ID = "order";
 
+  LostChildStepsTest() {
+    super(OPTIONS.withUnconfirmedMessages());
+  }
+
   @BeforeEach
   void loseChild() {
     startReplicated(AWAIT_RELEASE);

@@ -16,6 +16,10 @@ import org.junit.jupiter.api.Test;
 
 /** The reports account for lost work that is not an activity of the forked workflow. */
 class LostWorkReportTest extends PaymentFixture {
+  LostWorkReportTest() {
+    super(OPTIONS.withUnconfirmedMessages());
+  }
+
   @Test
   void childOfALosingBranchIsReportedWithItsSteps() {
     startReplicated(

@@ -296,7 +296,7 @@ class MultiSiteDurabilityTest extends PaymentFixture {
     private final PartitionLeaders leaders = new PartitionLeaders(scenario, PARTITION_COUNT);
 
     UnconfirmedSender() {
-      super(ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT));
+      super(ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT).withUnconfirmedMessages());
     }
 
     @BeforeEach

@@ -24,6 +24,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The report matches the steps of an orphan with those of whatever replaces it. */
 class OrphanStepsTest extends PaymentFixture {
+  OrphanStepsTest() {
+    super(OPTIONS.withUnconfirmedMessages());
+  }
+
   @BeforeEach
   void startParent() {
     startReplicated(AWAIT_RELEASE);

@@ -1,0 +1,118 @@
+package dev.anabranch.tools.simulation.scenario;
+
+import static dev.anabranch.tools.simulation.scenario.ManualTasks.assertNoTask;
+import static dev.anabranch.tools.simulation.scenario.ManualTasks.completeTask;
+import static dev.anabranch.tools.simulation.scenario.ManualTasks.createChildStart;
+import static dev.anabranch.tools.simulation.scenario.ManualTasks.createContinueAsNew;
+import static dev.anabranch.tools.simulation.scenario.ManualTasks.createSignal;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_EXTERNAL_WORKFLOW_EXECUTION_SIGNALED;
+import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.anabranch.tools.simulation.client.RequestFactory;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
+import dev.anabranch.tools.simulation.worker.Step;
+import io.temporal.api.command.v1.Command;
+import io.temporal.api.history.v1.HistoryEvent;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A branch that can still lose starts no child and signals no workflow. */
+final class UnconfirmedMessageScenarioTest {
+  private static final int PARTITION_COUNT = 3;
+  private static final Duration DELIVERY_DELAY = Duration.ofSeconds(5);
+
+  private final Scenario scenario =
+      Scenario.start(ScenarioOptions.DEFAULT.withPartitionCount(PARTITION_COUNT));
+  private final ScenarioClient east = scenario.getSite("east").getClient();
+  private final ScenarioClient west = scenario.getSite("west").getClient();
+  private PartitionLeaders leaders;
+  private String senderId;
+  private String targetId;
+
+  @BeforeEach
+  void startSender() {
+    scenario.runFor(Duration.ofSeconds(15));
+    leaders = new PartitionLeaders(scenario, PARTITION_COUNT);
+    senderId = "sender";
+    targetId =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "target-" + index)
+            .filter(id -> !leaders.findLeader(id).equals(leaders.findLeader(senderId)))
+            .findFirst()
+            .orElseThrow();
+    ManualTasks.startWorkflow(scenario, senderId, "sender");
+    scenario.awaitReplication();
+  }
+
+  @Test
+  void signalArrivesOnceIfTheWinnerSendsItInItsNextRun() {
+    ManualTasks.startWorkflow(scenario, targetId, "target");
+    NetworkFault hold = leaders.holdReplicationOf(senderId);
+    east.signalWorkflow(senderId, "invoice");
+    completeTask(east, "sender", List.of(createSignal(targetId, "credit")));
+    failOver();
+    completeTask(west, "sender", List.of(createContinueAsNew()));
+    hold.heal();
+    west.awaitEvents(senderId, EVENT_TYPE_WORKFLOW_EXECUTION_SIGNALED, 1);
+
+    completeTask(west, "sender", List.of(createSignal(targetId, "credit")));
+
+    assertSingleSignal(senderId, targetId);
+  }
+
+  @Test
+  void childOfAStrandedParentGetsNoTask() {
+    leaders.holdReplicationOf(senderId);
+    completeTask(east, "sender", List.of(createChildStart(targetId, "child")));
+    failOver();
+
+    assertNoTask(scenario, west, "child");
+  }
+
+  @Test
+  void signalOfAChildArrivesOnceIfTheWinnerStartsAnotherChild() {
+    ManualTasks.startWorkflow(scenario, "receiver", "receiver");
+    scenario.awaitReplication();
+    NetworkFault hold = leaders.holdReplicationOf(senderId);
+    scenario.getSite("east").startWorker();
+    scenario.getSite("west").startWorker();
+    Step signal = new Step.SendSignal("receiver", "file");
+    completeTask(east, "sender", List.of(createScriptedChildStart(signal)));
+    failOver();
+    west.signalWorkflow(senderId, "fork");
+    hold.heal();
+    scenario.runFor(DELIVERY_DELAY);
+
+    completeTask(west, "sender", List.of(createScriptedChildStart(signal, Step.runActivity())));
+    west.awaitEvents(senderId, EVENT_TYPE_CHILD_WORKFLOW_EXECUTION_COMPLETED, 1);
+
+    assertSingleSignal(targetId, "receiver");
+  }
+
+  private Command createScriptedChildStart(Step... steps) {
+    Command.Builder command = createChildStart(targetId, "child").toBuilder();
+    command
+        .getStartChildWorkflowExecutionCommandAttributesBuilder()
+        .setTaskQueue(RequestFactory.TASK_QUEUE)
+        .setInput(scenario.getScripts().registerScript(List.of(steps)));
+    return command.build();
+  }
+
+  private void failOver() {
+    scenario.runFor(DELIVERY_DELAY);
+    west.failOverByForce();
+  }
+
+  private void assertSingleSignal(String sourceId, String receiverId) {
+    west.awaitEvents(sourceId, EVENT_TYPE_EXTERNAL_WORKFLOW_EXECUTION_SIGNALED, 1);
+    scenario.finish();
+    assertThat(west.getHistory(receiverId, ""))
+        .filteredOn(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
+        .hasSize(1);
+  }
+}
