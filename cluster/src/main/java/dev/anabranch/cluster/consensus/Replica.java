@@ -59,7 +59,7 @@ final class Replica {
     var loader =
         new EntryLoader(
             host.writeAheadLog(), getLoop(), this::requestCycle, this::handleReadFailure);
-    log = new ReplicaLog(recovered, host.writeAheadLog(), loader);
+    log = new ReplicaLog(recovered, host.writeAheadLog(), loader, host.witness()::isDiskStalled);
     recovered.reconcileDisk(log, rows);
     if (host.options().acceptsDataLoss()) {
       log.clearCreatedEmpty();

@@ -16,6 +16,7 @@ import dev.anabranch.protocol.consensus.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,17 +34,21 @@ final class ReplicaLog implements RaftStorage {
   private final EntryIndex index;
   private final EntryCache cache = new EntryCache();
   private final EntryLoader loader;
-  private final SyncStallDetector stallDetector;
+  private final BooleanSupplier isDiskStalled;
   private HardState hardState;
   private long durableIndex;
   private long votePosition;
   private long lastPosition;
   private long syncRequestPosition;
 
-  ReplicaLog(RecoveredReplica recovered, WriteAheadLog writeAheadLog, EntryLoader loader) {
+  ReplicaLog(
+      RecoveredReplica recovered,
+      WriteAheadLog writeAheadLog,
+      EntryLoader loader,
+      BooleanSupplier isDiskStalled) {
     this.writeAheadLog = writeAheadLog;
     this.loader = loader;
-    stallDetector = new SyncStallDetector(writeAheadLog);
+    this.isDiskStalled = isDiskStalled;
     groupNumber = recovered.group().getNumber();
     index = recovered.index();
     hardState = recovered.hardState();
@@ -90,6 +95,11 @@ final class ReplicaLog implements RaftStorage {
   @Override
   public boolean isCreatedEmpty() {
     return hardState.getCreatedEmpty();
+  }
+
+  @Override
+  public boolean wasAdmitted() {
+    return hardState.getAdmittedIncarnationId() != 0;
   }
 
   void clearCreatedEmpty() {
@@ -153,11 +163,10 @@ final class ReplicaLog implements RaftStorage {
 
   @Override
   public boolean isStalled() {
-    return stallDetector.isStalled();
+    return isDiskStalled.getAsBoolean();
   }
 
   void handleTick() {
-    stallDetector.handleTick();
     loader.discardResults();
   }
 

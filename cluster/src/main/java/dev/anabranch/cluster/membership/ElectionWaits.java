@@ -59,10 +59,10 @@ final class ElectionWaits {
     loop.scheduleTick(CHECK_INTERVAL, this::logWaits);
   }
 
-  /** Describes the waits of every node of the local site that answers. */
-  CompletableFuture<List<String>> describeSiteWaits() {
+  /** Describes the waits of every node of {@code site} that answers. */
+  CompletableFuture<List<String>> describeSiteWaits(String site) {
     return Futures.collectAll(
-            topology.getNodes(topology.getLocalNode().site()).stream()
+            topology.getNodes(site).stream()
                 .map(
                     node ->
                         transport

@@ -118,9 +118,9 @@ public final class Membership {
                     awaitNextHeartbeats()));
   }
 
-  /** Says which nodes the local site's groups without a leader wait for. It takes up to 1 s. */
-  public CompletableFuture<List<String>> describeElectionWaits() {
-    return electionWaits.describeSiteWaits();
+  /** Says which nodes the leaderless groups of {@code site} wait for. It takes up to 1 s. */
+  public CompletableFuture<List<String>> describeElectionWaits(String site) {
+    return electionWaits.describeSiteWaits(site);
   }
 
   public CompletableFuture<SiteStatus> getSiteStatus(String site) {

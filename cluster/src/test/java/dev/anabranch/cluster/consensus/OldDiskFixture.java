@@ -20,6 +20,8 @@ abstract class OldDiskFixture {
   static final NodeId BYSTANDER = NODES.get(2);
   static final List<NodeId> CENTRAL_NODES = ReplicaCluster.createNodeIds("central", 3);
   static final List<NodeId> WEST_NODES = ReplicaCluster.createNodeIds("west", 3);
+  static final List<NodeId> GLOBAL_VOTERS =
+      Stream.of(CENTRAL_NODES, WEST_NODES, NODES).flatMap(List::stream).toList();
   static final Duration WITNESS_WINDOW = Duration.ofSeconds(2);
   static final Duration EXCLUSION_TIME = Duration.ofSeconds(4);
   static final ConsensusOptions TRUSTED_DISKS = SMALL_LOG.withTrustsDisks(true);
@@ -67,12 +69,10 @@ abstract class OldDiskFixture {
 
   /** Replaces the cluster with one partition on {@code NODES} and a global group of nine voters. */
   void startGlobalCluster() {
-    List<NodeId> voters =
-        Stream.of(CENTRAL_NODES, WEST_NODES, NODES).flatMap(List::stream).toList();
     cluster = new ReplicaCluster(1, options);
     cluster.declareGroup(GroupId.forPartition(0), NODES);
-    cluster.declareGroup(GroupId.GLOBAL_METADATA, voters);
-    voters.forEach(cluster::startNode);
+    cluster.declareGroup(GroupId.GLOBAL_METADATA, GLOBAL_VOTERS);
+    GLOBAL_VOTERS.forEach(cluster::startNode);
     cluster.waitUntilCaughtUp();
     cluster.getScheduler().runFor(WITNESS_WINDOW);
   }
@@ -103,6 +103,16 @@ abstract class OldDiskFixture {
         yield () -> cluster.startNode(BYSTANDER);
       }
     };
+  }
+
+  List<VirtualDisk.Image> copyDisks(List<NodeId> nodes) {
+    return nodes.stream().map(node -> cluster.getMachine(node).getDisk().copyImage()).toList();
+  }
+
+  void restoreDisks(List<NodeId> nodes, List<VirtualDisk.Image> images) {
+    for (int index = 0; index < nodes.size(); index++) {
+      cluster.getMachine(nodes.get(index)).getDisk().restoreImage(images.get(index));
+    }
   }
 
   void assertNoWritesFor(Duration duration) {

@@ -16,7 +16,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With default settings, a restarted replica counts only on proof. */
 class OldDiskTest extends OldDiskFixture {
@@ -266,9 +265,6 @@ class OldDiskTest extends OldDiskFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A restart while another node's disk hangs can leave an idle group without a leader",
-      withExceptions = AssertionError.class)
   void idleGroupResumesAfterRestartWhileDiskOfAnotherNodeHangs() {
     verifyRestartWhileDiskHangs(true);
   }
@@ -350,7 +346,7 @@ class OldDiskTest extends OldDiskFixture {
     WEST_NODES.stream()
         .map(cluster::getMachine)
         .forEach(isSilent ? VirtualMachine::cutPower : VirtualMachine::killProcess);
-    cluster.getScheduler().runFor(EXCLUSION_TIME.plusSeconds(isSilent ? 30 : 0));
+    cluster.getScheduler().runFor(EXCLUSION_TIME.plusSeconds(isSilent ? 3 : 0));
 
     List<NodeId> survivors = Stream.concat(NODES.stream(), CENTRAL_NODES.stream()).toList();
     survivors.forEach(node -> cluster.getMachine(node).cutPower());
@@ -358,6 +354,47 @@ class OldDiskTest extends OldDiskFixture {
     cluster.waitForWrites(20);
 
     WEST_NODES.forEach(cluster::startNode);
+    cluster.verifyConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void globalGroupResumesAfterAllNodesStopAndOneStaysDown(boolean hasSiteOnCopies) {
+    startGlobalCluster();
+    List<VirtualDisk.Image> images = copyDisks(WEST_NODES);
+    cluster.waitForWrites(20);
+
+    GLOBAL_VOTERS.forEach(node -> cluster.getMachine(node).cutPower());
+    if (hasSiteOnCopies) {
+      restoreDisks(WEST_NODES, images);
+    }
+    NodeId lostNode = CENTRAL_NODES.getFirst();
+    GLOBAL_VOTERS.stream().filter(node -> !node.equals(lostNode)).forEach(cluster::startNode);
+    cluster.waitForWrites(20);
+
+    cluster.startNode(lostNode);
+    cluster.verifyConvergence();
+  }
+
+  /** The last writes are on one site, whose disks are reverted, and on the two missing voters. */
+  @Test
+  void globalGroupWaitsIfOneSiteAndTheMissingVotersAreAMajority() {
+    startGlobalCluster();
+    List<VirtualDisk.Image> images = copyDisks(WEST_NODES);
+    List<NodeId> missingNodes = CENTRAL_NODES.subList(0, 2);
+    Stream.concat(NODES.stream(), Stream.of(CENTRAL_NODES.getLast()))
+        .forEach(node -> cluster.getMachine(node).cutPower());
+    cluster.getScheduler().runFor(Duration.ofSeconds(1));
+
+    GLOBAL_VOTERS.forEach(node -> cluster.getMachine(node).cutPower());
+    restoreDisks(WEST_NODES, images);
+    GLOBAL_VOTERS.stream().filter(node -> !missingNodes.contains(node)).forEach(cluster::startNode);
+    cluster.getScheduler().runFor(Duration.ofSeconds(30));
+
+    assertThat(isRecovering(INTACT, GroupId.GLOBAL_METADATA)).isTrue();
+    cluster.startNode(missingNodes.getFirst());
+    cluster.waitForWrites(20);
+    cluster.startNode(missingNodes.getLast());
     cluster.verifyConvergence();
   }
 

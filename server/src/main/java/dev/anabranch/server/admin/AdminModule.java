@@ -15,15 +15,16 @@ import dev.anabranch.server.failover.FailoverModule;
 import dev.anabranch.server.frontend.ApiDispatcher;
 import dev.anabranch.server.reconciliation.ReconciliationControl;
 import dev.anabranch.server.replication.ReplicationControl;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** Registers the admin service, and Temporal's calls for namespaces and clusters. */
 public final class AdminModule {
   private final Topology topology;
   private final String deploymentName;
-  private final Supplier<CompletableFuture<List<String>>> nodeWaits;
+  private final Function<String, CompletableFuture<List<String>>> nodeWaits;
   private final FailoverClient failoverClient;
   private final NamespaceOperations operations;
   private final NamespaceReporter reporter;
@@ -33,7 +34,7 @@ public final class AdminModule {
       NodeRuntime runtime,
       GroupRouter router,
       Topology topology,
-      Supplier<CompletableFuture<List<String>>> nodeWaits,
+      Function<String, CompletableFuture<List<String>>> nodeWaits,
       FailoverModule failover,
       String deploymentName) {
     this.topology = topology;
@@ -112,12 +113,32 @@ public final class AdminModule {
         (request, context) -> operations.retireSite(request.getSite(), context));
   }
 
+  /** A partition that is catching up can need a partition of another site that has no leader. */
   private CompletableFuture<DescribeNamespaceResponse> addNodeWaits(
       DescribeNamespaceResponse response) {
-    return response.getUnavailablePartitionsCount() == 0
-            && response.getRole() != SiteRole.SITE_ROLE_UNCONFIRMED
-        ? CompletableFuture.completedFuture(response)
-        : nodeWaits.get().thenApply(waits -> response.toBuilder().addAllNodeWaits(waits).build());
+    String localSite = topology.getLocalNode().site();
+    List<CompletableFuture<List<String>>> waits = new ArrayList<>();
+    if (response.getUnavailablePartitionsCount() > 0
+        || response.getRole() == SiteRole.SITE_ROLE_UNCONFIRMED) {
+      waits.add(nodeWaits.apply(localSite));
+    }
+    if (response.getRecoveringPartitionCount() > 0) {
+      response.getNamespace().getSitesList().stream()
+          .filter(site -> !site.equals(localSite))
+          .forEach(site -> waits.add(describeRemoteWaits(site)));
+    }
+    return Futures.collectAll(waits)
+        .thenApply(
+            lists ->
+                response.toBuilder()
+                    .addAllNodeWaits(lists.stream().flatMap(List::stream).toList())
+                    .build());
+  }
+
+  private CompletableFuture<List<String>> describeRemoteWaits(String site) {
+    return nodeWaits
+        .apply(site)
+        .thenApply(waits -> waits.stream().map(wait -> "At site " + site + ": " + wait).toList());
   }
 
   /** A node that has restarted knows no namespace while the metadata groups wait. */
@@ -127,7 +148,7 @@ public final class AdminModule {
       throw error;
     }
     return nodeWaits
-        .get()
+        .apply(topology.getLocalNode().site())
         .thenApply(
             waits -> {
               throw waits.isEmpty()

@@ -17,7 +17,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partitions wait for a node that can have the only copy of a write. */
 final class AwaitedNodeTest {
@@ -89,28 +90,51 @@ final class AwaitedNodeTest {
 
   @Test
   void namesTheNodeThatOnlyTheGlobalGroupWaitsFor() {
-    restartSiteSoonAfterAnotherWentSilent();
+    restartSiteAfterAnotherWentSilent(Duration.ofSeconds(1));
 
     assertThat(east.getClient().describeNamespace().getNodeWaitsList())
         .anySatisfy(
             wait -> assertThat(wait).contains("global metadata group", "Waiting for west-1"));
   }
 
-  @Test
-  @ExpectedToFail(
-      value =
-          "A site that restarts within 30 s of another's silent failure leaves no global quorum",
-      withExceptions = AssertionError.class)
-  void keepsLeaseIfOneSiteRestartsSoonAfterAnotherWentSilent() {
-    restartSiteSoonAfterAnotherWentSilent();
+  @ParameterizedTest
+  @ValueSource(ints = {7, 20})
+  void keepsLeaseIfOneSiteRestartsSoonAfterAnotherWentSilent(int silenceSeconds) {
+    restartSiteAfterAnotherWentSilent(Duration.ofSeconds(silenceSeconds));
 
     assertThat(east.getClient().describeNamespace().getLease().getRemainingMillis()).isPositive();
   }
 
-  private void restartSiteSoonAfterAnotherWentSilent() {
+  @ParameterizedTest
+  @ValueSource(strings = {"east", "west"})
+  void grantsLeasesAfterAllNodesStopAndOneStaysDown(String incompleteSite) {
+    startScenario(ScenarioOptions.DEFAULT.withAutomaticFailover(true));
+    runWorkflows(east, "before");
+    SimulatedNode lostNode = scenario.getSite(incompleteSite).getNodes().getLast();
+
+    scenario.getSites().forEach(SimulatedSite::cutPower);
+    scenario.getNodes().stream()
+        .filter(node -> !node.equals(lostNode))
+        .forEach(SimulatedNode::start);
+    scenario.runFor(WAIT_TIME);
+
+    var description = scenario.getSite("central").getClient().describeNamespace();
+    assertThat(description.getLease().getRemainingMillis()).isPositive();
+    assertThat(description.getNodeWaitsList())
+        .singleElement()
+        .asString()
+        .contains("At site " + incompleteSite, "Waiting for " + lostNode.getNodeId().name());
+    lostNode.start();
+    scenario.runFor(WAIT_TIME);
+    String activeSite = east.getClient().describeNamespace().getNamespace().getActiveSite();
+    runWorkflows(scenario.getSite(activeSite), "after");
+    scenario.finish();
+  }
+
+  private void restartSiteAfterAnotherWentSilent(Duration silence) {
     startScenario(ScenarioOptions.DEFAULT.withNodesPerSite(1));
     scenario.getSite("west").cutPower();
-    scenario.runFor(Duration.ofSeconds(20));
+    scenario.runFor(silence);
     scenario.getSite("central").killNodes();
     scenario.getSite("central").startNodes();
     scenario.runFor(WAIT_TIME);

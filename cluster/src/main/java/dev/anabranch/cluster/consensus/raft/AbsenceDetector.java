@@ -6,12 +6,11 @@ package dev.anabranch.cluster.consensus.raft;
  *
  * <p>A process that has stopped would not count after its restart anyway, so a closed connection
  * soon makes it absent. A silent one may be paused or cut off, and could still replace another
- * voter. Its timeout is longer, above all if its whole site is silent.
+ * voter, so its timeout is longer.
  */
 final class AbsenceDetector {
   private static final int DISCONNECTED_TICKS = 2;
-  private static final int SILENT_NODE_TICKS = 12;
-  private static final int SILENT_SITE_TICKS = 120;
+  private static final int SILENT_TICKS = 12;
 
   /** A later disconnect can be the transport's own timeout. */
   private static final int MAX_TICKS_BEFORE_DISCONNECT = 8;
@@ -46,13 +45,11 @@ final class AbsenceDetector {
     }
   }
 
-  void handleTick(boolean isSiteReachable) {
+  void handleTick() {
     silentTicks++;
     if (disconnectedTicks >= 0) {
       disconnectedTicks++;
     }
-    isAbsent |=
-        disconnectedTicks >= DISCONNECTED_TICKS
-            || silentTicks >= (isSiteReachable ? SILENT_NODE_TICKS : SILENT_SITE_TICKS);
+    isAbsent |= disconnectedTicks >= DISCONNECTED_TICKS || silentTicks >= SILENT_TICKS;
   }
 }

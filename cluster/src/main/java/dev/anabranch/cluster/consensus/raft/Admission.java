@@ -25,7 +25,7 @@ final class Admission {
    * Adds a tick for the phase of the timer, one for a tick that is overdue, and one for clock
    * drift.
    */
-  private static final long DELAY_TICKS = VOTE_LIFETIME.dividedBy(ReplicatedLog.TICK_INTERVAL) + 3;
+  static final long DELAY_TICKS = VOTE_LIFETIME.dividedBy(ReplicatedLog.TICK_INTERVAL) + 3;
 
   private final AdmissionGrant grant;
   private long remainingTicks;

@@ -1,5 +1,7 @@
 package dev.anabranch.cluster.consensus.raft;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.consensus.VoteResponse;
 import java.util.List;
@@ -9,7 +11,7 @@ import java.util.function.Predicate;
 
 /**
  * The votes of one election or pre-election. A recovering voter may have forgotten entries and
- * votes, so a ballot is won in one of three ways:
+ * votes, so a ballot is won in one of four ways:
  *
  * <ul>
  *   <li>A majority grants it, of voters that are neither recovering nor suspended.
@@ -19,13 +21,17 @@ import java.util.function.Predicate;
  *       winner has then been compared with a replica that remembers it. Excluded voters are not
  *       needed if the others are at several sites, because only one site's disks can be old at
  *       once.
+ *   <li>A majority grants it, and whichever site's disks are old, the other voters among them
+ *       intersect every majority. Eight of nine voters at three sites do. A missing voter can hold
+ *       a forgotten vote, so a recovering voter counts only once such a ballot has expired.
  * </ul>
  *
  * <p>A replica that was created empty does not know whether the group has left the candidate's
- * members long ago. The last way therefore needs enough other voters that one of them would have
+ * members long ago. The third way therefore needs enough other voters that one of them would have
  * stored that change.
  */
 final class Ballot {
+  private final NodeId candidate;
   private final long id;
   private final long term;
   private final long startNanos;
@@ -36,12 +42,13 @@ final class Ballot {
   /** Starts with the candidate's own vote. */
   Ballot(RaftState state) {
     RaftContext context = state.getContext();
+    candidate = context.localNode();
     id = context.random().nextLong();
     term = state.getTerm();
     startNanos = context.clock().getMonotonicNanos();
     members = context.storage().getMembers();
     includedVoters = members.getIncludedVoters();
-    addVote(context.localNode(), state.createVote().build());
+    addVote(candidate, state.createVote().build());
   }
 
   long getId() {
@@ -65,7 +72,8 @@ final class Ballot {
         vote != null
             && (isCounted(vote)
                 || isGrantedBy(members.voters())
-                || (includedVoters.contains(voter) && isGrantedBy(includedVoters)));
+                || (includedVoters.contains(voter) && isGrantedBy(includedVoters))
+                || (isEstablished(vote) && coversEverySite()));
     return vote != null && isAdmitted ? vote.getRecoveryNonce() : 0;
   }
 
@@ -81,7 +89,8 @@ final class Ballot {
     }
     boolean spansSites = includedVoters.stream().map(NodeId::site).distinct().count() > 1;
     return isComparedWith(includedVoters, spansSites ? Ballot::hasData : Ballot::isProven)
-        || isComparedWith(members.voters(), Ballot::hasData);
+        || isComparedWith(members.voters(), Ballot::hasData)
+        || coversEverySite();
   }
 
   boolean isExpired(long nowNanos) {
@@ -91,11 +100,32 @@ final class Ballot {
 
   /**
    * Returns whether all {@code voters} have granted, and those that pass {@code condition}
-   * intersect every majority among them, also that of the members after a removal.
+   * intersect every majority among them.
    */
   private boolean isComparedWith(List<NodeId> voters, Predicate<VoteResponse> condition) {
+    return isGrantedBy(voters) && intersectsEveryMajority(countVotes(voters, condition), voters);
+  }
+
+  /** Returns whether the votes cover every committed entry, if any one site's disks are old. */
+  private boolean coversEverySite() {
+    return countVotes(List.of(candidate), Ballot::isEstablished) > 0
+        && countVotes(members.getCountedVoters(), Ballot::isEstablished) >= members.getMajority()
+        && includedVoters.stream().map(NodeId::site).allMatch(this::coversSite);
+  }
+
+  private boolean coversSite(String oldSite) {
+    Map<Boolean, List<NodeId>> votersByIsOld =
+        includedVoters.stream().collect(partitioningBy(voter -> voter.site().equals(oldSite)));
+    long voteCount =
+        countVotes(votersByIsOld.getOrDefault(true, List.of()), Ballot::isProven)
+            + countVotes(votersByIsOld.getOrDefault(false, List.of()), Ballot::isEstablished);
+    return intersectsEveryMajority(voteCount, includedVoters);
+  }
+
+  /** Includes the majorities of the members after a removal. */
+  private boolean intersectsEveryMajority(long voteCount, List<NodeId> voters) {
     int smallestMajority = (members.voters().size() + 1) / 2;
-    return isGrantedBy(voters) && countVotes(voters, condition) + smallestMajority > voters.size();
+    return voteCount + smallestMajority > voters.size();
   }
 
   private boolean isGrantedBy(List<NodeId> voters) {
@@ -114,6 +144,10 @@ final class Ballot {
 
   private static boolean isCounted(VoteResponse vote) {
     return isProven(vote) || vote.getAttested();
+  }
+
+  private static boolean isEstablished(VoteResponse vote) {
+    return isProven(vote) || vote.getEstablished();
   }
 
   private static boolean hasData(VoteResponse vote) {

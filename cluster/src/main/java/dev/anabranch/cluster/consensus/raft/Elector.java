@@ -58,6 +58,7 @@ final class Elector {
     if (remainingTicks <= 0) {
       state.setLeader(null);
     } else if (preElection != null) {
+      preElection.addVote(context.localNode(), state.createVote().build());
       requestVotes(preElection, VoteRequest.newBuilder().setPreVote(true));
     }
   }
@@ -185,8 +186,7 @@ final class Elector {
         && !isBetter(candidate, request)
         && remindedRivals.add(candidate)) {
       // The rival may have ignored the first request, before it lost the leader too. Only once per
-      // tick,
-      // because it can answer in the same way.
+      // tick, because it can answer in the same way.
       requestVote(candidate, preElection, VoteRequest.newBuilder().setPreVote(true));
     }
   }

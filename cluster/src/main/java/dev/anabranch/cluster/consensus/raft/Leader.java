@@ -104,9 +104,7 @@ final class Leader {
 
   void handleTick(long tickNumber) {
     replicators.values().forEach(Replicator::handleTick);
-    for (Replicator voter : remoteVoters) {
-      voter.getAbsence().handleTick(isSiteReachable(voter.getMember().site()));
-    }
+    remoteVoters.forEach(voter -> voter.getAbsence().handleTick());
     if (tickNumber % HEARTBEAT_TICKS == 0) {
       replicators.values().forEach(Replicator::requestHeartbeat);
       olderCommitIndex = recentCommitIndex;
@@ -217,17 +215,21 @@ final class Leader {
     }
   }
 
-  /** Hands leadership over if the other voters commit while the local disk makes no progress. */
+  /**
+   * Hands leadership over if the other voters commit while the local disk makes no progress, or if
+   * a sync hangs. Only another leader can exclude this voter.
+   */
   private void detectDiskStall() {
     long durableIndex = storage.getDurableIndex();
     boolean isStalled =
-        durableIndex == observedDurableIndex && durableIndex < state.getCommitIndex();
+        (durableIndex == observedDurableIndex && durableIndex < state.getCommitIndex())
+            || storage.isStalled();
     observedDurableIndex = durableIndex;
     diskStallTicks = isStalled ? diskStallTicks + 1 : 0;
     if (diskStallTicks >= DISK_STALL_TICKS && transferTarget == null) {
       diskStallTicks = 0;
       storage.getMembers().voters().stream()
-          .filter(this::isCaughtUp)
+          .filter(voter -> isCaughtUp(voter) && !isAbsent(voter))
           .findFirst()
           .ifPresent(this::startTransfer);
     }
@@ -243,12 +245,6 @@ final class Leader {
   private boolean isAbsent(NodeId voter) {
     Replicator replicator = replicators.get(voter);
     return replicator != null && replicator.getAbsence().isAbsent();
-  }
-
-  private boolean isSiteReachable(String site) {
-    return site.equals(state.getContext().localNode().site())
-        || remoteVoters.stream()
-            .anyMatch(voter -> voter.getMember().site().equals(site) && voter.isReachable());
   }
 
   private boolean isCaughtUp(NodeId member) {

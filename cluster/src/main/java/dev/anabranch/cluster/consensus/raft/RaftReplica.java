@@ -50,6 +50,7 @@ public final class RaftReplica implements ReplicatedLog {
 
   @Override
   public void handleTick(long tickNumber) {
+    state.handleTick();
     waitTracker.handleTick();
     if (leader == null) {
       elector.handleTick();

@@ -8,6 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The volatile state that a replica's roles share. */
 final class RaftState {
+  /**
+   * A ballot that holds a vote which this replica has forgotten expires before any other starts
+   * that can get a vote after this uptime.
+   */
+  private static final long ESTABLISHED_TICKS = 2 * Admission.DELAY_TICKS;
+
   private final RaftContext context;
   private final RaftStorage storage;
   private long commitIndex;
@@ -15,6 +21,7 @@ final class RaftState {
   private long recoveryNonce;
   private boolean isVoteSafe;
   private boolean isAttested;
+  private long uptimeTicks;
 
   RaftState(RaftContext context) {
     this.context = context;
@@ -25,6 +32,10 @@ final class RaftState {
 
   RaftContext getContext() {
     return context;
+  }
+
+  void handleTick() {
+    uptimeTicks++;
   }
 
   long getTerm() {
@@ -96,7 +107,8 @@ final class RaftState {
         .setRecoveryNonce(recoveryNonce)
         .setAttested(isAttested)
         .setHasAdmissionFloor(isVoteSafe && !isAttested)
-        .setCreatedEmpty(storage.isCreatedEmpty());
+        .setCreatedEmpty(storage.isCreatedEmpty())
+        .setEstablished(storage.wasAdmitted() && uptimeTicks >= ESTABLISHED_TICKS);
   }
 
   EntryId getLastEntry() {

@@ -29,6 +29,9 @@ public interface RaftStorage {
   /** Returns whether a message created this replica, and no leader has admitted it since. */
   boolean isCreatedEmpty();
 
+  /** Returns whether this replica was admitted on this disk, and has lost no entries since. */
+  boolean wasAdmitted();
+
   /** Returns the index that precedes the oldest stored entry. It is committed. */
   long getBaseIndex();
 

@@ -56,10 +56,6 @@ final class Replicator {
     absence = new AbsenceDetector(storage.getMembers().suspendedVoters().contains(member));
   }
 
-  NodeId getMember() {
-    return member;
-  }
-
   AbsenceDetector getAbsence() {
     return absence;
   }
@@ -183,7 +179,7 @@ final class Replicator {
     }
   }
 
-  boolean isReachable() {
+  private boolean isReachable() {
     return silentTicks < UNREACHABLE_TICKS;
   }
 

@@ -78,6 +78,7 @@ public final class DiskWitness {
   private final DiskHeartbeat recoveredHeartbeat;
   private final AtomicBoolean isIncarnationRequested = new AtomicBoolean();
   private final RecoveredIncarnations recoveredIncarnations;
+  private final SyncStallDetector stallDetector = new SyncStallDetector();
   private List<NodeId> witnesses = List.of();
   private DiskHeartbeat heartbeat;
   private DiskHeartbeat durableHeartbeat = DiskHeartbeat.getDefaultInstance();
@@ -130,6 +131,11 @@ public final class DiskWitness {
     return Duration.ofNanos(Math.max(lastSyncNanos, runningNanos));
   }
 
+  /** Returns whether a record takes 5 s to become durable. Any thread can call this. */
+  public boolean isDiskStalled() {
+    return stallDetector.isStalled();
+  }
+
   public void start(Replicas replicas) {
     transport.subscribe(
         HEARTBEAT, (peer, report) -> loop.execute(() -> handleHeartbeat(peer, report)));
@@ -174,7 +180,9 @@ public final class DiskWitness {
 
   private void handleTick(Replicas replicas) {
     witnesses = WitnessSelection.selectWitnesses(transport.getLocalNode(), replicas.getMembers());
-    if (!isSyncRunning && (!witnesses.isEmpty() || !peerObservations.isEmpty())) {
+    if (isSyncRunning) {
+      stallDetector.recordRunningSync();
+    } else if (!witnesses.isEmpty() || !peerObservations.isEmpty()) {
       writeHeartbeat();
     }
     if (recoveredIncarnations.hasUndecidedIncarnation()) {
@@ -196,6 +204,7 @@ public final class DiskWitness {
             loop.execute(
                 () -> {
                   isSyncRunning = false;
+                  stallDetector.recordFinishedSync();
                   lastSyncNanos = clock.getMonotonicNanos() - syncStartNanos;
                   durableHeartbeat = writtenHeartbeat;
                   sendDurableHeartbeat();

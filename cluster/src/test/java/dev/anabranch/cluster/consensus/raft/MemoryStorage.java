@@ -73,6 +73,11 @@ final class MemoryStorage implements RaftStorage, ReplicatedState {
   }
 
   @Override
+  public boolean wasAdmitted() {
+    return true;
+  }
+
+  @Override
   public long getBaseIndex() {
     return 0;
   }
