@@ -14,6 +14,9 @@ final class AdaptiveRateLimit {
   private static final double RATE_TIME_CONSTANT_SECONDS = 3;
   private static final double BURST_SECONDS = 0.1;
 
+  /** Below this delay, bursts can be longer than {@link #BURST_SECONDS}. */
+  private static final double MAX_BURST_DELAY_MILLIS = TARGET_DELAY_MILLIS / 2;
+
   /** The limit is removed after this time without a refusal or a delay above the target. */
   private static final double ACTIVE_SECONDS = 3;
 
@@ -35,7 +38,11 @@ final class AdaptiveRateLimit {
     admittedPerSecond *= StrictMath.exp(-elapsedSeconds / RATE_TIME_CONSTANT_SECONDS);
     double limit =
         Math.max(MIN_CALLS_PER_SECOND, admittedPerSecond * (2 - delayMillis / TARGET_DELAY_MILLIS));
-    double burstCount = Math.max(MIN_CALLS_PER_SECOND, limit * BURST_SECONDS);
+    // Calls that come in bursts must be able to reach the limit. Otherwise the admitted rate would
+    // never rise, and their refusals would keep the limit active without any delay.
+    double burstSeconds =
+        Math.max(BURST_SECONDS, ACTIVE_SECONDS * (1 - delayMillis / MAX_BURST_DELAY_MILLIS));
+    double burstCount = Math.max(MIN_CALLS_PER_SECOND, limit * burstSeconds);
     tokenCount = Math.min(burstCount, tokenCount + limit * elapsedSeconds);
     remainingActiveSeconds =
         delayMillis > TARGET_DELAY_MILLIS

@@ -2,6 +2,7 @@ package dev.anabranch.server.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import dev.anabranch.server.matching.IntervalMean;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -30,6 +31,21 @@ class AdaptiveRateLimitTest {
     assertThat(overload.servedCount()).isGreaterThan(57_000);
     assertThat(overload.maxQueueLength()).isLessThan(1_000);
     assertThat(offerLoad(500, 10)).isEqualTo(new Outcome(5_000, 0, 1));
+  }
+
+  @Test
+  void admitsBurstsAgainOnceTheDelayHasEnded() {
+    var _ = limit.tryAdmitCall(2 * AdaptiveRateLimit.TARGET_DELAY_MILLIS, 0);
+    int refusedCount = 0;
+
+    for (int second = 1; second <= 30; second++) {
+      refusedCount = 0;
+      for (int index = 0; index < 400; index++) {
+        refusedCount += limit.tryAdmitCall(0, TimeUnit.SECONDS.toNanos(second)) ? 0 : 1;
+      }
+    }
+
+    assertThat(refusedCount).isZero();
   }
 
   private Outcome offerLoad(int callsPerSecond, int seconds) {
