@@ -8,5 +8,11 @@
   A truncation does likewise, and no longer loads all late signals. No row changes, and three sites that release 0.2.0 had crashed restarted with the fix and served the workflow.
 - **Tests.** `StoredWorkScenarioTest.purgeHoldsFewOfTheRetainedRuns` and `rebuildHoldsFewOfTheRetainedRuns` count live objects during the scan.
 - **Cost.** A rebuild of several runs takes two more reads. Each purge still reads all run rows of its ID.
-- **Not bounded.** A rebuild commits the index rows of all runs that it adds at once, and those contain the runs' memos.
-  `rebuildCommitsTheIndexRowsOfManyRunsInPages` is expected to fail.
+
+## A rebuild that changes many runs
+
+- **Symptom.** A rebuild held and committed the index rows of all runs that it added or removed at once, and those contain memos and search attributes.
+- **Fix.** Beyond 4 MiB of index rows, a rebuild commits its state so far and stays blocked. `IndexUpdater` then changes the rows of the earlier runs in
+  pages, each with a cursor in the head. Before format version 3 the threshold is 64 MiB, because an earlier release ignores the cursor.
+- **Tests.** `rebuildCommitsTheIndexRowsOfManyRunsInPages`, also with a restart between the pages. 150 simulator seeds passed with a threshold of 1 byte.
+- **Cost.** Such a rebuild reads the run rows twice. Until it ends, lists show some of that workflow ID's runs as on the earlier branch.

@@ -4,6 +4,7 @@ import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.engine.history.HistoryTree;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.protocol.identifiers.TransitionId;
+import dev.anabranch.protocol.partition.IndexUpdate;
 import dev.anabranch.protocol.partition.PendingInputId;
 import dev.anabranch.protocol.partition.WorkflowHead;
 import dev.anabranch.protocol.partition.WorkflowHeadOrBuilder;
@@ -13,6 +14,7 @@ import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.server.partition.StateChange.RunChange;
 import dev.anabranch.server.store.PartitionTable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The changes of a workflow's head other than the addition of a transition. Each stages its own
@@ -22,6 +24,7 @@ import java.util.List;
  * from                     operation        to
  * current                  beginRebuild     rebuilding
  * any                      beginQuarantine  quarantined
+ * rebuilding, quarantined  advanceRebuild   the same
  * rebuilding, quarantined  finishRebuild    current
  * any                      invalidateTree   quarantined, and no rebuild is attempted
  * any                      truncateTree     current if no transition remains
@@ -53,8 +56,39 @@ public final class HeadOperations {
       WorkflowState state,
       List<RunChange> runChanges,
       long bytesSinceCheckpoint) {
-    editHead(entry).setBytesSinceCheckpoint(bytesSinceCheckpoint);
+    editHead(entry)
+        .setBytesSinceCheckpoint(bytesSinceCheckpoint)
+        .setRebuilding(false)
+        .clearQuarantineReason()
+        .clearIndexedBoundaryId();
     writer.replaceState(entry, state, runChanges);
+  }
+
+  /**
+   * Commits a part of a rebuild: {@code state} is on the winning branch, at or after the purge
+   * boundary. If {@code runChanges} omits the earlier runs, {@code update} is their remaining work.
+   */
+  public void advanceRebuild(
+      WorkflowEntry entry,
+      WorkflowState state,
+      List<RunChange> runChanges,
+      @Nullable IndexUpdate update) {
+    WorkflowHead.Builder head = editHead(entry).clearIndexedBoundaryId();
+    if (update != null) {
+      head.setIndexUpdate(update);
+    }
+    writer.replaceState(entry, state, runChanges);
+  }
+
+  /** {@code lastRunId} is null for the last page. */
+  void advanceIndexUpdate(
+      WorkflowEntry entry, List<RunChange> runChanges, @Nullable String lastRunId) {
+    if (lastRunId == null) {
+      editHead(entry).clearIndexUpdate();
+    } else {
+      editHead(entry).getIndexUpdateBuilder().setLastRunId(lastRunId);
+    }
+    writer.publishRunChanges(entry, runChanges);
   }
 
   public void beginQuarantine(WorkflowEntry entry, String reason) {
@@ -157,10 +191,11 @@ public final class HeadOperations {
       return;
     }
     String quarantineReason = head.getQuarantineReason();
-    writer.replaceState(
+    finishRebuild(
         entry,
         WorkflowState.getDefaultInstance(),
-        visibleRuns.stream().map(run -> new RunChange(run, null)).toList());
+        visibleRuns.stream().map(run -> new RunChange(run, null)).toList(),
+        head.getBytesSinceCheckpoint());
     writer.removeStepsOfOtherRuns(entry);
     if (entry.getTree().isEmpty()) {
       head.clearOtherBoundaryIds()

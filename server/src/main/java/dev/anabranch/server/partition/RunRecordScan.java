@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,14 +26,13 @@ public final class RunRecordScan {
   private final Consumer<List<RunRecord>> visitor;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
 
-  private static final class Page {
-    @Nullable String lastRunId;
+  /** The next page starts after {@code cursorRunId}, which is null after the last page. */
+  record Page(@Nullable String cursorRunId, int cost) {}
+
+  private static final class PageCounter {
+    @Nullable String cursorRunId;
     int runCount;
     long byteCount;
-
-    boolean isFull() {
-      return runCount >= MAX_PAGE_RUN_COUNT || byteCount >= MAX_PAGE_BYTES;
-    }
   }
 
   private RunRecordScan(
@@ -60,15 +60,35 @@ public final class RunRecordScan {
     return scan.result;
   }
 
+  /** Reads the runs after {@code previousRunId}. {@code visitor} returns false to end the page. */
+  static Page readPage(
+      WorkflowRows rows, @Nullable String previousRunId, Predicate<List<RunRecord>> visitor) {
+    PageCounter counter = new PageCounter();
+    rows.scanRunRecords(
+        previousRunId,
+        records -> {
+          counter.runCount++;
+          counter.byteCount += records.stream().mapToLong(RunRecord::getSerializedSize).sum();
+          boolean continues =
+              visitor.test(records)
+                  && counter.runCount < MAX_PAGE_RUN_COUNT
+                  && counter.byteCount < MAX_PAGE_BYTES;
+          counter.cursorRunId = continues ? null : records.getFirst().getRun().getRunId();
+          return continues;
+        });
+    return new Page(
+        counter.cursorRunId,
+        counter.runCount / RUNS_PER_COST_UNIT + (int) (counter.byteCount / BYTES_PER_COST_UNIT));
+  }
+
   private void visitPage(CompletableFuture<Void> permit, @Nullable String previousRunId) {
     Futures.handleOrHalt(
         store.getContext().getRuntime(),
-        permit.thenCompose(_ -> store.readRows(key, rows -> readPage(rows, previousRunId))),
+        permit.thenCompose(
+            _ -> store.readRows(key, rows -> readPage(rows, previousRunId, this::visitRun))),
         page -> {
-          if (page.isFull()) {
-            int cost =
-                page.runCount / RUNS_PER_COST_UNIT + (int) (page.byteCount / BYTES_PER_COST_UNIT);
-            visitPage(pacer.apply(cost), page.lastRunId);
+          if (page.cursorRunId() != null) {
+            visitPage(pacer.apply(page.cost()), page.cursorRunId());
           } else {
             result.complete(null);
           }
@@ -76,17 +96,8 @@ public final class RunRecordScan {
         result::completeExceptionally);
   }
 
-  private Page readPage(WorkflowRows rows, @Nullable String previousRunId) {
-    Page page = new Page();
-    rows.scanRunRecords(
-        previousRunId,
-        records -> {
-          visitor.accept(records);
-          page.lastRunId = records.getFirst().getRun().getRunId();
-          page.runCount++;
-          page.byteCount += records.stream().mapToLong(RunRecord::getSerializedSize).sum();
-          return !page.isFull();
-        });
-    return page;
+  private boolean visitRun(List<RunRecord> records) {
+    visitor.accept(records);
+    return true;
   }
 }

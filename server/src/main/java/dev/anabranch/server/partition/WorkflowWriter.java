@@ -128,14 +128,19 @@ public final class WorkflowWriter {
     heads.writeHead(entry);
   }
 
-  /** Ends a rebuild: {@code state} must be the fold of the winning branch. */
+  /** Unless the entry is rebuilding, {@code state} must be the fold of the winning branch. */
   void replaceState(WorkflowEntry entry, WorkflowState state, List<RunChange> runChanges) {
     WorkflowState before = entry.getState();
     entry.setState(state, RecentEvents.EMPTY);
-    entry.getHeadBuilder().setRebuilding(false).clearQuarantineReason().clearIndexedBoundaryId();
     timers.resetRow(entry);
     heads.writeHead(entry);
     publishChange(entry, new StateChange(entry.getKey(), before, state, runChanges, Cause.REBUILD));
+  }
+
+  /** Changes the index rows of runs that are not current. */
+  void publishRunChanges(WorkflowEntry entry, List<RunChange> runChanges) {
+    WorkflowState state = entry.getState();
+    publishChange(entry, new StateChange(entry.getKey(), state, state, runChanges, Cause.REBUILD));
   }
 
   public void writeRunRecords(WorkflowEntry entry, List<RunRecord> records) {

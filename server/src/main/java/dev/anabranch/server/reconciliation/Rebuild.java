@@ -4,12 +4,14 @@ import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Transitions;
+import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.BackgroundPacer;
 import dev.anabranch.server.partition.BranchFold;
 import dev.anabranch.server.partition.FoldFailure;
+import dev.anabranch.server.partition.IndexUpdater;
 import dev.anabranch.server.partition.RunRecordScan;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowStore;
@@ -27,9 +29,10 @@ import org.jspecify.annotations.Nullable;
  * Folds the winning branch of one workflow into its state (R3), off the loop, in paced slices.
  *
  * <p>The tree can change between slices. If the partial state is still on the winning branch the
- * fold continues, and otherwise it starts again. The entry's state is replaced only in a loop task
- * in which the fold has reached the winning tip. Until then the head row keeps the old state, which
- * the derived indexes reflect, so the next leader repeats the rebuild with the same result.
+ * fold continues, and otherwise it starts again. The rebuild ends only in a loop task in which the
+ * fold has reached the winning tip. Until then the head row keeps an older state, which the derived
+ * indexes reflect, so the next leader repeats the rebuild with the same result. If the index rows
+ * of many runs change, that state advances in several commits, with an {@link IndexUpdater}.
  */
 final class Rebuild {
   // Transitions can arrive faster than a slice and a commit take. Up to this many are
@@ -38,6 +41,7 @@ final class Rebuild {
   // Folding so short a history from the root costs less than a search for a checkpoint.
   private static final int MAX_BYTES_WITHOUT_CHECKPOINT = 8 << 10;
   private static final int FIXED_SLICE_COST = 4;
+  private static final int MAX_PAGES_BEFORE_VERSION_3 = 16;
 
   private final WorkflowStore store;
   private final Supplier<BranchRepair> repairFactory;
@@ -101,6 +105,10 @@ final class Rebuild {
   }
 
   private void runSlice() {
+    if (entry.getHead().hasIndexUpdate()) {
+      continueAfter(IndexUpdater.finishUpdate(store, entry.getKey(), this::acquirePermit));
+      return;
+    }
     if (BranchRepair.isRequired(entry)) {
       repairBranch();
       return;
@@ -178,7 +186,7 @@ final class Rebuild {
         && hasReachedTip
         && hasOneRun(entry.getState(), foldedBranch)
         && hasOneRun(fold.getState(), foldedBranch)) {
-      runs = new ChangedRuns(entry, fold.getState());
+      runs = createChangedRuns(fold.getState());
     }
     if (hasReachedTip) {
       foldArrivals(fold, winner);
@@ -204,6 +212,9 @@ final class Rebuild {
               bytesSinceCheckpoint);
       result.complete(Optional.empty());
     } else {
+      if (runs != null && runs.isFull() && isCurrent) {
+        commitChanges(runs, fold.getState());
+      }
       continueAfter(acquirePermit(cost));
     }
   }
@@ -221,14 +232,40 @@ final class Rebuild {
   }
 
   private CompletableFuture<Void> scanRuns(WorkflowState foldedState, int sliceCost) {
-    ChangedRuns runs = new ChangedRuns(entry, foldedState);
+    ChangedRuns runs = createChangedRuns(foldedState);
     return acquirePermit(sliceCost)
         .thenCompose(_ -> entry.awaitCommit())
         .thenCompose(
             _ ->
                 RunRecordScan.visitRuns(
                     store, entry.getKey(), this::acquirePermit, runs::addScannedRun))
-        .thenRun(() -> changedRuns = runs);
+        .thenRun(
+            () -> {
+              changedRuns = runs.isValid(entry) ? runs : null;
+              if (changedRuns != null && runs.isFull()) {
+                commitChanges(runs, foldedState);
+              }
+            });
+  }
+
+  /** Makes {@code foldedState} the entry's state, so that only later changes remain in memory. */
+  private void commitChanges(ChangedRuns runs, WorkflowState foldedState) {
+    store
+        .getHeads()
+        .advanceRebuild(
+            entry, foldedState, runs.listChanges(entry, foldedState), runs.findRemainingUpdate());
+    changedRuns = createChangedRuns(foldedState);
+  }
+
+  private ChangedRuns createChangedRuns(WorkflowState foldedState) {
+    // A node of an earlier format version would leave an index update unfinished. So there, only a
+    // rebuild that endangers the heap has one.
+    int pageCount =
+        store.getContext().getDirectory().getFormatVersion() >= FormatVersions.VERSION_3
+            ? 1
+            : MAX_PAGES_BEFORE_VERSION_3;
+    return new ChangedRuns(
+        entry, foldedState, (long) pageCount * IndexUpdater.MAX_PAGE_INDEX_BYTES);
   }
 
   private void writeProgress(BranchFold fold) {

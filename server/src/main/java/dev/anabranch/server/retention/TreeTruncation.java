@@ -15,6 +15,7 @@ import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.RunRecord;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.state.WorkflowState;
+import dev.anabranch.server.partition.IndexUpdater;
 import dev.anabranch.server.partition.LateSignals;
 import dev.anabranch.server.partition.RunRecords;
 import dev.anabranch.server.partition.WorkflowEntry;
@@ -87,6 +88,10 @@ public final class TreeTruncation {
                 !entry.getTree().startsBy(gcWatermarkId)
                     ? completedFuture(null)
                     : tryCut(store, entry, gcWatermarkId, (_, _) -> true)
+                        .thenCompose(
+                            _ ->
+                                IndexUpdater.finishUpdate(
+                                    store, key, store.getPacer()::acquirePermit))
                         .thenCompose(_ -> truncateTree(store, key, gcWatermarkId)));
   }
 
@@ -119,6 +124,7 @@ public final class TreeTruncation {
                         (current, _) -> {
                           boolean isAllowed =
                               cut.isCurrent(current.getTree())
+                                  && !current.getHead().hasIndexUpdate()
                                   && current.getHead().getPurgeBoundaryId().equals(boundaryId)
                                   && condition.test(current, cut);
                           if (isAllowed) {

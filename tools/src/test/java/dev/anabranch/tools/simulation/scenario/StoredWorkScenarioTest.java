@@ -14,6 +14,7 @@ import io.temporal.api.common.v1.Memo;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Work whose size the age of a workflow controls, and that each new leader would repeat. */
 final class StoredWorkScenarioTest extends MemoryFixture {
@@ -156,12 +156,9 @@ final class StoredWorkScenarioTest extends MemoryFixture {
     assertThat(east.getClient().listRollbacks().getFirst().getStepsCount()).isEqualTo(stepCount);
   }
 
-  @Test
-  @ExpectedToFail(
-      value =
-          "A rebuild that adds many runs with large memos holds and commits all their index rows at once",
-      withExceptions = AssertionError.class)
-  void rebuildCommitsTheIndexRowsOfManyRunsInPages() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebuildCommitsTheIndexRowsOfManyRunsInPages(boolean restartsBetweenPages) {
     int runCount = 20;
     startWorkflow(createStart(WORKFLOW_ID, MEBIBYTE));
     scenario.awaitReplication();
@@ -188,9 +185,23 @@ final class StoredWorkScenarioTest extends MemoryFixture {
             "the first index rows",
             () -> countRows(PartitionTable.VISIBILITY) > initialRowCount + runCount);
     int firstRowCount = countRows(PartitionTable.VISIBILITY);
-    scenario.runFor(Duration.ofSeconds(20));
+    if (restartsBetweenPages) {
+      east.killNodes();
+      east.startNodes();
+    }
+    scenario.runFor(Duration.ofSeconds(40));
 
-    assertThat(firstRowCount).isLessThan(countRows(PartitionTable.VISIBILITY));
+    assertThat(firstRowCount + runCount).isLessThan(countRows(PartitionTable.VISIBILITY));
+    assertThat(east.getClient().listRuns())
+        .hasSize(runCount + 1)
+        .isEqualTo(central.getClient().listRuns());
+    assertThat(countRows(PartitionTable.RETENTION)).isEqualTo(runCount);
+    var count = CountWorkflowExecutionsRequest.newBuilder().setNamespace(Scenario.NAMESPACE);
+    assertThat(
+            east.getClient()
+                .call(WorkflowServiceGrpc.getCountWorkflowExecutionsMethod(), count.build())
+                .getCount())
+        .isEqualTo(runCount + 1);
   }
 
   private List<WorkflowExecution> createRuns() {
