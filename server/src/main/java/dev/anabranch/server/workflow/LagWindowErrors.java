@@ -17,8 +17,11 @@ import java.util.Optional;
 
 /** Tells a client that a workflow which is not found can still arrive from another site. */
 final class LagWindowErrors {
-  /** Far longer than an SDK retries one call by default. */
-  private static final Duration RETRY_PERIOD = Duration.ofMinutes(15);
+  /** Twice as long as an SDK retries one call by default. */
+  static final Duration SDK_RETRY_PERIOD = Duration.ofMinutes(2);
+
+  /** Also covers an application that repeats the call with the same request ID. */
+  static final Duration APPLICATION_RETRY_PERIOD = Duration.ofMinutes(15);
 
   private final NamespaceDirectory directory;
   private final NodeClock clock;
@@ -52,9 +55,9 @@ final class LagWindowErrors {
   }
 
   /** Returns whether a client can still be retrying a call that it began at the earlier site. */
-  boolean isInRetryPeriod(String namespaceId) {
+  boolean isInRetryPeriod(String namespaceId, Duration retryPeriod) {
     return findLossyFailover(namespaceId)
-        .map(failover -> Timestamps.toMillis(failover.getEndTime()) + RETRY_PERIOD.toMillis())
+        .map(failover -> Timestamps.toMillis(failover.getEndTime()) + retryPeriod.toMillis())
         .map(endMillis -> clock.getWallClockMillis() < endMillis)
         .orElse(true);
   }

@@ -45,14 +45,7 @@ record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors)
     List<Long> awaitedVersions = partition.getWriteGate().listAwaitedVersions(namespaceId);
     return partition
         .readWorkflow(call.getKey())
-        .thenCompose(
-            snapshot ->
-                canBeReinjected(snapshot.state().getRun())
-                        && !snapshot.tree().isEmpty()
-                        && errors.isInRetryPeriod(namespaceId)
-                    ? partition.readRows(
-                        call.getKey(), rows -> hadOpenRun(rows, snapshot, awaitedVersions))
-                    : completedFuture(false))
+        .thenCompose(snapshot -> isOutcomeUnknown(error, snapshot, awaitedVersions))
         .thenCompose(
             isUnknown ->
                 !isUnknown && error.getCode() == Code.ALREADY_EXISTS
@@ -62,6 +55,29 @@ record StrandedRequest(LeaderCall call, Message request, LagWindowErrors errors)
             isDefinite ->
                 CompletableFuture.failedFuture(
                     isDefinite ? failure : errors.createUnknownOutcomeError(namespaceId, error)));
+  }
+
+  /**
+   * The tail can hold the start of any workflow ID, so no target is known to be missing. That
+   * delays every call to a missing workflow, and therefore lasts only while SDKs retry.
+   */
+  private CompletableFuture<Boolean> isOutcomeUnknown(
+      ApiException error, WorkflowSnapshot snapshot, List<Long> awaitedVersions) {
+    String namespaceId = call.getKey().namespaceId();
+    boolean canBeReinjected = canBeReinjected(snapshot.state().getRun());
+    long tipVersion = snapshot.state().getTipId().getFailoverVersion();
+    boolean canTailWin = awaitedVersions.stream().anyMatch(version -> tipVersion <= version);
+    if (error.getCode() == Code.NOT_FOUND
+        && (canBeReinjected || canTailWin)
+        && errors.isInRetryPeriod(namespaceId, LagWindowErrors.SDK_RETRY_PERIOD)) {
+      return completedFuture(true);
+    }
+    return canBeReinjected
+            && !snapshot.tree().isEmpty()
+            && errors.isInRetryPeriod(namespaceId, LagWindowErrors.APPLICATION_RETRY_PERIOD)
+        ? call.getPartition()
+            .readRows(call.getKey(), rows -> hadOpenRun(rows, snapshot, awaitedVersions))
+        : completedFuture(false);
   }
 
   /** A signal moves to any later run. Other inputs need their chain of runs to be open (R7). */

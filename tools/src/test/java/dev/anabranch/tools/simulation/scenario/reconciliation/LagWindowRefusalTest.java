@@ -23,12 +23,15 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
       requests.createSignal(WORKFLOW_ID, "tracking");
 
   @Test
-  void signalToAStrandedStartIsNotFoundWithTheWindow() {
+  void signalToAStrandedStartIsNotRefusedWhileSdksRetry() {
     east.holdReplication();
     east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     east.getClient().sendSignal(signal);
     west.getClient().failOverByForce();
+    scenario.runFor(Duration.ofSeconds(100));
+    assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
 
+    scenario.runFor(Duration.ofSeconds(20));
     ApiException error = retrySignal();
 
     assertThat(error.getCode()).isEqualTo(Code.NOT_FOUND);
@@ -36,6 +39,23 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
         .contains("window of the failover from east", "does not know", "can still take effect");
     finishScenario();
     assertThat(getSignals(west)).containsExactly(signal.getRequestId());
+  }
+
+  @Test
+  void terminationOfAStrandedStartIsNotRefused() {
+    east.holdReplication();
+    east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
+    var termination = requests.createTerminate(WORKFLOW_ID);
+    east.getClient().call(getTerminateWorkflowExecutionMethod(), termination);
+    west.getClient().failOverByForce();
+
+    ApiException error =
+        catchApiException(
+            () -> west.getClient().callOnce(getTerminateWorkflowExecutionMethod(), termination));
+
+    finishScenario();
+    assertThat(getEvents(west, EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED)).hasSize(1);
+    assertThat(error.getCode()).isEqualTo(Code.UNAVAILABLE);
   }
 
   @ParameterizedTest
@@ -104,12 +124,15 @@ class LagWindowRefusalTest extends ThreeSiteFixture {
   }
 
   @Test
-  void signalToARunThatClosedBeforeTheFailoverIsNotFound() {
+  void signalToARunThatClosedBeforeTheFailoverIsNotFoundAfterTheRetriesOfSdks() {
     startReplicated(AWAIT_RELEASE);
     east.getClient().terminateWorkflow(WORKFLOW_ID);
     scenario.awaitReplication();
     east.isolate();
     west.getClient().failOverByForce();
+    assertThat(retrySignal().getCode()).isEqualTo(Code.UNAVAILABLE);
+
+    scenario.runFor(Duration.ofMinutes(2));
 
     assertThat(retrySignal().getCode()).isEqualTo(Code.NOT_FOUND);
   }
