@@ -68,7 +68,7 @@ final class ActivityRetries {
         ActivityTimeouts.getExpirationMillis(activity));
   }
 
-  private static Failure truncateFailure(Failure failure) {
+  static Failure truncateFailure(Failure failure) {
     if (failure.getSerializedSize() <= MAX_RETAINED_FAILURE_BYTES) {
       return failure;
     }

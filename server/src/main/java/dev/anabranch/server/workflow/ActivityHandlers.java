@@ -1,13 +1,21 @@
 package dev.anabranch.server.workflow;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import com.google.rpc.Code;
 import dev.anabranch.engine.activity.ActivityTaskHandler;
+import dev.anabranch.engine.activity.AttemptOutcomeSearch;
 import dev.anabranch.engine.activity.MultiSiteSteps;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.TaskTokens;
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.TaskToken;
+import dev.anabranch.server.partition.Partition;
+import dev.anabranch.server.partition.WorkflowSnapshot;
 import dev.anabranch.server.partition.WorkflowTransaction;
 import io.temporal.api.workflowservice.v1.RecordActivityTaskHeartbeatRequest;
 import io.temporal.api.workflowservice.v1.RecordActivityTaskHeartbeatResponse;
@@ -51,15 +59,64 @@ final class ActivityHandlers {
         (call, request) -> {
           TaskToken token = TaskTokens.parseToken(tokenGetter.apply(request));
           return decideReport(
-              call,
-              token,
-              method.responseParser(),
-              update -> {
-                if (MultiSiteSteps.canBeMultiSite(update.getDecision(), token)) {
-                  update.getConfirmationWait().requireConfirmation();
-                }
-                return handler.handleReport(update.getDecision(), token, request);
-              });
+                  call,
+                  token,
+                  method.responseParser(),
+                  update -> {
+                    if (MultiSiteSteps.canBeMultiSite(update.getDecision(), token)) {
+                      update.getConfirmationWait().requireConfirmation();
+                    }
+                    return handler.handleReport(update.getDecision(), token, request);
+                  })
+              .exceptionallyCompose(
+                  failure ->
+                      acknowledgeStoredReport(call, token, request, failure)
+                          .thenApply(_ -> method.parseResponse(ByteString.EMPTY)));
+        });
+  }
+
+  /**
+   * Fails with {@code failure}, unless that refuses the retry of a report which the winning branch
+   * has stored. A report by activity ID names no attempt, and cannot be recognized.
+   */
+  private static CompletableFuture<Boolean> acknowledgeStoredReport(
+      LeaderCall call, TaskToken token, Message report, Throwable failure) {
+    if (ApiException.fromFailure(failure).getCode() != Code.NOT_FOUND
+        || !token.hasStartTransitionId()) {
+      return failedFuture(failure);
+    }
+    var search = new AttemptOutcomeSearch(token, report);
+    Partition partition = call.getPartition();
+    return partition
+        .readWorkflow(call.getKey())
+        .thenApply(WorkflowSnapshot::getBranch)
+        .thenCompose(
+            branch ->
+                partition.readRows(
+                    call.getKey(),
+                    rows -> {
+                      rows.scanTransitions(
+                          branch.getRangesFrom(token.getStartTransitionId()),
+                          search::visitTransition);
+                      return branch.getTipId();
+                    }))
+        .thenCompose(
+            tipId -> search.isReportStored() ? claimBranch(call, tipId) : failedFuture(failure));
+  }
+
+  /** The acknowledgement needs what the first one needed: a branch that wins, and confirmation. */
+  private static CompletableFuture<Boolean> claimBranch(LeaderCall call, TransitionId tipId) {
+    return call.updateWorkflow(
+        List.of(),
+        update -> {
+          if (!update.isOnWinningBranch(tipId)) {
+            throw new ApiException(Code.UNAVAILABLE, "The winning branch changed during the call.");
+          }
+          update.getDecision().claimVersion();
+          if (MultiSiteSteps.isEnabled(update.getDecision().getContext().settings())) {
+            update.getConfirmationWait().requireConfirmation();
+          }
+          return true;
         });
   }
 

@@ -60,7 +60,7 @@ final class LostReplyScenarioTest {
   }
 
   @Test
-  void storedActivityResultIsRefusedOnlyInALaterCall() {
+  void storedActivityResultIsAcknowledged() {
     var completion = startWorkflowTask().toBuilder();
     completion
         .getCommandsBuilder(0)
@@ -78,9 +78,9 @@ final class LostReplyScenarioTest {
     assertThat(client.getHistory(WORKFLOW_ID, ""))
         .extracting(HistoryEvent::getEventType)
         .containsOnlyOnce(EVENT_TYPE_ACTIVITY_TASK_COMPLETED);
-    assertThat(code).isEqualTo(Code.UNAVAILABLE);
+    assertThat(code).isEqualTo(Code.OK);
     var laterCall = startCall(getRespondActivityTaskCompletedMethod(), result);
-    assertThat(scenario.getScheduler().awaitResult(laterCall)).isEqualTo(Code.NOT_FOUND);
+    assertThat(scenario.getScheduler().awaitResult(laterCall)).isEqualTo(Code.OK);
   }
 
   @Test
