@@ -76,12 +76,28 @@ public final class WorkflowTaskFailures {
     }
   }
 
+  /**
+   * Replaces a speculative task by one on the normal queue, and leaves no event. A Go or Java
+   * worker that has evicted the run fails such a task, because a history read omits its events.
+   */
+  static void repeatWithFullHistory(Decision decision) {
+    discardSpeculativeTask(decision);
+    if (EventBuffer.flushEvents(decision)) {
+      WorkflowTaskScheduler.scheduleTask(decision);
+    }
+    WorkflowTaskScheduler.scheduleSpeculativeTask(decision);
+  }
+
+  private static void discardSpeculativeTask(Decision decision) {
+    WorkflowTaskScheduler.discardTransientTask(decision, /* failed= */ false);
+    WorkflowTaskScheduler.setStickyQueue(decision, StickyQueue.getDefaultInstance());
+  }
+
   /** Only the first failure in a row enters the history. Returns whether events were flushed. */
   private static boolean endTask(Decision decision, HistoryEvent.Builder outcome) {
     PendingWorkflowTask task = decision.getRun().getWorkflowTask();
     if (WorkflowTaskScheduler.isQueryTask(decision.getRun())) {
-      WorkflowTaskScheduler.discardTransientTask(decision, /* failed= */ false);
-      WorkflowTaskScheduler.setStickyQueue(decision, StickyQueue.getDefaultInstance());
+      discardSpeculativeTask(decision);
     } else if (WorkflowTaskScheduler.isTransient(task) && task.getAttempt() > 1) {
       WorkflowTaskScheduler.discardTransientTask(decision, /* failed= */ true);
     } else {

@@ -81,6 +81,10 @@ public final class WorkflowTaskHandler {
       TerminateHandler.terminateByServer(decision, "GrpcMessageTooLarge");
       return;
     }
+    if (token.getHasPartialHistory() && WorkflowTaskScheduler.isUpdateTask(decision.getRun())) {
+      WorkflowTaskFailures.repeatWithFullHistory(decision);
+      return;
+    }
     WorkflowTaskFailures.retryTask(
         decision, WorkflowTaskFailures.createFailedEvent(decision, attributes));
   }

@@ -90,8 +90,16 @@ public final class WorkflowTaskScheduler {
    * the earlier task to the time of the later one.
    */
   static boolean isQueryTask(RunState run) {
-    PendingWorkflowTask task = run.getWorkflowTask();
-    return isTransient(task) && task.getAttempt() == 1 && !Updates.hasUnacceptedUpdate(run);
+    return isSpeculative(run.getWorkflowTask()) && !Updates.hasUnacceptedUpdate(run);
+  }
+
+  /** Returns whether the pending task enters the history only if an update is accepted. */
+  static boolean isUpdateTask(RunState run) {
+    return isSpeculative(run.getWorkflowTask()) && Updates.hasUnacceptedUpdate(run);
+  }
+
+  private static boolean isSpeculative(PendingWorkflowTask task) {
+    return isTransient(task) && task.getAttempt() == 1;
   }
 
   /** Moves the events of a transient task into the history. */

@@ -7,7 +7,6 @@ import com.google.rpc.Code;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Errors;
-import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.StateSizeLimit;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -49,8 +48,6 @@ public final class HistoryReader {
   // A worker must fetch up to 50 pages within one workflow task timeout of 10 s.
   private static final Duration MAX_PAGE_DELAY = Duration.ofMillis(40);
 
-  // Marks an event that is not stored, and may never be.
-  private static final long TRANSIENT_TASK_ID = -1;
   // The rows, the parsed events, the new transition and its log entry.
   private static final int HISTORY_COPIES_PER_RESET = 4;
 
@@ -98,27 +95,25 @@ public final class HistoryReader {
     return readForward(snapshot, run, token.build(), MAX_PAGE_SIZE, false);
   }
 
-  /** Like the other overload, without transient events. */
+  /** Like the other overload, without a listener. */
   public CompletableFuture<HistoryPage> readHistory(
       String namespaceId, GetWorkflowExecutionHistoryRequest request, Duration longPollTimeout) {
-    return readHistory(namespaceId, request, longPollTimeout, false, _ -> {});
+    return readHistory(namespaceId, request, longPollTimeout, _ -> {});
   }
 
   /**
-   * Serves {@code GetWorkflowExecutionHistory}.
+   * Serves {@code GetWorkflowExecutionHistory}. It shows no event of a transient task, which may
+   * never be stored.
    *
-   * @param includesTransientEvents whether a history that ends in a sticky transient task shows
-   *     that task's events, which a worker needs and which may never be stored
    * @param runListener receives the run whose events the page has
    */
   public CompletableFuture<HistoryPage> readHistory(
       String namespaceId,
       GetWorkflowExecutionHistoryRequest request,
       Duration longPollTimeout,
-      boolean includesTransientEvents,
       Consumer<RunState> runListener) {
     WorkflowKey key = new WorkflowKey(namespaceId, request.getExecution().getWorkflowId());
-    ForwardRead read = new ForwardRead(request, includesTransientEvents);
+    ForwardRead read = new ForwardRead(request);
     CompletableFuture<WorkflowSnapshot> snapshot =
         request.getWaitNewEvent()
             ? store.awaitWorkflow(key, read::isReady, longPollTimeout)
@@ -371,16 +366,6 @@ public final class HistoryReader {
         events.appendEvents(EncodedEvents.encodeEvents(suffix)).bytes(), ByteString.EMPTY);
   }
 
-  /** Only the worker of a started sticky task lacks the full history, and so has to fetch it. */
-  private static List<HistoryEvent> getVisibleTransientEvents(RunState run) {
-    if (!Runs.hasStartedTask(run) || !run.getWorkflowTask().getSticky()) {
-      return List.of();
-    }
-    return run.getWorkflowTask().getTransientEventsList().stream()
-        .map(event -> event.toBuilder().setTaskId(TRANSIENT_TASK_ID).build())
-        .toList();
-  }
-
   private static int getPageSize(int requestedSize) {
     return requestedSize <= 0 ? MAX_PAGE_SIZE : Math.min(requestedSize, MAX_PAGE_SIZE);
   }
@@ -388,13 +373,11 @@ public final class HistoryReader {
   /** One forward request. It stays with the run that was current when it first saw the workflow. */
   private final class ForwardRead {
     private final GetWorkflowExecutionHistoryRequest request;
-    private final boolean includesTransientEvents;
     private final boolean isCloseEventOnly;
     private HistoryPageToken token;
 
-    ForwardRead(GetWorkflowExecutionHistoryRequest request, boolean includesTransientEvents) {
+    ForwardRead(GetWorkflowExecutionHistoryRequest request) {
       this.request = request;
-      this.includesTransientEvents = includesTransientEvents && !request.getWaitNewEvent();
       this.isCloseEventOnly =
           request.getHistoryEventFilterType()
               == HistoryEventFilterType.HISTORY_EVENT_FILTER_TYPE_CLOSE_EVENT;
@@ -438,13 +421,6 @@ public final class HistoryReader {
       }
       if (record.getFate() == RunFate.RUN_FATE_LOST) {
         return completedFuture(createLastPage(EncodedEvents.EMPTY, LostRuns.getEvents(record)));
-      }
-      List<HistoryEvent> transientEvents =
-          includesTransientEvents && !token.hasPositionId()
-              ? getVisibleTransientEvents(run)
-              : List.of();
-      if (!transientEvents.isEmpty()) {
-        return readTaskHistory(snapshot, 1, run.getNextEventId() - 1, transientEvents);
       }
       return readForward(
           snapshot, run, token, getPageSize(request.getMaximumPageSize()), followsRun);

@@ -292,15 +292,12 @@ final class ExecutionHandlers {
     if (!request.getWaitNewEvent()) {
       call.getTaskStarter().getMissPredictor().recordHistoryRead(call.getKey());
     }
-    // Only a worker of the active site needs the events of a task that may never be stored.
-    boolean includesTransientEvents = partition.getWriteGate().isWritable(namespaceId);
     return partition
         .getHistoryReader()
         .readHistory(
             namespaceId,
             request,
             call.getWaitTime(),
-            includesTransientEvents,
             run -> {
               if (needsWinningBranch(request, run)) {
                 call.setSourceRun(run);

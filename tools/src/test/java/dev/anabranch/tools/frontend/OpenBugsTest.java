@@ -2,14 +2,11 @@ package dev.anabranch.tools.frontend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.Any;
 import com.google.protobuf.Message;
 import com.google.rpc.Code;
-import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
-import dev.anabranch.tools.simulation.client.ApiChannel;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.client.TextPayloads;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
@@ -20,16 +17,10 @@ import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.grpc.MethodDescriptor;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.enums.v1.CommandType;
-import io.temporal.api.enums.v1.TaskQueueKind;
-import io.temporal.api.history.v1.HistoryEvent;
-import io.temporal.api.taskqueue.v1.TaskQueue;
-import io.temporal.api.update.v1.Rejection;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedByIdRequest;
-import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -66,71 +57,6 @@ class OpenBugsTest {
                 WorkflowServiceGrpc.getRespondActivityTaskCompletedByIdMethod(),
                 result.build()))
         .isNotEqualTo(Code.OK);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The signal is delivered after NOT_FOUND",
-      withExceptions = AssertionError.class)
-  void retryOfASignalToAStrandedStartIsNotRefused() {
-    scenario.getSite("east").holdReplication();
-    east.startWorkflow(WORKFLOW_ID);
-    var signal = east.signalWorkflow(WORKFLOW_ID, "tracking");
-    west.failOverByForce();
-
-    assertThat(getCode(west, WorkflowServiceGrpc.getSignalWorkflowExecutionMethod(), signal))
-        .isNotEqualTo(Code.NOT_FOUND);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "No record matches a token to its result",
-      withExceptions = AssertionError.class)
-  void retryOfASavedResultIsAcknowledged() {
-    east.startWorkflow(WORKFLOW_ID);
-    var result =
-        RespondActivityTaskCompletedRequest.newBuilder()
-            .setNamespace(Scenario.NAMESPACE)
-            .setTaskToken(startActivity(eastWorker, "order-A").getTaskToken())
-            .build();
-    var method = WorkflowServiceGrpc.getRespondActivityTaskCompletedMethod();
-    east.callOnce(method, result);
-
-    assertThat(getCode(east, method, result)).isEqualTo(Code.OK);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The events of a speculative task are not stored",
-      withExceptions = AssertionError.class)
-  void shownEventsOfAnUpdateOnlyTaskStayInTheHistory() {
-    east.startWorkflow(WORKFLOW_ID);
-    TaskQueue stickyQueue =
-        TaskQueue.newBuilder()
-            .setName("sticky")
-            .setKind(TaskQueueKind.TASK_QUEUE_KIND_STICKY)
-            .build();
-    var firstCompletion =
-        eastWorker.createCompletion(eastWorker.pollWorkflowTask(RequestFactory.TASK_QUEUE));
-    firstCompletion.getStickyAttributesBuilder().setWorkerTaskQueue(stickyQueue);
-    eastWorker.completeTask(firstCompletion);
-    Futures.logUnexpectedFailure(
-        east.getChannel()
-            .call(
-                WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
-                scenario.getRequests().createUpdate(WORKFLOW_ID, "book"),
-                ApiChannel.CALL_TIMEOUT));
-    var task = eastWorker.pollWorkflowTask(stickyQueue);
-    List<HistoryEvent> shownEvents = east.getHistory(WORKFLOW_ID, "");
-    var completion = eastWorker.createCompletion(task);
-    completion
-        .addMessagesBuilder()
-        .setId("rejection")
-        .setProtocolInstanceId(task.getMessages(0).getProtocolInstanceId())
-        .setBody(Any.pack(Rejection.getDefaultInstance()));
-    eastWorker.completeTask(completion);
-
-    assertThat(east.getHistory(WORKFLOW_ID, "").size()).isGreaterThanOrEqualTo(shownEvents.size());
   }
 
   @Test

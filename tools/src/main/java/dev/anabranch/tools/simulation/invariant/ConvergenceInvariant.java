@@ -21,9 +21,7 @@ final class ConvergenceInvariant implements Invariant {
         for (FinalState.SiteState site : state.sites()) {
           List<HistoryEvent> history = site.histories().get(run.getRunId());
           verify(
-              Objects.equals(
-                  history == null ? null : TransientEvents.removeTransientSuffix(run, history),
-                  expected),
+              Objects.equals(history, expected),
               "%s serves %s events for the run that ends with %s",
               site.name(),
               history == null ? "no" : history.size(),

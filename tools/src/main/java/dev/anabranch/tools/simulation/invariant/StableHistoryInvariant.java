@@ -84,7 +84,8 @@ final class StableHistoryInvariant implements Invariant {
     if (!page.getNextPageToken().isEmpty()) {
       lastEventsByToken.put(List.of(call.site(), page.getNextPageToken()), events.getLast());
     }
-    boolean isWhole = request.getNextPageToken().isEmpty() && page.getNextPageToken().isEmpty();
+    boolean isFirstPage = request.getNextPageToken().isEmpty();
+    boolean isWhole = isFirstPage && page.getNextPageToken().isEmpty();
     WorkflowTree tree = ledger.getTree(request.getExecution().getWorkflowId());
     String runId = request.getExecution().getRunId();
     List<RunEvent> candidateRuns = new ArrayList<>();
@@ -99,7 +100,7 @@ final class StableHistoryInvariant implements Invariant {
       candidateRuns.addAll(runs.values());
     }
     verify(
-        candidateRuns.stream().anyMatch(run -> containsEvents(run, events, isWhole)),
+        candidateRuns.stream().anyMatch(run -> containsEvents(run, events, isFirstPage, isWhole)),
         "%s returned events %s to %s of %s, which no branch that won during the call has",
         call.site(),
         events.getFirst().getEventId(),
@@ -165,8 +166,11 @@ final class StableHistoryInvariant implements Invariant {
             .anyMatch(isCandidateRunId);
   }
 
-  private static boolean containsEvents(RunEvent run, List<HistoryEvent> events, boolean isWhole) {
-    List<HistoryEvent> storedEvents = TransientEvents.removeTransientSuffix(run, events);
+  private static boolean containsEvents(
+      RunEvent run, List<HistoryEvent> events, boolean isFirstPage, boolean isWhole) {
+    // A page token from a worker's task continues that task's history.
+    List<HistoryEvent> storedEvents =
+        isFirstPage ? events : TransientEvents.removeTransientSuffix(run, events);
     if (storedEvents.isEmpty()) {
       return true;
     }

@@ -20,11 +20,6 @@ final class TransientEvents {
     return events.subList(0, eventCount);
   }
 
-  /** A history response marks a transient event with a negative task ID. */
-  static HistoryEvent removeMark(HistoryEvent event) {
-    return event.getTaskId() < 0 ? event.toBuilder().clearTaskId().build() : event;
-  }
-
   private static boolean isTransient(RunEvent lastStoredEvent, HistoryEvent event) {
     boolean isTaskEvent =
         event.hasWorkflowTaskScheduledEventAttributes()
@@ -34,11 +29,8 @@ final class TransientEvents {
             && lastStoredEvent.getEventById(event.getEventId()).getEvent().equals(event))) {
       return false;
     }
-    HistoryEvent unmarkedEvent = removeMark(event);
     return lastStoredEvent.getTransition().getTree().getTransitions().stream()
         .flatMap(transition -> transition.getRecords().stream())
-        .anyMatch(
-            record ->
-                record.hasTransientEvent() && record.getTransientEvent().equals(unmarkedEvent));
+        .anyMatch(record -> record.hasTransientEvent() && record.getTransientEvent().equals(event));
   }
 }

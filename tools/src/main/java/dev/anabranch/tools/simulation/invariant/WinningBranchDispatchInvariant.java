@@ -3,7 +3,6 @@ package dev.anabranch.tools.simulation.invariant;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.anabranch.protocol.frontend.QueryToken;
 import dev.anabranch.protocol.state.TaskToken;
@@ -94,9 +93,7 @@ final class WinningBranchDispatchInvariant implements Invariant {
     DispatchedTask dispatch = requireNonNull(DispatchedTask.findTask(task, ledger));
     RunEvent lastEvent = dispatch.getLastEvent();
     List<HistoryEvent> history = lastEvent.getHistory();
-    List<HistoryEvent> storedEvents =
-        TransientEvents.removeTransientSuffix(
-            lastEvent, Lists.transform(events, TransientEvents::removeMark));
+    List<HistoryEvent> storedEvents = TransientEvents.removeTransientSuffix(lastEvent, events);
     verify(
         storedEvents.equals(history),
         "the task of %s was decided from %s events that differ from its %s events",
