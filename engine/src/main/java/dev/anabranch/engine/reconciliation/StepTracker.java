@@ -12,7 +12,6 @@ import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_SCHEDU
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_ACTIVITY_TASK_TIMED_OUT;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.Hasher;
 import dev.anabranch.engine.activity.Activities;
@@ -43,6 +42,7 @@ import io.temporal.api.failure.v1.Failure;
 import io.temporal.api.history.v1.ActivityTaskCompletedEventAttributes;
 import io.temporal.api.history.v1.ActivityTaskScheduledEventAttributes;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.history.v1.MarkerRecordedEventAttributes;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -54,10 +54,6 @@ import org.jspecify.annotations.Nullable;
  * record, because dispatch is a transition (R4).
  */
 public final class StepTracker {
-  /** The marker names of the Java and Go SDKs, and of the SDKs on Temporal's Core library. */
-  private static final ImmutableSet<String> LOCAL_ACTIVITY_MARKERS =
-      ImmutableSet.of("LocalActivity", "core_local_activity");
-
   private final HistoryTree tree;
   private final Branch winner;
   private final TransitionId firstForkId;
@@ -147,13 +143,8 @@ public final class StepTracker {
    */
   public static boolean isExecution(TransitionRecord record) {
     return record.hasActivityAttemptStarted()
-        || isLocalActivity(record)
+        || LocalActivityMarkers.isLocalActivity(record)
         || ChildTracker.isInitiation(record);
-  }
-
-  private static boolean isLocalActivity(TransitionRecord record) {
-    return LOCAL_ACTIVITY_MARKERS.contains(
-        record.getEvent().getMarkerRecordedEventAttributes().getMarkerName());
   }
 
   /** Adds the stored transition with the next higher ID, whatever its branch. */
@@ -200,10 +191,8 @@ public final class StepTracker {
     if (canRepeatLostStep()) {
       children.addRecord(transition, record);
     }
-    if (isLocalActivity(record) && isOnWinner()) {
-      result.setWinningLocalActivityCount(result.getWinningLocalActivityCount() + 1);
-    } else if (isLocalActivity(record)) {
-      result.setLostLocalActivityCount(result.getLostLocalActivityCount() + 1);
+    if (LocalActivityMarkers.isLocalActivity(record)) {
+      addLocalActivity(runId, record.getEvent());
     }
     switch (record.getKindCase()) {
       case RUN_STARTED ->
@@ -255,9 +244,47 @@ public final class StepTracker {
     }
   }
 
+  /** A marker is the whole execution. Without its input, only the type can match another one. */
+  private void addLocalActivity(String runId, HistoryEvent event) {
+    if (isOnWinner()) {
+      result.setWinningLocalActivityCount(result.getWinningLocalActivityCount() + 1);
+    } else {
+      result.setLostLocalActivityCount(result.getLostLocalActivityCount() + 1);
+    }
+    MarkerRecordedEventAttributes marker = event.getMarkerRecordedEventAttributes();
+    ActivityTaskScheduledEventAttributes activity = LocalActivityMarkers.parseActivity(marker);
+    long eventId = event.getEventId();
+    long inputKey =
+        LocalActivityMarkers.hasInput(marker)
+            ? Fingerprints.getInputKey(activity)
+            : Fingerprints.putString(Fingerprints.createHasher(), runId)
+                .putBytes(transition.getId().toByteArray())
+                .putLong(eventId)
+                .hash()
+                .asLong();
+    scheduleActivity(runId, eventId, activity, inputKey);
+    startAttempt(
+        StepExecution.newBuilder()
+            .setStartId(transition.getId())
+            .setRunId(runId)
+            .setScheduledEventId(eventId)
+            .setStartTime(event.getEventTime()));
+    endAttempt(
+        eventId,
+        marker.hasFailure()
+            ? createFailedEnd(marker.getFailure())
+            : createEnd(EXECUTION_STATUS_COMPLETED)
+                .setResult(LocalActivityMarkers.getResult(marker)));
+    path.activities().remove(eventId);
+  }
+
   private void scheduleActivity(
       String runId, long eventId, ActivityTaskScheduledEventAttributes attributes) {
-    long inputKey = Fingerprints.getInputKey(attributes);
+    scheduleActivity(runId, eventId, attributes, Fingerprints.getInputKey(attributes));
+  }
+
+  private void scheduleActivity(
+      String runId, long eventId, ActivityTaskScheduledEventAttributes attributes, long inputKey) {
     int ordinal = path.inputKeys().add(inputKey, 1);
     Hasher position = Fingerprints.putString(Fingerprints.createHasher(), runId);
     ScheduledStep.Builder step =

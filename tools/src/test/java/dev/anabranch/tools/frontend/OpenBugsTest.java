@@ -9,14 +9,12 @@ import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.protocol.admin.CreateNamespaceRequest;
 import dev.anabranch.tools.simulation.client.RequestFactory;
 import dev.anabranch.tools.simulation.client.TextPayloads;
-import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.scenario.Scenario;
 import dev.anabranch.tools.simulation.scenario.ScenarioClient;
 import dev.anabranch.tools.simulation.scenario.ScenarioOptions;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import io.grpc.MethodDescriptor;
 import io.temporal.api.command.v1.Command;
-import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedByIdRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
@@ -84,28 +82,6 @@ class OpenBugsTest {
                 WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
                 new RequestFactory("local").createList()))
         .isEqualTo(Code.OK);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The report only counts local activities",
-      withExceptions = AssertionError.class)
-  void localActivityOfBothBranchesIsAmongTheRepeatedSteps() {
-    east.startWorkflow(WORKFLOW_ID);
-    scenario.awaitReplication();
-    NetworkFault hold = scenario.getSite("east").holdReplication();
-    var marker = Command.newBuilder().setCommandType(CommandType.COMMAND_TYPE_RECORD_MARKER);
-    marker.getRecordMarkerCommandAttributesBuilder().setMarkerName("LocalActivity");
-    completeTask(eastWorker, marker);
-    west.failOverByForce();
-    completeTask(new ManualWorker(scenario, "west", "west-worker"), marker);
-    hold.heal();
-
-    var report =
-        west.pollUntil(
-            "the report", west::listRepeatedSteps, each -> each.getLostLocalActivityCount() > 0);
-
-    assertThat(report.getStepsList()).hasSize(1);
   }
 
   private static void completeTask(ManualWorker worker, Command.Builder command) {
