@@ -116,6 +116,7 @@ class StandbySiteTest {
     scenario.getSite("east").holdReplication();
     scenario.getSite("east").getClient().startWorkflow("stranded");
     west.failOverByForce();
+    scenario.runFor(Duration.ofMinutes(2));
 
     ApiException refusal =
         assertThrows(ApiException.class, () -> west.signalWorkflow("stranded", "arrived"));

@@ -52,7 +52,9 @@ final class WinningBranchDispatchInvariant implements Invariant {
   public void observeCall(CallRecord call) {
     if (call.error() == null
         && call.request() instanceof RespondActivityTaskCompletedRequest completion) {
-      checkCompletion(call, completion.getTaskToken());
+      if (!isRetryOfStoredResult(call, completion)) {
+        checkCompletion(call, completion.getTaskToken());
+      }
     } else if (call.error() == null
         && call.request() instanceof RespondWorkflowTaskCompletedRequest completion) {
       checkCompletion(call, completion.getTaskToken());
@@ -100,6 +102,28 @@ final class WinningBranchDispatchInvariant implements Invariant {
         dispatch.startTransition(),
         storedEvents.size(),
         history.size());
+  }
+
+  /** Returns whether a branch that won during the call has the task's start and this result. */
+  private boolean isRetryOfStoredResult(
+      CallRecord call, RespondActivityTaskCompletedRequest request) {
+    TaskToken token = PartitionRows.parseRow(TaskToken.parser(), request.getTaskToken());
+    WorkflowTree tree = ledger.getTree(token.getWorkflowId());
+    StoredTransition start = tree.findTransition(token.getStartTransitionId());
+    List<StoredTransition> tips = tree.getTipsSince(call.site(), call.startNanos());
+    return start != null
+        && tree.getTransitions().stream()
+            .filter(transition -> transition.descendsFrom(start))
+            .filter(transition -> tips.stream().anyMatch(tip -> tip.descendsFrom(transition)))
+            .flatMap(transition -> transition.getRecords().stream())
+            .map(
+                record ->
+                    StoredTransition.getRecordedEvent(record)
+                        .getActivityTaskCompletedEventAttributes())
+            .anyMatch(
+                completion ->
+                    completion.getScheduledEventId() == token.getScheduledEventId()
+                        && completion.getResult().equals(request.getResult()));
   }
 
   /** An accepted completion extends the branch that started its task. A by-ID token has none. */

@@ -86,7 +86,8 @@ class ForwardedReadCasesTest extends ThreeSiteFixture {
     east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     var signal = east.getClient().signalWorkflow(WORKFLOW_ID, "tracking");
     west.getClient().failOverByForce();
-    scenario.runFor(Duration.ofSeconds(1));
+    // Until then, the active site itself answers UNAVAILABLE.
+    scenario.runFor(Duration.ofSeconds(121));
 
     ApiException retryError =
         catchApiException(

@@ -32,6 +32,7 @@ import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -295,6 +296,7 @@ class InputCasesTest extends ThreeSiteFixture {
     east.getClient().startWorkflow(WORKFLOW_ID, AWAIT_RELEASE);
     east.killNodes();
     central.getClient().failOverByForce();
+    scenario.runFor(Duration.ofMinutes(2));
 
     ApiException error = catchApiException(() -> sendSignal(central, "early"));
     assertThat(error.getCode()).isEqualTo(Code.NOT_FOUND);
