@@ -5,5 +5,5 @@
 - **Cause.** For a duplicate, `SignalHandler.signalWithStart` returned the current run.
 - **Fix.** The leader reads the run from the transition that holds the signal.
 - **Failed attempt.** The first fix took `Transition.run_id`, which names the run of the parent transition. A request that had started a run then got the previous one. The test and an independent tester (a model) both showed it.
-- **Remains.** If that run is deleted and the retry did not start the last deleted run, the reply still names the current run.
-- **Test.** `RepeatedUpdateTest.retryOfASignalWithStartNamesTheRunThatReceivedTheSignal`.
+- **A deleted run.** Its transition is gone, so the signal's row in the input index now has the run ID, 38 bytes for each signal-with-start.
+- **Test.** `RepeatedUpdateTest`: `retryOfASignalWithStartNamesTheRunThatReceivedTheSignal`, `retryOfASignalWithStartNamesItsDeletedRun`.

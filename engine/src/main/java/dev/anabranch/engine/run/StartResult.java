@@ -3,6 +3,7 @@ package dev.anabranch.engine.run;
 import dev.anabranch.engine.state.Runs;
 import dev.anabranch.protocol.state.RunState;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 
 /**
  * The run that a start request resolved to.
@@ -14,5 +15,22 @@ public record StartResult(
 
   public static StartResult fromRun(RunState run, boolean started) {
     return new StartResult(run.getRunId(), Runs.getFirstRunId(run), started, run.getStatus());
+  }
+
+  public static StartResult fromResponse(StartWorkflowExecutionResponse response) {
+    return new StartResult(
+        response.getRunId(),
+        response.getFirstExecutionRunId(),
+        response.getStarted(),
+        response.getStatus());
+  }
+
+  public StartWorkflowExecutionResponse buildResponse() {
+    return StartWorkflowExecutionResponse.newBuilder()
+        .setRunId(runId)
+        .setFirstExecutionRunId(firstRunId)
+        .setStarted(started)
+        .setStatus(status)
+        .build();
   }
 }

@@ -2,6 +2,7 @@ package dev.anabranch.server.partition;
 
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.HistoryTree;
+import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.partition.InputOccurrence;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
@@ -32,12 +33,19 @@ public final class InputLookup {
     // A signal is accepted only if its branch lacks it, and each version writes one chain.
     boolean isUnique =
         !isCopy && !isReset && input.getEvent().hasWorkflowExecutionSignaledEventAttributes();
-    return InputOccurrence.newBuilder()
-        .setTransitionId(transition.getId())
-        .setDisposition(input.getReceipt().getDisposition())
-        .setReinjected(isCopy)
-        .setUniqueInVersion(isUnique)
-        .build();
+    InputOccurrence.Builder occurrence =
+        InputOccurrence.newBuilder()
+            .setTransitionId(transition.getId())
+            .setDisposition(input.getReceipt().getDisposition())
+            .setReinjected(isCopy)
+            .setUniqueInVersion(isUnique);
+    if (input.getReceipt().hasStart() && !isReset) {
+      String inputId = input.getReceipt().getInputId();
+      occurrence.setRunId(
+          Transitions.findRunId(
+              transition, record -> record.getInput().getInputId().equals(inputId)));
+    }
+    return occurrence.build();
   }
 
   /**

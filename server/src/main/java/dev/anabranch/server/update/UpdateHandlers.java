@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Iterables;
 import com.google.rpc.Code;
+import dev.anabranch.cluster.storage.StoredRows;
 import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.run.StartHandler;
 import dev.anabranch.engine.run.StartResult;
@@ -26,11 +27,13 @@ import io.temporal.api.workflowservice.v1.ExecuteMultiOperationResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowExecutionUpdateResponse;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.StartWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateWorkflowExecutionResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the update calls at the partition leader. */
@@ -50,6 +53,7 @@ final class UpdateHandlers {
     return admitOnce(
             call,
             request,
+            call.isRetry(),
             List.of(),
             decision -> {
               UpdateHandler.admitUpdate(decision, request);
@@ -137,6 +141,7 @@ final class UpdateHandlers {
                 admitOnce(
                     call,
                     update,
+                    call.isRetry() && isFirstAttempt,
                     List.of(),
                     decision ->
                         earlierStart
@@ -162,17 +167,35 @@ final class UpdateHandlers {
   /**
    * Runs {@code handler} unless an earlier run of the chain took the update. That takes a lookup
    * only if the chain has an earlier run, and the key of the lookup depends on the state.
+   *
+   * @param isRepetition whether an earlier attempt of the call can have admitted the update, to a
+   *     chain that has ended since
    */
   private static CompletableFuture<Admission> admitOnce(
       LeaderCall call,
       UpdateWorkflowExecutionRequest request,
+      boolean isRepetition,
       List<String> loadedInputIds,
       Function<Decision, StartResult> handler) {
     String updateId = getUpdateId(request);
     return call.<AdmissionAttempt>updateWorkflow(
-            loadedInputIds,
+            isRepetition
+                ? Stream.concat(loadedInputIds.stream(), Stream.of(call.getCallInputId())).toList()
+                : loadedInputIds,
             update -> {
               RunState run = update.getDecision().getRun();
+              InputOccurrence receipt =
+                  isRepetition ? update.findInput(call.getCallInputId()) : null;
+              if (receipt != null) {
+                StartResult earlier =
+                    StartResult.fromResponse(
+                        StoredRows.parseRow(
+                            StartWorkflowExecutionResponse.parser(),
+                            receipt.getCallResult().toByteArray()));
+                if (!earlier.firstRunId().equals(Runs.getFirstRunId(run))) {
+                  return new Admission(earlier, null);
+                }
+              }
               String firstRunId = request.getFirstExecutionRunId();
               if ((run.getOrigin().getLineage().getRunIndex() > 0
                       || run.getOrigin().getEarlierOriginRunIdsCount() > 0)
@@ -188,15 +211,24 @@ final class UpdateHandlers {
                       StartResult.fromRun(run, /* started= */ false), original.getTransitionId());
                 }
               }
-              return new Admission(handler.apply(update.getDecision()), null);
+              StartResult result = handler.apply(update.getDecision());
+              if (receipt == null && !namesChain(request) && update.getDecision().hasRecords()) {
+                call.recordCallResult(update.getDecision(), result.buildResponse());
+              }
+              return new Admission(result, null);
             })
         .thenCompose(
             attempt ->
                 switch (attempt) {
                   case Admission admission -> completedFuture(admission);
                   case InputLookupRequired lookup ->
-                      admitOnce(call, request, lookup.inputIds(), handler);
+                      admitOnce(call, request, isRepetition, lookup.inputIds(), handler);
                 });
+  }
+
+  private static boolean namesChain(UpdateWorkflowExecutionRequest request) {
+    return !request.getFirstExecutionRunId().isEmpty()
+        || !request.getWorkflowExecution().getRunId().isEmpty();
   }
 
   private static StartResult startAndAdmit(
@@ -239,13 +271,7 @@ final class UpdateHandlers {
   private static ExecuteMultiOperationResponse buildMultiOperationResponse(
       StartResult start, UpdateWorkflowExecutionResponse update) {
     var response = ExecuteMultiOperationResponse.newBuilder();
-    response
-        .addResponsesBuilder()
-        .getStartWorkflowBuilder()
-        .setRunId(start.runId())
-        .setFirstExecutionRunId(start.firstRunId())
-        .setStarted(start.started())
-        .setStatus(start.status());
+    response.addResponsesBuilder().setStartWorkflow(start.buildResponse());
     response.addResponsesBuilder().setUpdateWorkflow(update);
     return response.build();
   }

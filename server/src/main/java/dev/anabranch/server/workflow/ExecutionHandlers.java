@@ -135,13 +135,22 @@ final class ExecutionHandlers {
                     .build());
   }
 
-  /** Returns the run that received {@code signal}, or {@code lastResult} if that run is deleted. */
+  /**
+   * Returns the run that received {@code signal}. Of a deleted run, only the ID is known unless it
+   * is that of {@code lastResult}. Format versions before 3 have not stored that ID.
+   */
   private static CompletableFuture<StartResult> findSignaledRun(
       LeaderCall call,
       SignalWithStartWorkflowExecutionRequest request,
       InputOccurrence signal,
       StartResult lastResult) {
     String inputId = InputIds.forSignal(request.getRequestId());
+    String signaledRunId = signal.getRunId();
+    StartResult deletedResult =
+        signaledRunId.isEmpty() || signaledRunId.equals(lastResult.runId())
+            ? lastResult
+            : StartResult.fromRun(
+                RunState.newBuilder().setRunId(signaledRunId).build(), /* started= */ false);
     return call.getPartition()
         .getHistoryReader()
         .readTransition(call.getKey(), signal.getTransitionId())
@@ -155,7 +164,7 @@ final class ExecutionHandlers {
         .exceptionallyCompose(
             failure ->
                 ApiException.fromFailure(failure).getCode() == Code.NOT_FOUND
-                    ? completedFuture(lastResult)
+                    ? completedFuture(deletedResult)
                     : CompletableFuture.failedFuture(failure));
   }
 

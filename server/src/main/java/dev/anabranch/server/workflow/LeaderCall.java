@@ -119,7 +119,7 @@ public final class LeaderCall {
    */
   public <R extends Message> CompletableFuture<R> updateWorkflowOnce(
       Parser<R> resultParser, Function<WorkflowTransaction, R> handler) {
-    String inputId = InputIds.forCall(call.getCallId());
+    String inputId = getCallInputId();
     return updateWorkflow(
         List.of(inputId),
         update -> {
@@ -133,17 +133,25 @@ public final class LeaderCall {
             return StoredRows.parseRow(resultParser, earlier.getCallResult().toByteArray());
           }
           R result = handler.apply(update);
-          update
-              .getDecision()
-              .appendRecord(
-                  TransitionRecord.newBuilder()
-                      .setVersionClaimed(VersionClaimed.getDefaultInstance())
-                      .setCall(
-                          CallReceipt.newBuilder()
-                              .setCallId(call.getCallId())
-                              .setResult(result.toByteString())));
+          recordCallResult(update.getDecision(), result);
           return result;
         });
+  }
+
+  /** Returns the ID under which the input index has the result that this call has recorded. */
+  public String getCallInputId() {
+    return InputIds.forCall(call.getCallId());
+  }
+
+  /** Stores {@code result} with {@code decision}, for a repetition of this call. */
+  public void recordCallResult(Decision decision, Message result) {
+    decision.appendRecord(
+        TransitionRecord.newBuilder()
+            .setVersionClaimed(VersionClaimed.getDefaultInstance())
+            .setCall(
+                CallReceipt.newBuilder()
+                    .setCallId(call.getCallId())
+                    .setResult(result.toByteString())));
   }
 
   /**

@@ -192,6 +192,22 @@ class RepeatedUpdateTest {
   }
 
   @Test
+  void retryOfASignalWithStartNamesItsDeletedRun() {
+    var method = WorkflowServiceGrpc.getSignalWithStartWorkflowExecutionMethod();
+    var request =
+        requests.createSignalWithStart(WORKFLOW_ID, Payloads.getDefaultInstance(), "quote");
+    String runId = east.startWorkflow(WORKFLOW_ID);
+    east.call(method, request);
+    east.call(
+        WorkflowServiceGrpc.getDeleteWorkflowExecutionMethod(),
+        requests.createDelete(RequestFactory.createExecution(WORKFLOW_ID, runId)));
+    east.startWorkflow(WORKFLOW_ID);
+    scenario.runFor(Duration.ofMinutes(1));
+
+    assertThat(east.call(method, request).getRunId()).isEqualTo(runId);
+  }
+
+  @Test
   void retryOfAStartAfterAResetStartsNoRun() {
     var method = WorkflowServiceGrpc.getStartWorkflowExecutionMethod();
     var start = requests.createStart(WORKFLOW_ID, Payloads.getDefaultInstance());

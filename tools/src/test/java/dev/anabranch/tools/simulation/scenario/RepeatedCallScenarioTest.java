@@ -1,6 +1,7 @@
 package dev.anabranch.tools.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Message;
 import com.google.protobuf.util.Durations;
@@ -99,10 +100,47 @@ final class RepeatedCallScenarioTest {
                 .build());
   }
 
+  @Test
+  void updateSparesTheNextRun() {
+    startRunWithActivity();
+    NetworkFault fault = dropRepliesToCaller();
+    var call =
+        caller
+            .getChannel()
+            .call(
+                WorkflowServiceGrpc.getUpdateWorkflowExecutionMethod(),
+                requests.createUpdate(WORKFLOW_ID, "book"),
+                Duration.ofMinutes(1));
+    scenario.runFor(Duration.ofMillis(200));
+    String nextRunId = startRunWithActivity();
+    var expected = client.describeRun(WORKFLOW_ID, nextRunId);
+    fault.heal();
+    assertThat(call).isNotDone();
+
+    assertThatThrownBy(() -> scenario.getScheduler().awaitResult(call))
+        .hasMessageContaining("aborted by closing workflow");
+
+    assertThat(client.describeRun(WORKFLOW_ID, "")).isEqualTo(expected);
+  }
+
   /** {@code requestFactory} gets the ID of the first run. */
   private <Q extends Message> void assertNextRunIsSpared(
       MethodDescriptor<Q, ? extends Message> method, Function<String, Q> requestFactory) {
     Q request = requestFactory.apply(startRunWithActivity());
+    NetworkFault fault = dropRepliesToCaller();
+    var call = caller.getChannel().call(method, request, ApiChannel.CALL_TIMEOUT);
+    scenario.runFor(Duration.ofMillis(200));
+    fault.heal();
+    String nextRunId = startRunWithActivity();
+    var expected = client.describeRun(WORKFLOW_ID, nextRunId);
+    assertThat(call).isNotDone();
+
+    scenario.getScheduler().awaitResult(call);
+
+    assertThat(client.describeRun(WORKFLOW_ID, "")).isEqualTo(expected);
+  }
+
+  private NetworkFault dropRepliesToCaller() {
     NodeId leader = new PartitionLeaders(scenario, 1).findLeader(WORKFLOW_ID);
     SimulatedNode follower =
         site.getNodes().stream()
@@ -116,18 +154,7 @@ final class RepeatedCallScenarioTest {
             .orElseThrow();
     caller.getChannel().moveToSite(follower.getDirectAddress());
     client.getChannel().moveToSite(otherNode.getDirectAddress());
-    NetworkFault fault =
-        scenario.getNetwork().dropFrames(Route.matchOneWay(leader, follower.getNodeId()), 1);
-    var call = caller.getChannel().call(method, request, ApiChannel.CALL_TIMEOUT);
-    scenario.runFor(Duration.ofMillis(200));
-    fault.heal();
-    String nextRunId = startRunWithActivity();
-    var expected = client.describeRun(WORKFLOW_ID, nextRunId);
-    assertThat(call).isNotDone();
-
-    scenario.getScheduler().awaitResult(call);
-
-    assertThat(client.describeRun(WORKFLOW_ID, "")).isEqualTo(expected);
+    return scenario.getNetwork().dropFrames(Route.matchOneWay(leader, follower.getNodeId()), 1);
   }
 
   private StartWorkflowExecutionRequest.Builder createReplacingStart() {
