@@ -9,4 +9,6 @@ restore never ended.
 
 **Test:** `BackupFilesTest` flips every bit.
 
-**Limit:** A manifest that an earlier release wrote has no checksum, so a changed digit in it can still pass.
+**Earlier releases:** Their manifests have no checksum, so `readManifest` compares the backup ID, the site and each applied index with the
+snapshots (`manifestWithoutAChecksumMustMatchItsSnapshots`). Nothing repeats the time, the node names or the deployment. The time is only shown and breaks
+a tie between equal directories, the node names are unused, and the restore compares the deployment with the configuration.

@@ -85,6 +85,9 @@ public final class BackupFiles {
       throw new IOException(MANIFEST_PATH + " is corrupt: its checksum does not match");
     }
     checkGroups(manifest);
+    if (!manifest.hasChecksum()) {
+      compareWithSnapshots(manifest);
+    }
     return manifest;
   }
 
@@ -114,6 +117,33 @@ public final class BackupFiles {
       throw new IOException(
           "%s is corrupt: it does not list %d partitions and the namespaces"
               .formatted(MANIFEST_PATH, partitionCount));
+    }
+  }
+
+  /** Replaces the checksum, which the manifests of format versions 1 and 2 lack. */
+  private void compareWithSnapshots(BackupManifest manifest) throws IOException {
+    if (manifest.getFormatVersion() >= FormatVersions.VERSION_3) {
+      throw new IOException(MANIFEST_PATH + " is corrupt: it has no checksum");
+    }
+    for (SnapshotInfo snapshot : manifest.getSnapshotsList()) {
+      SnapshotId id = snapshot.getId();
+      if (!id.getBackupId().equals(manifest.getBackupId())
+          || (id.hasPartition() && !snapshot.getNode().getSite().equals(manifest.getSite()))) {
+        throw new IOException(
+            "%s is corrupt: it names another backup or site for %s"
+                .formatted(MANIFEST_PATH, getPath(id)));
+      }
+      StateChunk chunk = readChunk(id, 0).chunk();
+      // A copy of the directory has no entry. Its import needs only an index above that of the
+      // founders.
+      boolean isDirectoryCopy = id.hasGlobalMetadata() && manifest.getUsesDirectoryCopy();
+      if (isDirectoryCopy
+          ? snapshot.getAppliedIndex() <= 1
+          : snapshot.getAppliedIndex() != chunk.getAppliedEntry().getIndex()) {
+        throw new IOException(
+            "%s is corrupt: its appliedIndex %d does not match %s"
+                .formatted(MANIFEST_PATH, snapshot.getAppliedIndex(), getPath(id)));
+      }
     }
   }
 

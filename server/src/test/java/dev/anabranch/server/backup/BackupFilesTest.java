@@ -9,25 +9,31 @@ import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.backup.BackupManifest;
 import dev.anabranch.protocol.backup.SnapshotId;
 import dev.anabranch.protocol.backup.SnapshotInfo;
+import dev.anabranch.protocol.consensus.Member;
+import dev.anabranch.protocol.consensus.StateChunk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BackupFilesTest {
   private static final BackupManifest MANIFEST =
       BackupManifest.newBuilder()
           .setFormatVersion(FormatVersions.VERSION_2)
+          .setBackupId("b1")
           .setSite("east")
           .setPartitionCount(1)
           .addSnapshots(
               SnapshotInfo.newBuilder()
-                  .setId(SnapshotId.newBuilder().setPartition(0))
+                  .setId(SnapshotId.newBuilder().setBackupId("b1").setPartition(0))
+                  .setNode(Member.newBuilder().setSite("east"))
                   .setAppliedIndex(17))
           .addSnapshots(
               SnapshotInfo.newBuilder()
-                  .setId(SnapshotId.newBuilder().setGlobalMetadata(true))
+                  .setId(SnapshotId.newBuilder().setBackupId("b1").setGlobalMetadata(true))
                   .setAppliedIndex(5))
           .build();
 
@@ -53,6 +59,7 @@ class BackupFilesTest {
 
   @Test
   void manifestWithoutAChecksumNeedsKnownKeysAndEveryGroup() throws IOException {
+    writeChunks();
     String json = JsonFormat.printer().print(MANIFEST);
     Files.writeString(getManifestPath(), json);
     assertThat(getFiles().readManifest()).isEqualTo(MANIFEST);
@@ -63,6 +70,26 @@ class BackupFilesTest {
     Files.writeString(
         getManifestPath(), JsonFormat.printer().print(MANIFEST.toBuilder().removeSnapshots(0)));
     assertThatThrownBy(() -> getFiles().readManifest()).hasMessageContaining("does not list");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"17,16", "5,4", "b1,b3", "east,eart", "2,3"})
+  void manifestWithoutAChecksumMustMatchItsSnapshots(String original, String changed)
+      throws IOException {
+    writeChunks();
+    String json = JsonFormat.printer().print(MANIFEST);
+    Files.writeString(getManifestPath(), json.replaceFirst(original, changed));
+
+    assertThatThrownBy(() -> getFiles().readManifest())
+        .hasMessageContaining("manifest.json is corrupt");
+  }
+
+  private void writeChunks() throws IOException {
+    for (SnapshotInfo snapshot : MANIFEST.getSnapshotsList()) {
+      StateChunk.Builder chunk = StateChunk.newBuilder().setLast(true);
+      chunk.getAppliedEntryBuilder().setIndex(snapshot.getAppliedIndex());
+      getFiles().writeChunk(snapshot.getId(), 0, chunk.build());
+    }
   }
 
   private BackupFiles getFiles() {
