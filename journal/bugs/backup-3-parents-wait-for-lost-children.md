@@ -16,5 +16,10 @@ report no result, the parent sends its start again, which starts a missing child
 
 **Cost:** One paced scan of all workflow heads per recovery, at each site that becomes active.
 
-**Not covered:** A signal, cancellation or parent-close policy whose effect was lost stays lost, like a client's request of that moment.
-Nobody waits for those.
+**Other messages:** Nobody waits for a signal, a cancellation or a parent-close policy, so those stayed lost at first. The removal from the outbox now
+records the target's transition. `LostMessageScan` compares it with the watermarks of the target's partition, and returns the message to the outbox if it is missing.
+Sending every recent message again was rejected: a target that had not been found can exist by now, and each write rolls back a stranded tail.
+The three signal cases of `PendingChildCheckTest` fail without that record. It costs about 10 bytes per message, and the scan reads
+the history of each workflow that has sent a message since an hour before the lag began.
+
+**Not covered:** Messages that an earlier release removed, the mode of an orphan, and a sender whose history has been purged.

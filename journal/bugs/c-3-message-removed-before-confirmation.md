@@ -10,5 +10,4 @@ can omit that site.
 
 **Test:** `OutboxConfirmationTest`.
 
-**Cost:** With four or more sites a message stays in the outbox until a majority has its effect. `declare-lost` can still
-lose a confirmed effect whose removal from the outbox survives.
+**Cost:** With four or more sites a message stays in the outbox until a majority has its effect. For `declare-lost`, see [backup-3](backup-3-parents-wait-for-lost-children.md).

@@ -1,8 +1,11 @@
 package dev.anabranch.engine.message;
 
 import dev.anabranch.engine.child.ChildResults;
+import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Runs;
+import dev.anabranch.engine.state.StateSizeLimit;
+import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.state.WorkflowStateOrBuilder;
 import dev.anabranch.protocol.transition.MessageConfirmed;
@@ -40,12 +43,34 @@ public final class Outbox {
     }
   }
 
-  /** Removes {@code message}, whose effect can no longer be lost. */
+  /** Removes {@code message} without a record of its effect. */
   public static void confirmMessage(Decision decision, WorkflowMessage message) {
+    confirmMessage(decision, message, TransitionIds.NONE);
+  }
+
+  /**
+   * Removes {@code message}, whose effect is confirmed with the target's transition {@code
+   * effectId}.
+   */
+  public static void confirmMessage(
+      Decision decision, WorkflowMessage message, TransitionId effectId) {
     if (containsMessage(decision.getState(), message)) {
-      decision.appendRecord(
-          TransitionRecord.newBuilder()
-              .setMessageConfirmed(MessageConfirmed.newBuilder().setMessageId(message.getId())));
+      MessageConfirmed.Builder confirmed =
+          MessageConfirmed.newBuilder().setMessageId(message.getId());
+      if (!TransitionIds.isNone(effectId)) {
+        confirmed.setEffectId(effectId);
+      }
+      decision.appendRecord(TransitionRecord.newBuilder().setMessageConfirmed(confirmed));
+    }
+  }
+
+  /**
+   * Returns a confirmed {@code message} to the outbox, because its effect has been lost after all.
+   */
+  public static void repeatMessage(Decision decision, WorkflowMessage message) {
+    if (findIndex(decision.getState(), message.getId()) < 0) {
+      decision.appendRecord(TransitionRecord.newBuilder().setMessageEnqueued(message));
+      StateSizeLimit.checkGrowth(decision);
     }
   }
 

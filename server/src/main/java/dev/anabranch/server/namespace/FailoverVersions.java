@@ -32,6 +32,14 @@ public final class FailoverVersions {
     return getNextVersion(skipUnknownVersions(highestVersion) + nowMillis * INCREMENT, siteIndex);
   }
 
+  /**
+   * Returns whether a declaration or a restore lies between two versions: no failover skips as
+   * many.
+   */
+  public static boolean spansLoss(long earlierVersion, long laterVersion) {
+    return laterVersion >= skipUnknownVersions(earlierVersion);
+  }
+
   /** Returns the least version above {@code version} that belongs to the site {@code siteIndex}. */
   public static long getNextVersion(long version, int siteIndex) {
     checkArgument(

@@ -282,9 +282,11 @@ final class MessageDelivery {
 
   /** Saves the sender a call and a transition if the namespace has one site. */
   private DeliverMessageResponse omitReplicatedId(DeliverMessageResponse.Builder response) {
-    if (response.hasUnreplicatedId()
-        && partition.getWriteGate().isConfirmed(key.namespaceId(), response.getUnreplicatedId())) {
-      response.clearUnreplicatedId();
+    if (response.hasUnreplicatedId()) {
+      response.setEffectId(response.getUnreplicatedId());
+      if (partition.getWriteGate().isConfirmed(key.namespaceId(), response.getEffectId())) {
+        response.clearUnreplicatedId();
+      }
     }
     return response.build();
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.membership.GroupRouter;
 import dev.anabranch.cluster.membership.Topology;
+import dev.anabranch.cluster.runtime.Futures;
 import dev.anabranch.cluster.transport.PeerMethod;
 import dev.anabranch.cluster.transport.TrafficClass;
 import dev.anabranch.protocol.identifiers.TransitionId;
@@ -13,11 +14,15 @@ import dev.anabranch.protocol.outbox.CheckChildRequest;
 import dev.anabranch.protocol.outbox.CheckChildResponse;
 import dev.anabranch.protocol.outbox.DeliverMessageRequest;
 import dev.anabranch.protocol.outbox.DeliverMessageResponse;
+import dev.anabranch.protocol.replication.PartitionStatus;
 import dev.anabranch.protocol.state.PendingChild;
 import dev.anabranch.protocol.transition.WorkflowMessage;
+import dev.anabranch.server.replication.ReplicationControl;
 import dev.anabranch.server.store.WorkflowKey;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Calls the leader of a message's target partition at this site. Thread-safe. */
 final class OutboxClient {
@@ -78,6 +83,18 @@ final class OutboxClient {
             .setWorkflowId(child.getWorkflowId())
             .setStartMessageId(child.getMessageId());
     return callTarget(namespaceId, child.getWorkflowId(), CHECK_CHILD, request.build());
+  }
+
+  /** Returns the status of each partition of this site, by index. */
+  CompletableFuture<List<PartitionStatus>> readStatuses(String namespaceId) {
+    ReplicationControl control = new ReplicationControl(router);
+    return Futures.collectAll(
+        IntStream.range(0, topology.getPartitionCount())
+            .mapToObj(
+                index ->
+                    control.getStatus(
+                        topology.getLocalNode().site(), index, namespaceId, CALL_TIMEOUT))
+            .toList());
   }
 
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callTarget(

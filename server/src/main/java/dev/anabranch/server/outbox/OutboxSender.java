@@ -12,7 +12,6 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.outbox.DeliverMessageResponse;
-import dev.anabranch.protocol.transition.MessageReply;
 import dev.anabranch.protocol.transition.WorkflowMessage;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.partition.WriteGate;
@@ -220,7 +219,7 @@ final class OutboxSender {
       return completedFuture(null);
     }
     if (!response.hasUnreplicatedId()) {
-      return confirmMessage(message, response.getReply());
+      return confirmMessage(message, response);
     }
     CompletableFuture<Void> replyRecorded =
         message.getInitiatedEventId() == 0
@@ -235,14 +234,15 @@ final class OutboxSender {
                         client.awaitReplication(
                             key.namespaceId(), message, response.getUnreplicatedId()),
                     RETRY_BACKOFF.minDelay()))
-        .thenCompose(_ -> confirmMessage(message, response.getReply()));
+        .thenCompose(_ -> confirmMessage(message, response));
   }
 
-  private CompletableFuture<Void> confirmMessage(WorkflowMessage message, MessageReply reply) {
+  private CompletableFuture<Void> confirmMessage(
+      WorkflowMessage message, DeliverMessageResponse response) {
     return updateSender(
             decision -> {
-              Outbox.recordReply(decision, message, reply);
-              Outbox.confirmMessage(decision, message);
+              Outbox.recordReply(decision, message, response.getReply());
+              Outbox.confirmMessage(decision, message, response.getEffectId());
             })
         .thenRun(() -> begunMessages.remove(message.getId(), message));
   }

@@ -29,8 +29,10 @@ import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.history.v1.HistoryEvent;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -38,13 +40,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the parents that wait for a child in vain, after a restore of all sites or a declaration.
- * Confined to the partition's loop.
+ * Finds the lost messages between workflows, and the parents that wait for a child in vain, after a
+ * restore of all sites or a declaration. Confined to the partition's loop.
  *
  * <p>Both can lose confirmed history, and a standby's partitions replicate independently. So the
- * removal of a start or a result from an outbox can survive its effect. The active site therefore
- * scans the namespace once, and repeats the start of each child that will report no result. It
- * writes to no other workflow, because that would roll back a stranded tail.
+ * removal of a message from an outbox can survive its effect. The active site therefore scans the
+ * namespace once, and repeats each such message, and the start of each child that will report no
+ * result. It writes to no other workflow, because that would roll back a stranded tail.
  */
 final class PendingChildCheck implements GroupLeader {
   private static final Logger LOGGER = LoggerFactory.getLogger(PendingChildCheck.class);
@@ -59,7 +61,12 @@ final class PendingChildCheck implements GroupLeader {
   private final NamespaceDirectory directory;
   private final Set<String> scannedNamespaceIds = new HashSet<>();
 
-  private record Page(List<WorkflowKey> parentKeys, ChildCheckProgress nextProgress) {}
+  private final Map<String, LostEffects> effectsByNamespace = new HashMap<>();
+
+  private record Page(
+      List<WorkflowKey> senderKeys,
+      List<WorkflowKey> parentKeys,
+      ChildCheckProgress nextProgress) {}
 
   PendingChildCheck(Partition partition, OutboxClient client, NamespaceDirectory directory) {
     this.partition = partition;
@@ -106,7 +113,7 @@ final class PendingChildCheck implements GroupLeader {
   private void checkNextPage(String namespaceId) {
     long lossVersion = getLossVersion(namespaceId);
     if (lossVersion == 0 || !partition.getWriteGate().isWritable(namespaceId)) {
-      scannedNamespaceIds.remove(namespaceId);
+      endScan(namespaceId);
       return;
     }
     Futures.handleOnLoop(
@@ -118,10 +125,12 @@ final class PendingChildCheck implements GroupLeader {
                 progress ->
                     progress.getComplete()
                         ? completedFuture(true)
-                        : checkPage(namespaceId, progress).thenApply(_ -> false)),
+                        : loadEffects(namespaceId, lossVersion)
+                            .thenCompose(effects -> checkPage(namespaceId, progress, effects))
+                            .thenApply(_ -> false)),
         wasComplete -> {
           if (wasComplete && getLossVersion(namespaceId) == lossVersion) {
-            scannedNamespaceIds.remove(namespaceId);
+            endScan(namespaceId);
           } else {
             checkNextPage(namespaceId);
           }
@@ -133,15 +142,41 @@ final class PendingChildCheck implements GroupLeader {
                 .schedule(RETRY_DELAY, () -> checkNextPage(namespaceId)));
   }
 
-  private CompletableFuture<Void> checkPage(String namespaceId, ChildCheckProgress progress) {
+  private void endScan(String namespaceId) {
+    scannedNamespaceIds.remove(namespaceId);
+    effectsByNamespace.remove(namespaceId);
+  }
+
+  private CompletableFuture<LostEffects> loadEffects(String namespaceId, long lossVersion) {
+    LostEffects loaded = effectsByNamespace.get(namespaceId);
+    if (loaded != null && loaded.getLossVersion() == lossVersion) {
+      return completedFuture(loaded);
+    }
+    return client
+        .readStatuses(namespaceId)
+        .thenApplyAsync(
+            statuses -> {
+              LostEffects effects = new LostEffects(lossVersion, statuses);
+              effectsByNamespace.put(namespaceId, effects);
+              return effects;
+            },
+            partition.getSession().getLoop());
+  }
+
+  private CompletableFuture<Void> checkPage(
+      String namespaceId, ChildCheckProgress progress, LostEffects effects) {
     return partition
         .getPacer()
         .acquirePermit(PAGE_COST)
         .thenCompose(
-            _ -> partition.getSession().read(reader -> readPage(reader, namespaceId, progress)))
+            _ ->
+                partition
+                    .getSession()
+                    .read(reader -> readPage(reader, namespaceId, progress, effects)))
         .thenCompose(
             page ->
-                runInOrder(page.parentKeys(), this::checkParent)
+                runInOrder(page.senderKeys(), key -> checkSender(key, effects))
+                    .thenCompose(_ -> runInOrder(page.parentKeys(), this::checkParent))
                     .thenCompose(_ -> storeProgress(namespaceId, page.nextProgress())));
   }
 
@@ -150,6 +185,13 @@ final class PendingChildCheck implements GroupLeader {
       partition.getSession().put(buildProgressKey(namespaceId), progress.toByteArray());
     }
     return partition.getSession().awaitCommit();
+  }
+
+  private CompletableFuture<Void> checkSender(WorkflowKey key, LostEffects effects) {
+    LostMessageScan scan = new LostMessageScan(partition, key, effects);
+    return skipPermanentFailure(
+        key,
+        scan.listLostMessages().thenCompose(messages -> runInOrder(messages, scan::repeatMessage)));
   }
 
   private CompletableFuture<Void> checkParent(WorkflowKey key) {
@@ -210,7 +252,7 @@ final class PendingChildCheck implements GroupLeader {
               || !partition.getWriteGate().isWritable(key.namespaceId())) {
             throw error;
           }
-          LOGGER.warn("Cannot check a pending child of workflow {}", key, failure);
+          LOGGER.warn("Cannot check the messages or children of workflow {}", key, failure);
           return null;
         });
   }
@@ -237,8 +279,9 @@ final class PendingChildCheck implements GroupLeader {
   }
 
   private static Page readPage(
-      KeyValueReader reader, String namespaceId, ChildCheckProgress progress) {
+      KeyValueReader reader, String namespaceId, ChildCheckProgress progress, LostEffects effects) {
     Set<WorkflowKey> unsealedKeys = UnsealedSlots.readSlots(reader).keySet();
+    List<WorkflowKey> senderKeys = new ArrayList<>();
     List<WorkflowKey> parentKeys = new ArrayList<>();
     ByteString nextPageToken =
         new NamespaceScan(reader, PartitionTable.WORKFLOW_HEAD, namespaceId)
@@ -252,12 +295,16 @@ final class PendingChildCheck implements GroupLeader {
                     WorkflowState state =
                         WorkflowLoader.loadState(
                             new WorkflowRows(reader, key), unsealedKeys.contains(key));
+                    if (state.getTimestampMillis() >= effects.getEarliestMillis()) {
+                      senderKeys.add(key);
+                    }
                     if (!ChildRestarts.listConfirmedChildren(state).isEmpty()) {
                       parentKeys.add(key);
                     }
                   }
                 });
     return new Page(
+        senderKeys,
         parentKeys,
         progress.toBuilder()
             .setPageToken(nextPageToken)

@@ -15,12 +15,14 @@ import dev.anabranch.tools.simulation.scenario.SimulatedBackup;
 import dev.anabranch.tools.simulation.scenario.SimulatedSite;
 import dev.anabranch.tools.simulation.worker.Step;
 import io.temporal.api.enums.v1.EventType;
+import io.temporal.api.history.v1.HistoryEvent;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +43,69 @@ class PendingChildCheckTest extends ThreeSiteFixture {
   @ValueSource(booleans = {false, true})
   void parentsFinishAfterADeclaration(boolean losesResults) {
     runChildrenWhileAPartitionLags(losesResults);
+
+    declareOtherSitesLost();
+
+    assertParentsFinish(west);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void signalsArriveOnceAfterADeclaration(boolean repeatsDeclaration) {
+    sendSignalsWhileAPartitionLags();
+
+    declareOtherSitesLost();
+    if (repeatsDeclaration) {
+      west.killNodes();
+      west.startNodes();
+      declareOtherSitesLost();
+    }
+
+    assertSignalsArriveOnce(west);
+    finishScenario();
+    east.getClient().failOverGracefully();
+    assertSignalsArriveOnce(east);
+  }
+
+  @Test
+  void signalsArriveOnceAfterARestoreOfAllSites(@TempDir Path directory) throws IOException {
+    sendSignalsWhileAPartitionLags();
+
+    assertSignalsArriveOnce(restoreAllSitesFromWest(directory));
+  }
+
+  private void sendSignalsWhileAPartitionLags() {
+    scenario.expectLossOfConfirmedHistory();
+    east.startWorker();
+    PARENT_IDS.forEach(id -> east.getClient().startWorkflow("receiver-of-" + id, AWAIT_RELEASE));
+    PARENT_IDS.forEach(
+        id ->
+            east.getClient()
+                .startWorkflow(
+                    id,
+                    new Step.Sleep(CHILD_DURATION),
+                    new Step.SendSignal("receiver-of-" + id, "loaded")));
+    scenario.runFor(Duration.ofSeconds(10));
+    cutOffOnePartition();
+    PARENT_IDS.forEach(id -> east.getClient().awaitResult(id));
+    scenario.runFor(Duration.ofSeconds(5));
+    assertThat(countRows(west, PartitionTable.OUTBOX)).isZero();
+  }
+
+  private void assertSignalsArriveOnce(SimulatedSite site) {
+    site.getClient().awaitActive();
+    site.startWorker();
+    PARENT_IDS.forEach(id -> site.getClient().awaitResult(id));
+    scenario.runFor(Duration.ofSeconds(10));
+    for (String id : PARENT_IDS) {
+      assertThat(site.getClient().getHistory("receiver-of-" + id, ""))
+          .as("the signals from %s", id)
+          .filteredOn(HistoryEvent::hasWorkflowExecutionSignaledEventAttributes)
+          .hasSize(1);
+    }
+  }
+
+  private void declareOtherSitesLost() {
     List.of(east, central).forEach(SimulatedSite::killNodes);
     scenario.runFor(Duration.ofSeconds(10));
 
@@ -52,8 +117,6 @@ class PendingChildCheckTest extends ThreeSiteFixture {
                 .addLostSites("central")
                 .setConfirmed(true)
                 .build());
-
-    assertParentsFinish(west);
   }
 
   @ParameterizedTest
@@ -61,6 +124,12 @@ class PendingChildCheckTest extends ThreeSiteFixture {
   void parentsFinishAfterARestoreOfAllSites(boolean losesResults, @TempDir Path directory)
       throws IOException {
     runChildrenWhileAPartitionLags(losesResults);
+
+    assertParentsFinish(restoreAllSitesFromWest(directory));
+  }
+
+  /** Returns the active site. */
+  private SimulatedSite restoreAllSitesFromWest(Path directory) throws IOException {
     var backup = new SimulatedBackup(directory);
     backup.downloadFiles(west.getClient(), SimulatedBackup.openBackup(west.getClient()));
     scenario.expectLossOfUnsavedHistory();
@@ -70,8 +139,7 @@ class PendingChildCheckTest extends ThreeSiteFixture {
     scenario.healFaults();
     scenario.runFor(Duration.ofSeconds(30));
 
-    assertParentsFinish(
-        scenario.getSite(west.getClient().describeNamespace().getNamespace().getActiveSite()));
+    return scenario.getSite(west.getClient().describeNamespace().getNamespace().getActiveSite());
   }
 
   /** West misses the results of the children, or else their starts. */
