@@ -5,6 +5,7 @@
 - **Cause:** its recovery skipped a site that did not answer. Waiting would have kept it from confirming whenever an old active site is dead.
 - **Fix:** the recovery still ends, but `TailRecovery` keeps refusing reads until the active site awaits no tail from before the loss.
 - **Test:** `ShownTailTest`.
-- **Remaining:** a site that becomes active must serve, so it can still omit such a tail (an expected failure in that test). So can a standby whose active site fails during
-  its recovery: refusing there would also stop the reads after every such failover. Both lag windows are reported as open.
-- **Cost:** a standby that restarts while an earlier active site is down serves no reads until that site returns or is retired.
+- **Second fix:** an active site must serve, so such a site is no failover target while a site with complete data has a lease. If it takes over anyway,
+  it first fetches the tails of every site that answers. With three sites, that is the tail's source whenever the active site is gone.
+  The simulator now reverts a site's disks also when trees are forked.
+- **Cost:** a standby that restarts while an earlier active site is down serves no reads and is no failover target until that site returns or is retired.

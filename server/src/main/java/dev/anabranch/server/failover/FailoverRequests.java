@@ -49,40 +49,55 @@ final class FailoverRequests {
     }
     CompletableFuture<?> precondition =
         command.getForce()
-            ? requireCompleteSnapshot(namespace, command.getTargetSite())
+            ? requireCompleteData(namespace, command.getTargetSite())
             : awaitLowLag(namespace, command);
     return precondition.thenRunAsync(
         () -> writer.stageChange(change -> recordAttempt(change, command)), controlLoop);
   }
 
   /**
-   * Fails if {@code targetSite} could not activate until a snapshot has arrived. Without a better
-   * site that has a lease it passes, since a lost site can be retired only after a failover.
+   * Fails if {@code targetSite} could not activate until a snapshot has arrived, or can lack a
+   * stranded tail that it has shown. Without a better site that has a lease it passes, since a lost
+   * site can be retired only after a failover.
    */
-  private CompletableFuture<?> requireCompleteSnapshot(
-      NamespaceRecord namespace, String targetSite) {
+  private CompletableFuture<?> requireCompleteData(NamespaceRecord namespace, String targetSite) {
     List<String> otherLiveSites =
         namespace.getSitesList().stream()
             .filter(site -> !NamespaceSites.isJoining(namespace, site))
             .filter(site -> !site.equals(targetSite) && !monitor.hasLapsed(site, Duration.ZERO))
             .toList();
     return probe
-        .countPendingSnapshots(namespace.getId(), targetSite)
+        .measureTarget(namespace.getId(), targetSite)
         .thenCompose(
-            pendingCount ->
-                pendingCount == 0
-                    ? CompletableFuture.completedFuture(List.<String>of())
-                    : probe.rankEligibleSites(namespace.getId(), otherLiveSites))
-        .thenAccept(
-            betterSites -> {
-              if (!betterSites.isEmpty()) {
-                throw new ApiException(
-                    Code.FAILED_PRECONDITION,
-                    "Site %s is receiving a snapshot of namespace %s, so it cannot become active yet. Sites with complete data: %s."
-                        .formatted(
-                            targetSite, namespace.getName(), String.join(", ", betterSites)));
+            target -> {
+              if (target.pendingSnapshotCount() > 0) {
+                return probe
+                    .rankEligibleSites(namespace.getId(), otherLiveSites)
+                    .thenAccept(
+                        betterSites ->
+                            refuseTarget(
+                                "Site %s is receiving a snapshot of namespace %s, so it cannot become active yet"
+                                    .formatted(targetSite, namespace.getName()),
+                                betterSites));
               }
+              return probe
+                  .listCompleteSites(
+                      namespace.getId(), target.hasMissingTails() ? otherLiveSites : List.of())
+                  .thenAccept(
+                      betterSites ->
+                          refuseTarget(
+                              "The failover is refused: "
+                                  + ReplicationProbe.describeMissingTails(targetSite),
+                              betterSites));
             });
+  }
+
+  private static void refuseTarget(String reason, List<String> betterSites) {
+    if (!betterSites.isEmpty()) {
+      throw new ApiException(
+          Code.FAILED_PRECONDITION,
+          "%s. Sites with complete data: %s.".formatted(reason, String.join(", ", betterSites)));
+    }
   }
 
   private CompletableFuture<?> awaitLowLag(

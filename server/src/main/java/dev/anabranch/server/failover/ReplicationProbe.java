@@ -142,26 +142,28 @@ final class ReplicationProbe {
                                 namespace.getActiveSite(), index, namespaceId, TARGET_CHECK_TIMEOUT)
                             .handle((_, failure) -> failure == null))
                 .toList());
-    return Futures.collectAll(
-            sites.stream()
-                .map(site -> measureProgress(namespaceId, site, TARGET_CHECK_TIMEOUT))
-                .toList())
+    return listCompleteSites(namespaceId, sites)
         .thenCombine(
             answers,
-            (measurements, hasAnswered) ->
+            (completeSites, hasAnswered) ->
+                hasAnswered.contains(false) ? completeSites : List.of());
+  }
+
+  CompletableFuture<SiteProgress> measureTarget(String namespaceId, String site) {
+    return measureProgress(namespaceId, site, TARGET_CHECK_TIMEOUT);
+  }
+
+  /** Returns those of {@code sites} at which every partition answers and has caught up. */
+  CompletableFuture<List<String>> listCompleteSites(String namespaceId, List<String> sites) {
+    return Futures.collectAll(sites.stream().map(site -> measureTarget(namespaceId, site)).toList())
+        .thenApply(
+            measurements ->
                 measurements.stream()
-                    .filter(_ -> hasAnswered.contains(false))
                     .filter(progress -> progress.partitionCount() == partitionCount)
                     .filter(progress -> progress.pendingSnapshotCount() == 0)
                     .sorted(Comparator.comparingLong(SiteProgress::entryCount).reversed())
                     .map(SiteProgress::site)
                     .toList());
-  }
-
-  /** Returns how many partitions of {@code site} report that they await a snapshot. */
-  CompletableFuture<Long> countPendingSnapshots(String namespaceId, String site) {
-    return measureProgress(namespaceId, site, TARGET_CHECK_TIMEOUT)
-        .thenApply(SiteProgress::pendingSnapshotCount);
   }
 
   /** Completes when no partition of the detached {@code site} has yet to record its detachment. */
@@ -194,9 +196,13 @@ final class ReplicationProbe {
             statuses ->
                 new SiteProgress(
                     site,
-                    (int) statuses.stream().filter(status -> !status.getRecovering()).count(),
+                    (int)
+                        statuses.stream()
+                            .filter(status -> !status.getRecovering() && !status.getMissingTails())
+                            .count(),
                     statuses.stream().mapToLong(ReplicationProbe::countEntries).sum(),
-                    statuses.stream().filter(PartitionStatus::getAwaitsSnapshot).count()));
+                    statuses.stream().filter(PartitionStatus::getAwaitsSnapshot).count(),
+                    statuses.stream().anyMatch(PartitionStatus::getMissingTails)));
   }
 
   private <T> CompletableFuture<List<T>> retryOnAllPartitions(
@@ -240,6 +246,11 @@ final class ReplicationProbe {
     return status;
   }
 
+  static String describeMissingTails(String site) {
+    return "site %s has restarted, and can have shown events that only an unreachable site has; reconnect or retire that site"
+        .formatted(site);
+  }
+
   /** Otherwise the timeout of the last call would hide the cause of the earlier refusals. */
   private static Duration extendLastCall(Duration remainingTime) {
     return Comparators.max(remainingTime, COMPARISON_TIMEOUT);
@@ -249,6 +260,9 @@ final class ReplicationProbe {
     if (status.getRecovering()) {
       throw new ApiException(Code.UNAVAILABLE, "site " + site + " is catching up");
     }
+    if (status.getMissingTails()) {
+      throw new ApiException(Code.UNAVAILABLE, describeMissingTails(site));
+    }
     return status;
   }
 
@@ -256,6 +270,13 @@ final class ReplicationProbe {
     return status.getLogsList().stream().mapToLong(log -> log.getWatermark().getSequence()).sum();
   }
 
-  private record SiteProgress(
-      String site, int partitionCount, long entryCount, long pendingSnapshotCount) {}
+  /**
+   * @param partitionCount how many partitions answer and have caught up
+   */
+  record SiteProgress(
+      String site,
+      int partitionCount,
+      long entryCount,
+      long pendingSnapshotCount,
+      boolean hasMissingTails) {}
 }

@@ -206,7 +206,8 @@ final class ActivationQuorum {
 
   /** A recovering partition can have shown a stranded tail that only other sites still store. */
   private boolean needsStrandedTails() {
-    return fences.isRecovering(namespace.getId());
+    return fences.isRecovering(namespace.getId())
+        || fences.getMissingTailsBeforeVersion(namespace.getId()) > 0;
   }
 
   private boolean isIntact(String site) {

@@ -23,6 +23,7 @@ record StatusReporter(
                 gate.isWritable(namespaceId) && !gate.canConfirmWrites(namespaceId))
             .setAwaitsSnapshot(awaitsSnapshot(namespaceId))
             .setRecovering(fences.isRecovering(namespaceId))
+            .setMissingTails(fences.getMissingTailsBeforeVersion(namespaceId) > 0)
             .setNeedsDetachment(fences.needsDetachment(namespaceId))
             .addAllAwaitedSites(activator.listAwaitedSites(namespaceId))
             .addAllAwaitedVersions(gate.listAwaitedVersions(namespaceId));

@@ -12,7 +12,8 @@ import java.util.Set;
  * Keeps a recovered standby from serving a shorter history than it had shown. If a site was silent
  * during the recovery, it can hold the only copy of a stranded tail that this site has lost. Reads
  * are refused until the active site awaits no tail of a failover from before the loss, and this
- * site has what that one has of those versions. The partition replicates and confirms meanwhile.
+ * site has what that one has of those versions. The partition replicates and confirms meanwhile,
+ * but its site is no failover target while a site with complete data has a lease.
  */
 final class TailRecovery {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);

@@ -166,9 +166,7 @@ final class DiskFaults {
       for (StoredTransition transition : tree.getTransitions()) {
         boolean isLost =
             transition.isStoredAt(site) && !transition.wasStoredBefore(site, copyNanos);
-        if (isLost
-            && (otherSites.stream().noneMatch(transition::isStoredAt)
-                || !tree.getLosingTransitions().isEmpty())) {
+        if (isLost && otherSites.stream().noneMatch(transition::isStoredAt)) {
           return true;
         }
       }

@@ -2,12 +2,15 @@ package dev.anabranch.tools.simulation.scenario.reconciliation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.anabranch.protocol.ApiException;
+import dev.anabranch.protocol.admin.AdminServiceGrpc;
 import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A standby loses its disks after it has shown a stranded tail that the active site lacks. */
 class ShownTailTest extends ThreeSiteFixture {
@@ -42,16 +45,23 @@ class ShownTailTest extends ThreeSiteFixture {
     assertThat(getSignals(west)).containsExactly(stranded);
   }
 
-  @Test
-  @ExpectedToFail(
-      value =
-          "A wiped site that becomes active omits a stranded tail that it had shown, until the tail's source is reachable",
-      withExceptions = AssertionError.class)
-  void siteThatBecomesActiveServesNoShorterHistory() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void siteBecomesActiveOnlyWithTheTailThatItHasShown(boolean isForced) {
     String stranded = showTailAndWipeWest();
 
-    west.getClient().failOverByForce();
+    ApiException error =
+        catchApiException(
+            () ->
+                central
+                    .getClient()
+                    .callOnce(
+                        AdminServiceGrpc.getFailoverNamespaceMethod(),
+                        scenario.getRequests().createFailover("west", isForced)));
 
+    assertThat(error).hasMessageContaining("only an unreachable site has");
+    finishScenario();
+    west.getClient().failOverByForce();
     assertThat(getSignals(west)).containsExactly(stranded);
   }
 
