@@ -7,5 +7,7 @@
 - **Fix:** before a global leader serves, `DirectoryRecovery` adopts its node's copy if that is newer. After an election that can have lost
   entries it also reads every site's copy. Of two live records with one name, the later wins.
 - **Tests:** `LastSiteTest.globalGroupAdoptsWhatOnlyTheSurvivorsCopyOfTheDirectoryHas`, `DirectorySnapshotTest`.
-- **Remaining:** the site with the newest copy fails between that election, which needs every voter, and the read.
-- **Cost:** after such an election the leader waits up to 2 s for a silent site.
+- **Second fix:** the site with the newest copy could fail between that election and the read. The leader now waits for a silent site if the voters of the
+  other empty or silent sites are a majority (`DirectoryCommandTest.globalGroupWaitsForTheOnlyCopyOfARevision`). Waiting for every site would
+  block each restart of two sites while the third is down.
+- **Cost:** in that case no site has a lease until the silent one starts, if need be empty. Otherwise the leader waits up to 2 s for it.

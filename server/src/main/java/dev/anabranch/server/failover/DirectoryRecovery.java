@@ -4,18 +4,20 @@ import com.google.common.primitives.Longs;
 import dev.anabranch.cluster.consensus.GroupId;
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.cluster.transport.NodeId;
 import dev.anabranch.protocol.namespace.DirectoryDelta;
 import dev.anabranch.protocol.namespace.DirectoryRevision;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.namespace.DirectoryChange;
 import dev.anabranch.server.namespace.DirectoryClient;
-import dev.anabranch.server.namespace.DirectorySnapshot;
 import dev.anabranch.server.namespace.DirectoryStore;
 import dev.anabranch.server.namespace.FailoverVersions;
 import dev.anabranch.server.namespace.MetadataTable;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +28,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>A site's copy also arrives with its lease, so it can be ahead of the replicas from which
- *       the group resumes after the loss of most of its disks. The group adopts the newest copy.
+ *       the group resumes after the loss of most of its disks. The group adopts the newest copy,
+ *       and waits for a silent site that can have the only one.
  *   <li>After a restore no copy exists. The group skips as many revisions and failovers as the wall
  *       clock has milliseconds, because nothing else distinguishes two restores of one backup.
  * </ul>
@@ -34,11 +37,9 @@ import org.slf4j.LoggerFactory;
 record DirectoryRecovery(FailoverContext context, LeaderSession session, DirectoryStore store) {
   private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryRecovery.class);
 
-  /**
-   * An election that ignores lost disks needs every voter, so every site was reachable a moment
-   * ago.
-   */
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
   /** Completes on the session's loop with the store, whose changes have committed. */
   static CompletableFuture<DirectoryStore> loadStore(
@@ -60,10 +61,10 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
                     reader.get(restoredKey) != null))
         .thenCompose(
             stored ->
-                readCopies(stored.hasRestarted() || stored.isRestored())
+                readCopies(stored)
                     .thenApplyAsync(
                         copies -> {
-                          copies.forEach(this::adoptCopy);
+                          copies.values().forEach(this::adoptCopy);
                           adoptCopy(
                               context
                                   .cache()
@@ -83,29 +84,63 @@ record DirectoryRecovery(FailoverContext context, LeaderSession session, Directo
         .thenApply(_ -> store);
   }
 
-  private CompletableFuture<List<DirectoryDelta>> readCopies(boolean mayLackRevisions) {
-    DirectorySnapshot directory = store.getStaged();
-    DirectoryRevision request =
-        DirectoryRevision.newBuilder().setRevision(directory.getRevision()).build();
-    return Futures.collectAll(
+  /** Completes with the copy of each site that has answered. */
+  private CompletableFuture<Map<String, DirectoryDelta>> readCopies(StoredState stored) {
+    if (!context.isMultiSite() || !(stored.hasRestarted() || stored.isRestored())) {
+      return CompletableFuture.completedFuture(Map.of());
+    }
+    List<String> sites =
         context.topology().getSites().stream()
+            .filter(site -> !store.getStaged().getSite(site).getRetired())
+            .toList();
+    return Futures.collectAll(sites.stream().map(this::readCopy).toList())
+        .thenComposeAsync(
+            answers -> {
+              Map<String, DirectoryDelta> copies = new TreeMap<>();
+              answers.forEach(copies::putAll);
+              List<String> awaitedSites =
+                  sites.stream().filter(site -> mayHaveOnlyCopy(site, copies)).toList();
+              if (stored.isRestored() || awaitedSites.isEmpty()) {
+                return CompletableFuture.completedFuture(copies);
+              }
+              LOGGER.warn(
+                  "Waiting for the sites {}, which can have the only copy of changes to the namespaces. Start them, with empty data directories if their disks are lost",
+                  awaitedSites);
+              return Futures.awaitDelay(session.getLoop(), RETRY_INTERVAL)
+                  .thenCompose(_ -> readCopies(stored));
+            },
+            session.getLoop());
+  }
+
+  /** The result is empty if {@code site} does not answer. */
+  private CompletableFuture<Map<String, DirectoryDelta>> readCopy(String site) {
+    DirectoryRevision request =
+        DirectoryRevision.newBuilder().setRevision(store.getStaged().getRevision()).build();
+    return context
+        .router()
+        .callLeader(
+            site, GroupId.SITE_METADATA, DirectoryClient.READ_AT_SITE, request, READ_TIMEOUT)
+        .handle((copy, failure) -> failure == null ? Map.of(site, copy) : Map.of());
+  }
+
+  /**
+   * Returns whether {@code site} is silent, and the voters of the other sites that are empty or
+   * silent are a majority. They can have committed revisions without any replica that still exists.
+   */
+  private boolean mayHaveOnlyCopy(String site, Map<String, DirectoryDelta> copies) {
+    List<NodeId> voters = context.topology().getGlobalVoters();
+    long unprovenCount =
+        voters.stream()
+            .map(NodeId::site)
+            .filter(other -> !other.equals(site))
             .filter(
-                site ->
-                    mayLackRevisions
-                        && context.isMultiSite()
-                        && !directory.getSite(site).getRetired())
-            .map(
-                site ->
-                    context
-                        .router()
-                        .callLeader(
-                            site,
-                            GroupId.SITE_METADATA,
-                            DirectoryClient.READ_AT_SITE,
-                            request,
-                            READ_TIMEOUT)
-                        .exceptionally(_ -> DirectoryDelta.getDefaultInstance()))
-            .toList());
+                other ->
+                    copies.getOrDefault(other, DirectoryDelta.getDefaultInstance()).getRevision()
+                        == 0)
+            .count();
+    return !copies.containsKey(site)
+        && store.getStaged().getSite(site).getIncarnation() != 0
+        && 2 * unprovenCount > voters.size();
   }
 
   private void adoptCopy(DirectoryDelta copy) {

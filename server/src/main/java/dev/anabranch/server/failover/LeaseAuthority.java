@@ -39,6 +39,7 @@ final class LeaseAuthority implements NamespaceAuthority {
   private final AtomicBoolean wasExpiryObserved = new AtomicBoolean();
   private volatile Lease lease;
   private volatile boolean siteRegistered;
+  private volatile boolean restartUnconfirmed;
   private volatile boolean declarationSuspended;
   private @Nullable ScheduledTask expiryTask;
 
@@ -65,12 +66,11 @@ final class LeaseAuthority implements NamespaceAuthority {
       return new Authority.Standby(namespace.getActiveSite());
     }
     long version = namespace.getFailoverVersion();
+    boolean isDeclared = namespace.getDeclarationPending() && isRegistered && !declarationSuspended;
     boolean isConfirmed =
         namespace.getReplicated()
-            ? (hasLease
-                    || (namespace.getDeclarationPending() && isRegistered && !declarationSuspended))
-                && reportedVersions.getOrDefault(namespaceId, 0L) <= version
-            : isRegistered;
+            ? (hasLease || isDeclared) && reportedVersions.getOrDefault(namespaceId, 0L) <= version
+            : isDeclared || (isRegistered && !restartUnconfirmed);
     return isConfirmed ? new Authority.Active(version) : Authority.UNCONFIRMED;
   }
 
@@ -117,11 +117,12 @@ final class LeaseAuthority implements NamespaceAuthority {
   }
 
   /**
-   * A declaration from before the site's restart confirms nothing. Call it like {@link
-   * #extendLease}.
+   * After the site's restart, neither its stored directory nor an earlier declaration confirms
+   * anything. Call it like {@link #extendLease}.
    */
-  void setDeclarationSuspended(boolean isSuspended) {
-    if (declarationSuspended != isSuspended) {
+  void setRestartState(boolean isUnconfirmed, boolean isSuspended) {
+    if (restartUnconfirmed != isUnconfirmed || declarationSuspended != isSuspended) {
+      restartUnconfirmed = isUnconfirmed;
       declarationSuspended = isSuspended;
       notifyActiveNamespaces();
     }

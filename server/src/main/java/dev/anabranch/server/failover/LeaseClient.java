@@ -53,7 +53,7 @@ final class LeaseClient {
     // The lease is valid only with this directory, so the directory goes first.
     context.cache().mergeDeclaration(update.getDeclaration());
     context.cache().mergeDelta(update.getDelta());
-    authority.setDeclarationSuspended(update.getDeclarationSuspended());
+    authority.setRestartState(update.getRestartUnconfirmed(), update.getDeclarationSuspended());
     authority.setSiteRegistered(update.getSiteRegistered());
     if (update.getLeaseNanos() > 0) {
       authority.extendLease(new Lease(sendTime, update.getLeaseNanos()));

@@ -35,6 +35,7 @@ final class SiteDirectory {
   private List<ParkedPoll> parkedPolls = new ArrayList<>();
   private @Nullable ScheduledTask pollTimeout;
   private long updateSequence;
+  private boolean isRestartUnconfirmed;
   private SiteRecord expectedSite = SiteRecord.getDefaultInstance();
   private @Nullable Lease lease;
   private @Nullable SurvivorDeclaration declaration;
@@ -72,6 +73,12 @@ final class SiteDirectory {
   /** Sets the incarnation that the directory must name before the site's nodes can write. */
   void expectIncarnation(String site, long incarnation) {
     expectedSite = SiteRecord.newBuilder().setName(site).setIncarnation(incarnation).build();
+  }
+
+  /** See {@link RestartConfirmation}. */
+  void setRestartUnconfirmed(boolean isUnconfirmed) {
+    isRestartUnconfirmed = isUnconfirmed;
+    publishUpdate();
   }
 
   /** Sends a declaration that the site has committed to its nodes. */
@@ -137,6 +144,7 @@ final class SiteDirectory {
             .setSessionEpoch(session.getEpoch())
             .setUpdateSequence(updateSequence)
             .setSiteRegistered(isSiteRegistered())
+            .setRestartUnconfirmed(isRestartUnconfirmed)
             .setLeaseNanos(getRemainingLeaseNanos(poll.arrivalTime()));
     if (declaration != null) {
       update

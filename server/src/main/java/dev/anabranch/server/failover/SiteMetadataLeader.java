@@ -25,6 +25,7 @@ final class SiteMetadataLeader implements GroupLeader {
     leaseHolder = new LeaseHolder(context, session, siteDirectory, stored.identity());
     declarations =
         new DeclarationManager(context, session, siteDirectory, leaseHolder, stored.declaration());
+    new RestartConfirmation(context, session, siteDirectory).start(stored.confirmedRestartId());
     session.getLoop().execute(leaseHolder::startRenewal);
   }
 
@@ -66,9 +67,12 @@ final class SiteMetadataLeader implements GroupLeader {
       FailoverContext context, LeaderSession session) {
     return DirectoryStore.loadStore(session)
         .thenCombine(
-            session
-                .read(LeaseHolder::readIdentity)
-                .thenCombine(session.read(DeclarationManager::readDeclaration), StoredState::new),
+            session.read(
+                reader ->
+                    new StoredState(
+                        LeaseHolder.readIdentity(reader),
+                        DeclarationManager.readDeclaration(reader),
+                        RestartConfirmation.readRestartId(reader))),
             (store, stored) -> new SiteMetadataLeader(context, session, store, stored));
   }
 
@@ -77,5 +81,6 @@ final class SiteMetadataLeader implements GroupLeader {
     siteDirectory.failParkedPolls();
   }
 
-  private record StoredState(SiteIdentity identity, SurvivorDeclaration declaration) {}
+  private record StoredState(
+      SiteIdentity identity, SurvivorDeclaration declaration, long confirmedRestartId) {}
 }

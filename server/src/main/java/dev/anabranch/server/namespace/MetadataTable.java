@@ -22,7 +22,11 @@ public enum MetadataTable {
    * At most one empty row, in the global group only: it was restored, and has not skipped any
    * revisions yet.
    */
-  RESTORED(0x45);
+  RESTORED(0x45),
+  /**
+   * At most one row, in a site's group only: the last restart ID after which it read the directory.
+   */
+  CONFIRMED_RESTART(0x46);
 
   private final int prefix;
 

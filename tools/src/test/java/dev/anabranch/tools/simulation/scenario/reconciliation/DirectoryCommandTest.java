@@ -15,6 +15,8 @@ import dev.anabranch.protocol.admin.RetireSiteRequest;
 import dev.anabranch.protocol.admin.SiteRole;
 import dev.anabranch.protocol.namespace.Durability;
 import dev.anabranch.protocol.namespace.SettingsUpdate;
+import dev.anabranch.server.node.Node;
+import dev.anabranch.tools.simulation.environment.NetworkFault;
 import dev.anabranch.tools.simulation.environment.Route;
 import dev.anabranch.tools.simulation.environment.VirtualDisk;
 import dev.anabranch.tools.simulation.scenario.Scenario;
@@ -27,7 +29,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of the directory is in force when its command reports success, and stays so. */
 class DirectoryCommandTest extends ThreeSiteFixture {
@@ -139,10 +140,6 @@ class DirectoryCommandTest extends ThreeSiteFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "A restarted, isolated site reports itself active for a namespace of one site, which it does not serve",
-      withExceptions = AssertionError.class)
   void restartedIsolatedSiteIsUnconfirmedForANamespaceOfOneSite() {
     ScenarioClient client = scenario.createClient("west", "local");
     client.call(
@@ -153,12 +150,62 @@ class DirectoryCommandTest extends ThreeSiteFixture {
             .addSites("west")
             .build());
     client.awaitActive();
-    west.isolate();
+    NetworkFault isolation = west.isolate();
     west.cutPower();
     west.startNodes();
     scenario.runFor(SETTLING_TIME);
 
     assertThat(client.describeNamespace().getRole()).isEqualTo(SiteRole.SITE_ROLE_UNCONFIRMED);
+
+    isolation.heal();
+    client.awaitActive();
+    west.isolate();
+    scenario.runFor(SETTLING_TIME);
+    assertThat(client.describeNamespace().getRole()).isEqualTo(SiteRole.SITE_ROLE_ACTIVE);
+    client.startWorkflow("local-1", AWAIT_RELEASE);
+  }
+
+  @Test
+  void globalGroupWaitsForTheOnlyCopyOfARevision() {
+    SimulatedSite survivor = followerSite;
+    List<SimulatedSite> lostSites =
+        scenario.getSites().stream().filter(site -> !site.equals(survivor)).toList();
+    scenario.getNetwork().cutRoutes(Route.matchBothWays(leaderSite.getName(), survivor.getName()));
+    scenario.createNamespace("late", leaderSite.getName(), SettingsUpdate.getDefaultInstance());
+    scenario.runFor(SETTLING_TIME);
+    scenario.getSites().forEach(SimulatedSite::cutPower);
+    scenario.runFor(SETTLING_TIME);
+    lostSites.forEach(site -> site.getNodes().getFirst().getMachine().getDisk().wipe());
+
+    scenario.healFaults();
+    for (int millis = 0;
+        !lostSites.stream().allMatch(DirectoryCommandTest::isAdmittedToGlobalGroup);
+        millis++) {
+      assertThat(millis).isLessThan(60_000);
+      scenario.runFor(Duration.ofMillis(1));
+    }
+    survivor.cutPower();
+    scenario.runFor(SETTLING_TIME);
+    survivor.startNodes();
+    scenario.runFor(SETTLING_TIME);
+
+    for (SimulatedSite site : scenario.getSites()) {
+      assertThat(
+              scenario
+                  .createClient(site.getName(), "late")
+                  .describeNamespace()
+                  .getNamespace()
+                  .getName())
+          .isEqualTo("late");
+    }
+  }
+
+  private static boolean isAdmittedToGlobalGroup(SimulatedSite site) {
+    Node node = site.getNodes().getFirst().findNode();
+    return node != null
+        && node.getReplicaHost().getStatuses().stream()
+            .anyMatch(
+                status -> status.group().equals(GroupId.GLOBAL_METADATA) && !status.recovering());
   }
 
   private void requireMultiSiteDurability() {
