@@ -14,16 +14,22 @@ public final class InputIds {
   private static final String UPDATE_PREFIX = "update/";
   private static final String OVERRIDE_PREFIX = "override/";
   private static final String SCHEDULE_EDIT_PREFIX = "schedule/";
+  private static final String BATCH_STOP_PREFIX = "batch-stop/";
 
   private InputIds() {}
 
   /**
    * Returns whether {@code inputId} names a client's update, cancellation, termination, versioning
-   * override or change of a schedule.
+   * override, change of a schedule or stop of a batch operation.
    */
   public static boolean isChainRequest(String inputId) {
     return Stream.of(
-            UPDATE_PREFIX, CANCEL_PREFIX, TERMINATION_PREFIX, OVERRIDE_PREFIX, SCHEDULE_EDIT_PREFIX)
+            UPDATE_PREFIX,
+            CANCEL_PREFIX,
+            TERMINATION_PREFIX,
+            OVERRIDE_PREFIX,
+            SCHEDULE_EDIT_PREFIX,
+            BATCH_STOP_PREFIX)
         .anyMatch(inputId::startsWith);
   }
 
@@ -64,6 +70,15 @@ public final class InputIds {
 
   public static boolean isScheduleEdit(String inputId) {
     return inputId.startsWith(SCHEDULE_EDIT_PREFIX);
+  }
+
+  /** A batch operation is stopped at most once, and the request has no ID of its own. */
+  public static String forBatchStop(String creationId) {
+    return BATCH_STOP_PREFIX + creationId;
+  }
+
+  public static boolean isBatchStop(String inputId) {
+    return inputId.startsWith(BATCH_STOP_PREFIX);
   }
 
   /** The ID of a message between workflows, at its target. */

@@ -1,15 +1,16 @@
 package dev.anabranch.server.batch;
 
-import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_COMPLETED;
 import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_FAILED;
 import static io.temporal.api.enums.v1.BatchOperationState.BATCH_OPERATION_STATE_RUNNING;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
+import com.google.protobuf.ByteString;
 import com.google.rpc.Code;
 import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.Errors;
 import dev.anabranch.engine.state.Fingerprints;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.ApiException;
 import dev.anabranch.protocol.FormatVersions;
@@ -17,7 +18,10 @@ import dev.anabranch.protocol.job.BatchProgress;
 import dev.anabranch.protocol.job.JobDefinition;
 import dev.anabranch.protocol.job.JobProgress;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.job.Job;
+import dev.anabranch.server.job.JobInputs;
 import dev.anabranch.server.job.JobRuns;
 import dev.anabranch.server.job.JobType;
 import io.temporal.api.batch.v1.BatchOperationInfo;
@@ -26,16 +30,18 @@ import io.temporal.api.workflowservice.v1.DescribeBatchOperationResponse;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.StartBatchOperationResponse;
 import io.temporal.api.workflowservice.v1.StopBatchOperationResponse;
-import java.time.Duration;
 
 /** Stores batch operations as jobs, and describes them. */
-final class BatchJobs {
-  /** How long after its end a batch operation refuses a repeat that crosses a failover. */
-  private static final Duration REPEAT_PERIOD = Duration.ofMinutes(15);
+public final class BatchJobs {
+  private static final String STOP_FIELD = "AnabranchBatchStop";
 
   private BatchJobs() {}
 
-  /** The request has no ID, so a retry is recognized by being equal to the stored request. */
+  /**
+   * The request has no ID, so the router's retry is recognized by being equal to the stored
+   * request. A client's retry looks like a new request, so a job ID is refused for as long as it is
+   * retained.
+   */
   static StartBatchOperationResponse startBatch(
       Decision decision, StartBatchOperationRequest request, boolean isRetry) {
     Job existing = Job.findInRun(decision.getRun());
@@ -46,10 +52,10 @@ final class BatchJobs {
       throw new ApiException(
           Code.ALREADY_EXISTS, "Batch operation " + request.getJobId() + " is already running.");
     }
-    if (existing != null && isRepeatAfterFailover(decision, existing, request)) {
+    if (existing != null) {
       throw new ApiException(
           Code.ALREADY_EXISTS,
-          "Batch operation %s has already run with this request before a failover. Use another job ID to run it again."
+          "Batch operation %s has already run. Use another job ID to run it again."
               .formatted(request.getJobId()));
     }
     boolean derivesIds = decision.getContext().formatVersion() >= FormatVersions.VERSION_3;
@@ -96,31 +102,38 @@ final class BatchJobs {
         .hash();
   }
 
-  /** The client of such a request may not know that the job's first attempt has arrived. */
-  private static boolean isRepeatAfterFailover(
-      Decision decision, Job existing, StartBatchOperationRequest request) {
-    StartBatchOperationRequest earlier = existing.definition().getBatch();
-    BatchProgress progress = existing.progress().getBatch();
-    return decision.getRun().getFirstTransitionId().getFailoverVersion()
-            < decision.getFailoverVersion()
-        && progress.getState() == BATCH_OPERATION_STATE_COMPLETED
-        && decision.getTimeMillis() < progress.getCloseTimeMillis() + REPEAT_PERIOD.toMillis()
-        && hashOperation(earlier).equals(hashOperation(request))
-        && earlier.getVisibilityQuery().equals(request.getVisibilityQuery())
-        && BatchTargets.listExplicitRuns(earlier).equals(BatchTargets.listExplicitRuns(request));
-  }
-
   /** Stops the batch operation after its current page. Throws {@code NOT_FOUND} if it has ended. */
   static StopBatchOperationResponse stopBatch(Decision decision, boolean isRetry) {
     Job job = loadJob(decision.getRun());
     if (decision.hasOpenRun()) {
-      BatchProgress stopped =
-          job.progress().getBatch().toBuilder().setState(BATCH_OPERATION_STATE_FAILED).build();
-      saveBatch(decision, job.definition(), stopped, 0);
+      saveStop(decision, job);
+      if (JobInputs.isSupported(decision)) {
+        JobInputs.appendInput(decision, getStopId(job), STOP_FIELD, ByteString.EMPTY);
+      }
     } else if (!isRetry) {
       throw Errors.createNotFound("The batch operation has already ended.");
     }
     return StopBatchOperationResponse.getDefaultInstance();
+  }
+
+  /** Applies a stop that only losing branches have. It is dropped if its job has ended. */
+  public static InputDisposition reinjectStop(Decision decision, WorkflowInput input) {
+    Job job = Job.findInOpenRun(decision.getRun());
+    if (job == null || !getStopId(job).equals(input.getReceipt().getInputId())) {
+      return JobInputs.appendReceipt(decision, input, false);
+    }
+    saveStop(decision, job);
+    return JobInputs.appendReceipt(decision, input, true);
+  }
+
+  private static String getStopId(Job job) {
+    return InputIds.forBatchStop(job.definition().getCreationRequestId());
+  }
+
+  private static void saveStop(Decision decision, Job job) {
+    BatchProgress stopped =
+        job.progress().getBatch().toBuilder().setState(BATCH_OPERATION_STATE_FAILED).build();
+    saveBatch(decision, job.definition(), stopped, 0);
   }
 
   /** Stores the job with its next step after {@code delayMillis}, or closes it if it has ended. */

@@ -11,11 +11,13 @@ import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.job.BatchProgress;
 import dev.anabranch.protocol.job.BatchProgressOrBuilder;
 import dev.anabranch.protocol.job.BatchTarget;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.job.Job;
 import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.partition.Partition;
 import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.visibility.ChainLister;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import java.util.List;
@@ -35,8 +37,10 @@ public final class BatchStep implements JobStep {
   private static final long RETRY_DELAY_MILLIS = 1_000;
 
   private final ServerCalls calls;
+  private final ChainLister lister;
 
-  public BatchStep(ServerCalls calls) {
+  public BatchStep(ServerCalls calls, ChainLister lister) {
+    this.lister = lister;
     this.calls = calls;
   }
 
@@ -51,7 +55,7 @@ public final class BatchStep implements JobStep {
             })
         .thenCompose(
             job ->
-                processPage(job, calls.getNamespaceName(key.namespaceId()))
+                processPage(job, calls.getNamespace(key.namespaceId()))
                     .thenComposeAsync(
                         progress ->
                             partition.updateWorkflow(
@@ -59,14 +63,14 @@ public final class BatchStep implements JobStep {
                         partition.getSession().getLoop()));
   }
 
-  private CompletableFuture<BatchProgress> processPage(Job job, String namespace) {
+  private CompletableFuture<BatchProgress> processPage(Job job, NamespaceRecord namespace) {
     StartBatchOperationRequest batch = job.definition().getBatch();
     BatchProgress progress = job.progress().getBatch();
-    if (!batch.getNamespace().equals(namespace)) {
+    if (!batch.getNamespace().equals(namespace.getName())) {
       LOGGER.warn(
           "Batch operation {} of namespace {} failed: it names the namespace {}",
           batch.getJobId(),
-          namespace,
+          namespace.getName(),
           batch.getNamespace());
       return CompletableFuture.completedFuture(
           progress.toBuilder().setState(BATCH_OPERATION_STATE_FAILED).build());
@@ -88,7 +92,12 @@ public final class BatchStep implements JobStep {
         .thenCompose(
             initialized ->
                 targets
-                    .readPage(initialized, getPageSize(batch))
+                    .readPage(
+                        lister,
+                        namespace,
+                        job.definition().getDerivesIdsFromWorkflow(),
+                        initialized,
+                        getPageSize(batch))
                     .thenCompose(page -> applyToPage(job, initialized, page)))
         .exceptionally(
             failure -> {

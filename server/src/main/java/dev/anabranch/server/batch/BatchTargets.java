@@ -7,16 +7,18 @@ import dev.anabranch.engine.state.Runs;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.job.BatchProgress;
 import dev.anabranch.protocol.job.BatchTarget;
+import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.server.job.ServerCalls;
+import dev.anabranch.server.visibility.ChainLister;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.CountWorkflowExecutionsResponse;
 import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
-import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsResponse;
 import io.temporal.api.workflowservice.v1.StartBatchOperationRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -54,7 +56,13 @@ record BatchTargets(ServerCalls calls, StartBatchOperationRequest batch) {
     if (batch.getVisibilityQuery().isEmpty()) {
       return completedFuture(batchStartTimeMillis);
     }
-    return listRuns("", 1, ByteString.EMPTY)
+    return calls
+        .callMethod(
+            WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
+            ListWorkflowExecutionsRequest.newBuilder()
+                .setNamespace(batch.getNamespace())
+                .setPageSize(1)
+                .build())
         .thenApply(
             list ->
                 list.getExecutionsList().stream()
@@ -66,7 +74,12 @@ record BatchTargets(ServerCalls calls, StartBatchOperationRequest batch) {
    * Returns the pending targets of {@code progress}, and the next ones up to {@code pageSize}. A
    * query's page token is valid at every site.
    */
-  CompletableFuture<Page> readPage(BatchProgress progress, int pageSize) {
+  CompletableFuture<Page> readPage(
+      ChainLister lister,
+      NamespaceRecord namespace,
+      boolean mayReorder,
+      BatchProgress progress,
+      int pageSize) {
     List<BatchTarget> pending = progress.getPendingTargetsList();
     int freeCount = pageSize - pending.size();
     if (freeCount <= 0 || progress.getHasReadLastPage()) {
@@ -88,35 +101,28 @@ record BatchTargets(ServerCalls calls, StartBatchOperationRequest batch) {
               ByteString.EMPTY,
               remaining.size() <= freeCount));
     }
-    return listRuns(batch.getVisibilityQuery(), freeCount, progress.getPageToken())
+    // The cutoff excludes the runs that the batch itself causes, by a reset or continue-as-new.
+    var selection =
+        new ChainLister.Selection(
+            namespace, batch.getVisibilityQuery(), progress.getMaxStartTimeMillis(), mayReorder);
+    return calls
+        .runList(context -> lister.listPage(selection, freeCount, progress.getPageToken(), context))
         .thenApply(
-            list -> {
+            page -> {
               Stream<BatchTarget> next =
-                  list.getExecutionsList().stream()
-                      .filter(run -> isOlderThanBatch(run, progress))
-                      .map(BatchTargets::createTarget);
+                  page.matches().stream().map(this::selectRun).map(BatchTargets::createTarget);
               return new Page(
                   Stream.concat(pending.stream(), next).toList(),
-                  list.getNextPageToken(),
-                  list.getNextPageToken().isEmpty());
+                  page.nextPageToken(),
+                  page.nextPageToken().isEmpty());
             });
   }
 
-  private CompletableFuture<ListWorkflowExecutionsResponse> listRuns(
-      String query, int pageSize, ByteString pageToken) {
-    return calls.callMethod(
-        WorkflowServiceGrpc.getListWorkflowExecutionsMethod(),
-        ListWorkflowExecutionsRequest.newBuilder()
-            .setNamespace(batch.getNamespace())
-            .setQuery(query)
-            .setPageSize(pageSize)
-            .setNextPageToken(pageToken)
-            .build());
-  }
-
-  /** Excludes the runs that the batch itself causes, by a reset or through continue-as-new. */
-  private static boolean isOlderThanBatch(WorkflowExecutionInfo run, BatchProgress progress) {
-    return Times.toMillis(run.getStartTime()) <= progress.getMaxStartTimeMillis();
+  /** A deletion is for a run, and every other operation is for the open run of its chain. */
+  private WorkflowExecutionInfo selectRun(ChainLister.Match match) {
+    return batch.hasDeletionOperation()
+        ? Objects.requireNonNullElse(match.run(), match.successor())
+        : Objects.requireNonNullElse(match.successor(), match.run());
   }
 
   private static BatchTarget createTarget(WorkflowExecutionInfo run) {

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -108,6 +109,16 @@ public final class ApiDispatcher {
       MethodDescriptor<Q, R> method, Q request, CallContext context) {
     return serveCall(
         method, () -> getRegistration(method).messageHandler().handleCall(request, context));
+  }
+
+  /** Runs {@code call} for the server, within the limits of {@code method}. */
+  public <R> CompletableFuture<R> runAsServer(
+      MethodDescriptor<?, ?> method,
+      Function<CallContext, CompletableFuture<R>> call,
+      CallContext context) {
+    ApiHandler<CallContext, R> handler = (_, _) -> call.apply(context);
+    return serveCall(
+        method, () -> scanLimiter.limitCalls(method, handler).handleCall(context, context));
   }
 
   private <Q, R> void addRegistration(MethodDescriptor<Q, R> method, Registration<Q, R> handlers) {

@@ -17,6 +17,7 @@ import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Makes a job's calls through the local site's client API. Thread-safe. */
 public final class ServerCalls {
@@ -56,11 +57,16 @@ public final class ServerCalls {
 
   /** Returns the name that addresses {@code namespaceId}. Throws if the namespace is deleted. */
   public String getNamespaceName(String namespaceId) {
+    return getNamespace(namespaceId).getName();
+  }
+
+  /** Throws if the namespace is deleted. */
+  public NamespaceRecord getNamespace(String namespaceId) {
     NamespaceRecord namespace = directory.findById(namespaceId);
     if (namespace == null || namespace.getDeleted()) {
       throw NamespaceDirectory.createNotFoundError(namespaceId);
     }
-    return namespace.getName();
+    return namespace;
   }
 
   /** An {@code execution} without a run ID names the current run. */
@@ -77,8 +83,19 @@ public final class ServerCalls {
   /** The future completes on any thread. */
   public <Q extends Message, R extends Message> CompletableFuture<R> callMethod(
       MethodDescriptor<Q, R> method, Q request) {
+    return api.callAsServer(method, request, createContext());
+  }
+
+  /** Runs {@code list} within the limits on lists. */
+  public <R> CompletableFuture<R> runList(Function<CallContext, CompletableFuture<R>> list) {
+    return api.runAsServer(
+        WorkflowServiceGrpc.getListWorkflowExecutionsMethod(), list, createContext());
+  }
+
+  /** Returns the context of one call of a job. */
+  public CallContext createContext() {
     CallContext context = new CallContext(clock, CALL_TIMEOUT, HEADERS);
     context.markServerCall();
-    return api.callAsServer(method, request, context);
+    return context;
   }
 }

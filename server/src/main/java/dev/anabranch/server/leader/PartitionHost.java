@@ -35,14 +35,14 @@ public final class PartitionHost {
       ReplicationContext node,
       PartitionOptions options,
       Disk disk,
-      InputReinjector scheduleEditReinjector)
+      InputReinjector jobInputReinjector)
       throws IOException {
     directory = node.directory();
     var cacheDirectory =
         new DiskCacheDirectory(disk, options.diskCacheBytes(), node.runtime().getMeterRegistry());
     PartitionContext context =
         new PartitionContext(
-            node.runtime(), node.directory(), options, cacheDirectory, scheduleEditReinjector);
+            node.runtime(), node.directory(), options, cacheDirectory, jobInputReinjector);
     List<Function<Partition, ? extends GroupLeader>> factories = serviceFactories;
     endpoint =
         node.router()

@@ -11,12 +11,14 @@ import dev.anabranch.cluster.runtime.EventLoop;
 import dev.anabranch.cluster.runtime.NodeClock;
 import dev.anabranch.cluster.runtime.NodeRuntime;
 import dev.anabranch.cluster.transport.PeerTransport;
+import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.protocol.membership.RestoreInfo;
 import dev.anabranch.protocol.membership.SiteMembers;
 import dev.anabranch.server.admin.AdminModule;
 import dev.anabranch.server.backup.BackupApi;
 import dev.anabranch.server.backup.SnapshotService;
 import dev.anabranch.server.batch.BatchCalls;
+import dev.anabranch.server.batch.BatchJobs;
 import dev.anabranch.server.batch.BatchStep;
 import dev.anabranch.server.config.NodeConfig;
 import dev.anabranch.server.console.ConsoleGateway;
@@ -37,10 +39,10 @@ import dev.anabranch.server.replication.ReplicationContext;
 import dev.anabranch.server.replication.ReplicationMetrics;
 import dev.anabranch.server.schedule.ScheduleCalls;
 import dev.anabranch.server.schedule.ScheduleEdits;
-import dev.anabranch.server.schedule.ScheduleStep;
 import dev.anabranch.server.standalone.StandaloneActivityCalls;
 import dev.anabranch.server.update.UpdateCalls;
 import dev.anabranch.server.versioning.VersioningModule;
+import dev.anabranch.server.visibility.ChainLister;
 import dev.anabranch.server.visibility.PinnedRunFinder;
 import dev.anabranch.server.visibility.VisibilityCalls;
 import java.io.IOException;
@@ -125,7 +127,7 @@ public final class Node implements AutoCloseable {
         .registerCalls(workflowApi, api);
     OutboxModule.attachTo(
         partitionHost, runtime, topology, router, config.reconciliation().confirmMessages());
-    wireJobs(runtime.getClock(), partitionHost);
+    wireJobs(runtime.getClock(), partitionHost, new ChainLister(runtime, topology, router));
     wireAdmin(runtime, config);
     wireBackup(runtime, config);
     consoleGateway = new ConsoleGateway(runtime.getClock(), transport, topology, api);
@@ -137,7 +139,10 @@ public final class Node implements AutoCloseable {
         createReplicationContext(environment.runtime(), config),
         createPartitionOptions(config, environment),
         environment.disk(),
-        ScheduleEdits::reinjectEdit);
+        (decision, input) ->
+            InputIds.isBatchStop(input.getReceipt().getInputId())
+                ? BatchJobs.reinjectStop(decision, input)
+                : ScheduleEdits.reinjectEdit(decision, input));
   }
 
   private ReplicationContext createReplicationContext(NodeRuntime runtime, NodeConfig config) {
@@ -185,17 +190,18 @@ public final class Node implements AutoCloseable {
         .registerCalls(api);
   }
 
-  private void wireJobs(NodeClock clock, PartitionHost partitionHost) {
+  private void wireJobs(NodeClock clock, PartitionHost partitionHost, ChainLister lister) {
     NamespaceDirectory directory = failover.getDirectory();
     ServerCalls calls = new ServerCalls(api, clock, directory);
-    new ScheduleCalls(directory, workflowApi, calls, clock).registerCalls(api);
+    ScheduleCalls schedules = new ScheduleCalls(directory, workflowApi, calls, clock);
+    schedules.registerCalls(api);
     new BatchCalls(workflowApi, calls).registerCalls(api);
     new StandaloneActivityCalls(workflowApi, calls).registerCalls(api);
     Function<JobType, JobStep> steps =
         type ->
             switch (type) {
-              case SCHEDULE -> new ScheduleStep(calls);
-              case BATCH -> new BatchStep(calls);
+              case SCHEDULE -> schedules.createStep();
+              case BATCH -> new BatchStep(calls, lister);
             };
     partitionHost.attachService(partition -> new JobRunner(partition, clock, steps));
   }

@@ -20,7 +20,7 @@ public final class PartitionContext {
 
   private final NodeRuntime runtime;
   private final NamespaceDirectory directory;
-  private final InputReinjector scheduleEditReinjector;
+  private final InputReinjector jobInputReinjector;
   private final PartitionOptions options;
   private final DiskCacheDirectory diskCacheDirectory;
   private final PartitionMetrics metrics;
@@ -47,8 +47,8 @@ public final class PartitionContext {
       NamespaceDirectory directory,
       PartitionOptions options,
       DiskCacheDirectory diskCacheDirectory,
-      InputReinjector scheduleEditReinjector) {
-    this.scheduleEditReinjector = scheduleEditReinjector;
+      InputReinjector jobInputReinjector) {
+    this.jobInputReinjector = jobInputReinjector;
     this.runtime = runtime;
     this.directory = directory;
     this.options = options;
@@ -75,8 +75,8 @@ public final class PartitionContext {
     return runtime;
   }
 
-  public InputReinjector getScheduleEditReinjector() {
-    return scheduleEditReinjector;
+  public InputReinjector getJobInputReinjector() {
+    return jobInputReinjector;
   }
 
   public NamespaceDirectory getDirectory() {

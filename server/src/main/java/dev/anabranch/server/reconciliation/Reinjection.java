@@ -206,8 +206,8 @@ final class Reinjection {
         events = history.events();
       }
       InputDisposition disposition =
-          InputIds.isScheduleEdit(getInputId(input))
-              ? store.getContext().getScheduleEditReinjector().reinjectInput(decision, input)
+          InputIds.isScheduleEdit(getInputId(input)) || InputIds.isBatchStop(getInputId(input))
+              ? store.getContext().getJobInputReinjector().reinjectInput(decision, input)
               : ReinjectionHandler.reinjectInput(decision, input, events);
       Futures.runOnSuccess(update.getCommit(), () -> countDisposition(disposition));
     }

@@ -39,8 +39,12 @@ final class ScheduleActions {
 
   private ScheduleActions() {}
 
-  /** Decides, for each buffered action in order, whether it starts, waits or is skipped. */
-  static void selectStarts(ScheduleEditor schedule) {
+  /**
+   * Decides, for each buffered action in order, whether it starts, waits or is skipped.
+   *
+   * @param awaitsConfirmation true if the running workflow has a close that can roll back
+   */
+  static void selectStarts(ScheduleEditor schedule, boolean awaitsConfirmation) {
     ScheduleProgress.Builder progress = schedule.getProgress();
 
     List<ScheduledAction> buffered = List.copyOf(progress.getBufferedActionsList());
@@ -58,7 +62,8 @@ final class ScheduleActions {
         starts.add(action);
       } else if (!isRunning && (exclusiveStart == null || stopsOtherWorkflow(policy))) {
         exclusiveStart = action;
-      } else if (policy == SCHEDULE_OVERLAP_POLICY_BUFFER_ALL
+      } else if (awaitsConfirmation
+          || policy == SCHEDULE_OVERLAP_POLICY_BUFFER_ALL
           || stopsOtherWorkflow(policy)
           || (policy == SCHEDULE_OVERLAP_POLICY_BUFFER_ONE
               && progress.getBufferedActionsCount() == 0)) {
@@ -247,6 +252,15 @@ final class ScheduleActions {
 
   static boolean isBuffered(ScheduleEditor schedule, ScheduledAction action) {
     return findAction(schedule.getProgress().getBufferedActionsList(), action) >= 0;
+  }
+
+  /** Returns {@code action} as it is buffered or starting, or else {@code action} itself. */
+  static ScheduledAction getStoredAction(ScheduleEditor schedule, ScheduledAction action) {
+    ScheduleProgress.Builder progress = schedule.getProgress();
+    List<ScheduledAction> stored = new ArrayList<>(progress.getStartingActionsList());
+    stored.addAll(progress.getBufferedActionsList());
+    int index = findAction(stored, action);
+    return index < 0 ? action : stored.get(index);
   }
 
   private static int findAction(List<ScheduledAction> actions, ScheduledAction action) {

@@ -13,6 +13,7 @@ import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.WorkflowApi;
 import dev.anabranch.server.frontend.WorkflowRouter;
 import dev.anabranch.server.job.Job;
+import dev.anabranch.server.job.JobStep;
 import dev.anabranch.server.job.JobType;
 import dev.anabranch.server.job.ServerCalls;
 import dev.anabranch.server.namespace.NamespaceDirectory;
@@ -68,6 +69,7 @@ public final class ScheduleCalls {
   private final WorkflowRouter router;
   private final ServerCalls calls;
   private final NodeClock clock;
+  private final CloseConfirmations confirmations;
 
   /** Registers the handlers at this node's partition leaders. Call it before the node starts. */
   public ScheduleCalls(
@@ -76,6 +78,7 @@ public final class ScheduleCalls {
     this.router = workflowApi.getRouter();
     this.calls = calls;
     this.clock = clock;
+    this.confirmations = new CloseConfirmations(directory, workflowApi, calls);
     WorkflowEndpoint endpoint = workflowApi.getEndpoint();
     endpoint.register(CREATE, ScheduleHandlers::createSchedule);
     endpoint.register(UPDATE, ScheduleHandlers::updateSchedule);
@@ -84,6 +87,10 @@ public final class ScheduleCalls {
     endpoint.register(DESCRIBE, new ScheduleHandlers(calls, clock)::describeSchedule);
     endpoint.register(LIST_TIMES, ScheduleHandlers::listMatchingTimes);
     endpoint.registerScheduleCheck(ScheduledRunCheck::readMode);
+  }
+
+  public JobStep createStep() {
+    return new ScheduleStep(calls, confirmations);
   }
 
   public void registerCalls(ApiDispatcher api) {

@@ -1,8 +1,5 @@
 package dev.anabranch.server.schedule;
 
-import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
-import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_REFUSED;
-import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_PROPERTIES_MODIFIED;
 import static java.nio.file.StandardOpenOption.CREATE;
 
 import dev.anabranch.cluster.storage.StoredRows;
@@ -11,23 +8,20 @@ import dev.anabranch.engine.state.Decision;
 import dev.anabranch.engine.state.InputIds;
 import dev.anabranch.engine.state.Times;
 import dev.anabranch.protocol.ApiException;
-import dev.anabranch.protocol.FormatVersions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.job.JobDefinition;
 import dev.anabranch.protocol.job.JobProgress;
 import dev.anabranch.protocol.job.ScheduleEdit;
 import dev.anabranch.protocol.job.ScheduleProgress;
 import dev.anabranch.protocol.transition.InputDisposition;
-import dev.anabranch.protocol.transition.InputReceipt;
-import dev.anabranch.protocol.transition.TransitionRecord;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import dev.anabranch.server.job.Job;
+import dev.anabranch.server.job.JobInputs;
 import dev.anabranch.server.job.JobRuns;
 import dev.anabranch.server.partition.WorkflowTransaction;
-import io.temporal.api.common.v1.Payload;
 import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
-import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.schedule.v1.Schedule;
+import io.temporal.api.schedule.v1.ScheduleOrBuilder;
 import io.temporal.api.schedule.v1.SchedulePatch;
 import io.temporal.api.schedule.v1.ScheduleState;
 import io.temporal.api.workflowservice.v1.CreateScheduleRequest;
@@ -57,13 +51,9 @@ public final class ScheduleEdits {
 
   /** Applies an edit that only losing branches have, and appends its receipt. */
   public static InputDisposition reinjectEdit(Decision decision, WorkflowInput input) {
-    Payload payload =
-        input
-            .getEvent()
-            .getWorkflowPropertiesModifiedEventAttributes()
-            .getUpsertedMemo()
-            .getFieldsOrThrow(EDIT_FIELD);
-    ScheduleEdit edit = StoredRows.parseRow(ScheduleEdit.parser(), payload.getData().toByteArray());
+    ScheduleEdit edit =
+        StoredRows.parseRow(
+            ScheduleEdit.parser(), JobInputs.getData(input, EDIT_FIELD).toByteArray());
     int recordCount = decision.getRecordCount();
     boolean isApplied;
     try {
@@ -72,18 +62,7 @@ public final class ScheduleEdits {
       decision.truncateRecords(recordCount);
       isApplied = false;
     }
-    InputDisposition disposition =
-        isApplied ? INPUT_DISPOSITION_DELIVERED : INPUT_DISPOSITION_REFUSED;
-    decision.appendRecord(
-        TransitionRecord.newBuilder()
-            .setUndeliveredEvent(input.getEvent())
-            .setInput(input.getReceipt().toBuilder().setDisposition(disposition)));
-    return disposition;
-  }
-
-  /** Returns whether every site can re-inject an edit. */
-  static boolean isSupported(Decision decision) {
-    return decision.getContext().formatVersion() >= FormatVersions.VERSION_3;
+    return JobInputs.appendReceipt(decision, input, isApplied);
   }
 
   /**
@@ -107,23 +86,12 @@ public final class ScheduleEdits {
     if (!edit.hasDelete()) {
       JobRuns.checkSize(decision);
     }
-    if (isSupported(decision)) {
+    if (JobInputs.isSupported(decision)) {
       boolean isUnused =
           !requestId.isEmpty() && !update.hasInput(InputIds.forScheduleEdit(requestId));
-      appendInput(decision, isUnused ? requestId : decision.generateUuid(), edit.build());
+      String inputId = InputIds.forScheduleEdit(isUnused ? requestId : decision.generateUuid());
+      JobInputs.appendInput(decision, inputId, EDIT_FIELD, edit.build().toByteString());
     }
-  }
-
-  private static void appendInput(Decision decision, String requestId, ScheduleEdit edit) {
-    HistoryEvent.Builder event = decision.createEvent(EVENT_TYPE_WORKFLOW_PROPERTIES_MODIFIED);
-    event
-        .getWorkflowPropertiesModifiedEventAttributesBuilder()
-        .getUpsertedMemoBuilder()
-        .putFields(EDIT_FIELD, Payload.newBuilder().setData(edit.toByteString()).build());
-    decision.appendRecord(
-        TransitionRecord.newBuilder()
-            .setUndeliveredEvent(event)
-            .setInput(InputReceipt.newBuilder().setInputId(InputIds.forScheduleEdit(requestId))));
   }
 
   /** Returns false if a later edit has superseded this one. */
@@ -207,6 +175,10 @@ public final class ScheduleEdits {
       progress.clearReservedActionCount();
     }
     progress.setUpdateOriginId(originId);
+    if (!getWorkflowIdPrefix(updated)
+        .equals(getWorkflowIdPrefix(schedule.getDefinition().getSchedule()))) {
+      new ScheduleRollbacks(decision, schedule).pinWorkflowIds();
+    }
     schedule.replaceSchedule(updated.build(), decision.getTimeMillis());
     schedule.getActionLimit().recordTakeover(decision);
     if (request.hasSearchAttributes()) {
@@ -218,6 +190,10 @@ public final class ScheduleEdits {
     schedule.saveSchedule(decision);
     return edit.getKeepsPaused()
         || schedule.isPaused() == request.getSchedule().getState().getPaused();
+  }
+
+  private static String getWorkflowIdPrefix(ScheduleOrBuilder schedule) {
+    return schedule.getAction().getStartWorkflow().getWorkflowId();
   }
 
   private boolean patchSchedule(ScheduleEditor schedule, PatchScheduleRequest request) {

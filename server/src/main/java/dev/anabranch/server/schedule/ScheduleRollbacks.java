@@ -16,10 +16,9 @@ import dev.anabranch.protocol.state.WorkflowState;
 import dev.anabranch.protocol.transition.ChildOrphaned;
 import dev.anabranch.protocol.transition.ScheduleActionStarted;
 import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.server.job.JobInputs;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.history.v1.HistoryEvent;
-import io.temporal.api.workflow.v1.NewWorkflowExecutionInfo;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
@@ -29,7 +28,7 @@ import java.util.Optional;
  *
  * <p>If the schedule's side is lost, the workflow is an orphan, and is suspended until the schedule
  * starts or skips its action. If the workflow's side is missing, the start is repeated, so that the
- * stranded run loses. Regular actions that allow any overlap need neither.
+ * stranded run loses. An action that allows any overlap does not need the repetition.
  */
 record ScheduleRollbacks(Decision decision, ScheduleEditor schedule) {
   /** Starts the running workflow again if it was not found and no second site has stored it. */
@@ -107,6 +106,24 @@ record ScheduleRollbacks(Decision decision, ScheduleEditor schedule) {
     }
   }
 
+  /**
+   * Call it before an update changes the workflow ID. An action whose workflow can exist already
+   * keeps its ID, so that it does not run twice.
+   */
+  void pinWorkflowIds() {
+    ScheduleProgress.Builder progress = schedule.getProgress();
+    for (ScheduledAction.Builder action : progress.getStartingActionsBuilderList()) {
+      action.setWorkflowId(getWorkflowId(action.build()));
+    }
+    for (ScheduledAction.Builder action : progress.getBufferedActionsBuilderList()) {
+      ChildOrphaned orphan =
+          Orphans.findOrphan(decision.getState(), schedule.getStartRequestId(action.build()));
+      if (orphan != null && matchesDefinition(orphan)) {
+        action.setWorkflowId(orphan.getWorkflowId());
+      }
+    }
+  }
+
   /** Records that the starting actions will start. */
   void recordInitiations(OrphanStates orphans) {
     if (!Suspensions.isSupported(decision)) {
@@ -126,18 +143,17 @@ record ScheduleRollbacks(Decision decision, ScheduleEditor schedule) {
   }
 
   /**
-   * The record is an input that a winning branch learns of, unless the action allows any overlap
-   * and every branch starts it with the same ID.
+   * The record is an input that a winning branch learns of, except for an action that allows any
+   * overlap under format version 2.
    */
   private void recordInitiation(ScheduledAction plannedAction, String requestId) {
     ScheduledAction action =
         plannedAction.toBuilder()
             .setHasEditInput(
-                !plannedAction.getManualRequestId().isEmpty()
-                    && ScheduleEdits.isSupported(decision))
+                !plannedAction.getManualRequestId().isEmpty() && JobInputs.isSupported(decision))
             .build();
     if (action.getOverlapPolicy() == SCHEDULE_OVERLAP_POLICY_ALLOW_ALL
-        && !action.getHasEditInput()) {
+        && !JobInputs.isSupported(decision)) {
       ScheduleActionStarted.Builder start =
           ScheduleActionStarted.newBuilder()
               .setWorkflowId(getWorkflowId(action))
@@ -195,14 +211,13 @@ record ScheduleRollbacks(Decision decision, ScheduleEditor schedule) {
   private boolean matchesDefinition(ChildOrphaned orphan) {
     ScheduledAction action = parseAction(orphan);
     return orphan.getMessageId().equals(schedule.getStartRequestId(action))
-        && orphan.getWorkflowId().equals(getWorkflowId(action));
+        && orphan
+            .getWorkflowId()
+            .equals(getWorkflowId(ScheduleActions.getStoredAction(schedule, action)));
   }
 
   private String getWorkflowId(ScheduledAction action) {
-    NewWorkflowExecutionInfo workflow =
-        schedule.getDefinition().getSchedule().getAction().getStartWorkflow();
-    Instant nominalTime = Instant.ofEpochMilli(action.getNominalTimeMillis());
-    return ScheduledWorkflows.createStartRequest(workflow, nominalTime).getWorkflowId();
+    return ScheduledWorkflows.createStartRequest(schedule, action).getWorkflowId();
   }
 
   static ScheduledAction parseAction(ChildOrphaned orphan) {

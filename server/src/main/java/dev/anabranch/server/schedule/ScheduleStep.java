@@ -32,12 +32,14 @@ import org.slf4j.LoggerFactory;
  * two starts are a fork of one workflow ID, and one wins (R2). So no time fires twice on the
  * winning branch.
  */
-public final class ScheduleStep implements JobStep {
+final class ScheduleStep implements JobStep {
   private static final Logger LOGGER = LoggerFactory.getLogger(ScheduleStep.class);
 
   private final ServerCalls calls;
+  private final CloseConfirmations confirmations;
 
-  public ScheduleStep(ServerCalls calls) {
+  ScheduleStep(ServerCalls calls, CloseConfirmations confirmations) {
+    this.confirmations = confirmations;
     this.calls = calls;
   }
 
@@ -65,10 +67,11 @@ public final class ScheduleStep implements JobStep {
         OrphanStates.readStates(partition, key, state, workflows);
     return workflows
         .findClosedWorkflow()
+        .thenCompose(closed -> checkClose(key, closed))
         .thenCompose(
-            closed ->
+            close ->
                 orphans.thenCombine(
-                    reopened, (states, runs) -> new Lookup(state, version, closed, states, runs)))
+                    reopened, (states, runs) -> new Lookup(state, version, close, states, runs)))
         .thenComposeAsync(
             lookup ->
                 partition.updateWorkflow(
@@ -81,6 +84,17 @@ public final class ScheduleStep implements JobStep {
                       return planned;
                     }),
             partition.getSession().getLoop());
+  }
+
+  private CompletableFuture<Optional<Close>> checkClose(
+      WorkflowKey key, Optional<ClosedWorkflow> closed) {
+    return closed
+        .map(
+            workflow ->
+                confirmations
+                    .checkClose(key.namespaceId(), workflow)
+                    .thenApply(isFinal -> Optional.of(new Close(workflow, isFinal))))
+        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
   }
 
   /** A workflow that can run a multi-site step starts only from a plan that cannot lose (R9). */
@@ -99,8 +113,9 @@ public final class ScheduleStep implements JobStep {
   private static ScheduleEditor planActions(Decision decision, Lookup lookup) {
     ScheduleEditor schedule = ScheduleEditor.loadSchedule(decision);
     ScheduleRollbacks rollbacks = new ScheduleRollbacks(decision, schedule);
-    if (lookup.closed().isPresent()) {
-      ClosedWorkflow closed = lookup.closed().get();
+    boolean awaitsConfirmation = lookup.close().filter(close -> !close.isFinal()).isPresent();
+    if (lookup.close().isPresent() && !awaitsConfirmation) {
+      ClosedWorkflow closed = lookup.close().get().workflow();
       rollbacks.repeatStrandedStart(closed, lookup.state());
       if (ScheduleActions.recordClose(schedule, closed)) {
         ScheduleActions.pauseOnFailure(decision, schedule, closed);
@@ -116,7 +131,7 @@ public final class ScheduleStep implements JobStep {
     schedule.bufferDueActions(decision.getTimeMillis());
     rollbacks.adoptFinishedOrphans(lookup.orphans());
     if (schedule.getProgress().getStartingActionsCount() == 0) {
-      ScheduleActions.selectStarts(schedule);
+      ScheduleActions.selectStarts(schedule, awaitsConfirmation);
       rollbacks.recordInitiations(lookup.orphans());
     }
     rollbacks.terminateSkippedOrphans(lookup.orphans());
@@ -190,9 +205,12 @@ public final class ScheduleStep implements JobStep {
   private record Lookup(
       WorkflowState state,
       long failoverVersion,
-      Optional<ClosedWorkflow> closed,
+      Optional<Close> close,
       OrphanStates orphans,
       List<WorkflowExecution> reopened) {}
+
+  /** The close of the running workflow. {@code isFinal} is false if it can roll back. */
+  private record Close(ClosedWorkflow workflow, boolean isFinal) {}
 
   /** {@code start} is null if the start was refused for good. */
   private record ActionResult(ScheduledAction action, ScheduledWorkflows.@Nullable Start start) {}

@@ -82,6 +82,18 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
     return request;
   }
 
+  /** Returns the request for {@code action}, without the schedule's part. */
+  static StartWorkflowExecutionRequest.Builder createStartRequest(
+      ScheduleEditor schedule, ScheduledAction action) {
+    StartWorkflowExecutionRequest.Builder request =
+        createStartRequest(
+            schedule.getDefinition().getSchedule().getAction().getStartWorkflow(),
+            Instant.ofEpochMilli(action.getNominalTimeMillis()));
+    return action.getWorkflowId().isEmpty()
+        ? request
+        : request.setWorkflowId(action.getWorkflowId());
+  }
+
   /**
    * Starts the action's workflow, and returns its run unless the start is refused. The workflow ID
    * and the request ID depend only on the action, so a repeated start finds the same run.
@@ -90,8 +102,7 @@ record ScheduledWorkflows(ServerCalls calls, String namespace, ScheduleEditor sc
     Instant nominalTime = Instant.ofEpochMilli(action.getNominalTimeMillis());
     String scheduleId = schedule.getDefinition().getScheduleId();
     StartWorkflowExecutionRequest.Builder request =
-        createStartRequest(
-                schedule.getDefinition().getSchedule().getAction().getStartWorkflow(), nominalTime)
+        createStartRequest(schedule, action)
             .setNamespace(namespace)
             .setRequestId(schedule.getStartRequestId(action))
             .setLastCompletionResult(schedule.getProgress().getLastCompletionResult())

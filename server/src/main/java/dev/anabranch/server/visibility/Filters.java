@@ -10,6 +10,7 @@ import dev.anabranch.protocol.visibility.FilterList;
 import dev.anabranch.protocol.visibility.TermRange;
 import dev.anabranch.server.attribute.RunField;
 import dev.anabranch.server.attribute.Terms;
+import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -45,6 +46,14 @@ final class Filters {
   /** Matches the terms that start with {@code prefix}, which can be a whole term. */
   static Filter matchPrefix(String attribute, ByteString prefix) {
     return matchRange(attribute, prefix, Terms.getPrefixEnd(prefix));
+  }
+
+  static Filter matchKeyword(RunField field, String value) {
+    return matchPrefix(field.getAttributeName(), Terms.encodeString(value));
+  }
+
+  static Filter matchStatus(WorkflowExecutionStatus status) {
+    return matchKeyword(RunField.EXECUTION_STATUS, RunField.formatStatus(status));
   }
 
   static Filter matchPresence(String attribute) {

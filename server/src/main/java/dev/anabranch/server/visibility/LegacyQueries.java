@@ -24,7 +24,7 @@ final class LegacyQueries {
   static VisibilityQuery createOpenQuery(
       String namespaceId, ListOpenWorkflowExecutionsRequest request) {
     List<Filter> filters = listFilters(request.getExecutionFilter(), request.getTypeFilter());
-    filters.add(matchStatus(WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING));
+    filters.add(Filters.matchStatus(WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING));
     filters.add(matchTimes(RunField.START_TIME, request.getStartTimeFilter()));
     return new VisibilityQuery(
         namespaceId, "", Filters.matchAllOf(filters), SortOrder.getDefaultInstance(), false);
@@ -35,7 +35,7 @@ final class LegacyQueries {
       String namespaceId, ListClosedWorkflowExecutionsRequest request) {
     List<Filter> filters = listFilters(request.getExecutionFilter(), request.getTypeFilter());
     if (request.hasStatusFilter()) {
-      filters.add(matchStatus(request.getStatusFilter().getStatus()));
+      filters.add(Filters.matchStatus(request.getStatusFilter().getStatus()));
     }
     filters.add(matchTimes(RunField.CLOSE_TIME, request.getStartTimeFilter()));
     SortOrder order = SortOrder.newBuilder().setByCloseTime(true).build();
@@ -46,23 +46,15 @@ final class LegacyQueries {
       WorkflowExecutionFilter execution, WorkflowTypeFilter type) {
     List<Filter> filters = new ArrayList<>();
     if (!execution.getWorkflowId().isEmpty()) {
-      filters.add(matchKeyword(RunField.WORKFLOW_ID, execution.getWorkflowId()));
+      filters.add(Filters.matchKeyword(RunField.WORKFLOW_ID, execution.getWorkflowId()));
     }
     if (!execution.getRunId().isEmpty()) {
-      filters.add(matchKeyword(RunField.RUN_ID, execution.getRunId()));
+      filters.add(Filters.matchKeyword(RunField.RUN_ID, execution.getRunId()));
     }
     if (!type.getName().isEmpty()) {
-      filters.add(matchKeyword(RunField.WORKFLOW_TYPE, type.getName()));
+      filters.add(Filters.matchKeyword(RunField.WORKFLOW_TYPE, type.getName()));
     }
     return filters;
-  }
-
-  private static Filter matchStatus(WorkflowExecutionStatus status) {
-    return matchKeyword(RunField.EXECUTION_STATUS, RunField.formatStatus(status));
-  }
-
-  private static Filter matchKeyword(RunField field, String value) {
-    return Filters.matchPrefix(field.getAttributeName(), Terms.encodeString(value));
   }
 
   private static Filter matchTimes(RunField field, StartTimeFilter times) {

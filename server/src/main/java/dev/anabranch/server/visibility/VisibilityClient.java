@@ -17,6 +17,7 @@ import dev.anabranch.protocol.visibility.ListedRun;
 import dev.anabranch.protocol.visibility.RunCounts;
 import dev.anabranch.protocol.visibility.RunList;
 import dev.anabranch.protocol.visibility.ScanRequest;
+import dev.anabranch.protocol.visibility.SortOrder;
 import dev.anabranch.server.frontend.CallContext;
 import dev.anabranch.server.frontend.PageTokens;
 import dev.anabranch.server.leader.PartitionHost;
@@ -92,6 +93,16 @@ final class VisibilityClient {
     }
     int limit = pageSize > 0 ? Math.min(pageSize, MAX_PAGE_SIZE) : MAX_PAGE_SIZE;
     return fillPage(query, new PageBuilder(query, limit, token.getCursor()), context);
+  }
+
+  /** Returns the token of the page that starts after the sort key {@code cursor}. */
+  static ByteString createToken(SortOrder order, ByteString cursor) {
+    return ListPageToken.newBuilder()
+        .setFormatVersion(TOKEN_FORMAT_VERSION)
+        .setOrder(order)
+        .setCursor(cursor)
+        .build()
+        .toByteString();
   }
 
   /** Returns the counts that are not zero, by the number of the status. */
@@ -199,7 +210,7 @@ final class VisibilityClient {
               .toList();
       for (ListedRun run : merged) {
         if (runs.size() == limit || byteCount >= MAX_PAGE_BYTES) {
-          return Optional.of(new RunPage(runs, createToken()));
+          return Optional.of(new RunPage(runs, createToken(query.order(), cursor)));
         }
         if (!run.hasInfo()) {
           largeRunPartition = Iterables.indexOf(lists, list -> list.getRunsList().contains(run));
@@ -212,15 +223,6 @@ final class VisibilityClient {
       return lastCertain.isEmpty()
           ? Optional.of(new RunPage(runs, ByteString.EMPTY))
           : Optional.empty();
-    }
-
-    private ByteString createToken() {
-      return ListPageToken.newBuilder()
-          .setFormatVersion(TOKEN_FORMAT_VERSION)
-          .setOrder(query.order())
-          .setCursor(cursor)
-          .build()
-          .toByteString();
     }
   }
 }

@@ -24,7 +24,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class BatchScenarioTest {
   private static final String JOB_ID = "recall";
@@ -195,19 +196,30 @@ final class BatchScenarioTest {
                 .withConfigValue("reconciliation.tombstone-retention", "60s"));
     ScenarioClient client = scenario.getSite("east").getClient();
 
-    for (int delayMinutes : List.of(5, 0, 5, 0)) {
+    for (int useCount = 1; useCount <= 4; useCount++) {
       startBatch(client, createSignalRequest());
       awaitEnd(client);
-      scenario.runFor(Duration.ofMinutes(delayMinutes));
+      scenario.runFor(Duration.ofMinutes(5));
     }
 
     assertThat(countSignals(client)).containsOnly(4L);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The new site continues a batch whose stop is stranded",
-      withExceptions = AssertionError.class)
+  void retryThatArrivesAfterTheEndOfItsBatchIsRefused() {
+    Scenario scenario = startWorkflows(SMALL.withSites(List.of("east")));
+    ScenarioClient client = scenario.getSite("east").getClient();
+    startBatch(client, createSignalRequest());
+    awaitEnd(client);
+
+    assertThatThrownBy(() -> startBatch(client, createSignalRequest()))
+        .hasMessageContaining("has already run");
+
+    scenario.runFor(Duration.ofSeconds(5));
+    assertThat(countSignals(client)).containsOnly(1L);
+  }
+
+  @Test
   void strandedStopEndsTheBatchWhenItArrives() {
     Scenario scenario = startWorkflows(SMALL);
     SimulatedSite east = scenario.getSite("east");
@@ -231,11 +243,15 @@ final class BatchScenarioTest {
     assertThat(describeBatch(west).getState()).isEqualTo(BATCH_OPERATION_STATE_FAILED);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A batch skips a workflow that continues as new before its page is read",
-      withExceptions = AssertionError.class)
-  void batchSignalsAWorkflowThatContinuesAsNewBeforeItsPage() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ExecutionStatus = 'Running'",
+        "ExecutionStatus = 'Running' ORDER BY StartTime ASC",
+        "ExecutionStatus = 'Running' ORDER BY CloseTime ASC",
+        "WorkflowId STARTS_WITH 'shipment-'"
+      })
+  void batchSignalsAWorkflowThatContinuesAsNewBeforeItsPage(String query) {
     Scenario scenario = Scenario.start(SMALL.withSites(List.of("east")));
     ScenarioClient client = scenario.getSite("east").getClient();
     scenario.getSite("east").startWorker();
@@ -244,13 +260,35 @@ final class BatchScenarioTest {
           workflowId,
           new Step.Sleep(Duration.ofSeconds(4)),
           new Step.ContinueAsNew(),
+          new Step.Sleep(Duration.ofSeconds(3)),
+          new Step.ContinueAsNew(),
           new Step.AwaitSignal("arrived"));
     }
 
-    startBatch(client, createSignalRequest().setMaxOperationsPerSecond(1));
-    awaitEnd(client);
+    startBatch(
+        client, createSignalRequest().setVisibilityQuery(query).setMaxOperationsPerSecond(1));
 
+    assertThat(awaitEnd(client).getCompleteOperationCount()).isEqualTo(WORKFLOW_IDS.size());
     assertThat(countSignals(client)).containsOnly(1L);
+  }
+
+  @Test
+  void batchSkipsASuccessorThatDoesNotMatchAndALaterChain() {
+    Scenario scenario = startWorkflows(SMALL.withSites(List.of("east")));
+    ScenarioClient client = scenario.getSite("east").getClient();
+    scenario.getSite("east").startWorker();
+    startContinuingWorkflow(client, "other");
+    String query = "WorkflowId != 'other' AND ExecutionStatus = 'Running' ORDER BY StartTime ASC";
+    startBatch(
+        client, createSignalRequest().setVisibilityQuery(query).setMaxOperationsPerSecond(1));
+    scenario.runFor(Duration.ofSeconds(2));
+
+    client.signalWorkflow("other", "recalled");
+    client.terminateWorkflow(WORKFLOW_IDS.getLast());
+    client.startWorkflow(WORKFLOW_IDS.getLast(), new Step.AwaitSignal("arrived"));
+
+    assertThat(awaitEnd(client).getCompleteOperationCount()).isEqualTo(WORKFLOW_IDS.size() - 1);
+    assertThat(countSignals(client)).endsWith(1L, 0L);
   }
 
   @Test

@@ -23,12 +23,14 @@ import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTIO
 import static io.temporal.api.enums.v1.WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.util.Durations;
 import dev.anabranch.protocol.reconciliation.InputOutcome;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.tools.simulation.environment.Route;
 import io.temporal.api.enums.v1.ScheduleOverlapPolicy;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.schedule.v1.Schedule;
 import io.temporal.api.schedule.v1.SchedulePatch;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
@@ -169,6 +171,54 @@ final class ScheduleRollbackScenarioTest {
         .extracting(WorkflowExecutionInfo::getStatus)
         .containsExactly(WORKFLOW_EXECUTION_STATUS_COMPLETED, WORKFLOW_EXECUTION_STATUS_COMPLETED);
     scenario.finish();
+  }
+
+  @Test
+  void strandedTriggerKeepsItsWorkflowThroughAStrandedChangeOfTheWorkflowId() {
+    createPausedSchedule(scenario, SCHEDULE_OVERLAP_POLICY_SKIP);
+    cutReplication();
+    patchSchedule(east, createTrigger(Instant.EPOCH));
+    scenario.runFor(Duration.ofSeconds(2));
+    updateSchedule(
+        east,
+        schedule -> schedule.getActionBuilder().getStartWorkflowBuilder().setWorkflowId("renamed"));
+
+    west.failOverByForce();
+    patchSchedule(west, SchedulePatch.newBuilder().setPause("forks the schedule"));
+    scenario.getSite("west").startWorker();
+    reconcileSites();
+
+    assertThat(west.listRuns())
+        .extracting(run -> run.getExecution().getWorkflowId(), WorkflowExecutionInfo::getStatus)
+        .containsExactly(tuple("shipment-" + Instant.EPOCH, WORKFLOW_EXECUTION_STATUS_COMPLETED));
+  }
+
+  @Test
+  void workflowThatOnlyALosingBranchStartedUnderAllowAllGetsNoTask() {
+    createSchedule(
+        scenario,
+        createDefinition(scenario, ScheduleOverlapPolicy.SCHEDULE_OVERLAP_POLICY_ALLOW_ALL));
+    patchSchedule(east, SchedulePatch.newBuilder().setPause("at both sites"));
+    scenario.awaitReplication();
+    int sharedRunCount = east.listRuns().size();
+    cutReplication();
+    patchSchedule(east, SchedulePatch.newBuilder().setUnpause("only at east"));
+    scenario.runFor(Duration.ofSeconds(5));
+
+    west.failOverByForce();
+    patchSchedule(west, SchedulePatch.newBuilder().setPause("supersedes the unpause"));
+    scenario.getSite("west").startWorker();
+    reconcileSites();
+
+    List<WorkflowExecutionInfo> runs = west.listRuns();
+    assertThat(runs.subList(0, runs.size() - sharedRunCount))
+        .isNotEmpty()
+        .allSatisfy(
+            run -> {
+              assertThat(run.getStatus()).isEqualTo(WORKFLOW_EXECUTION_STATUS_TERMINATED);
+              assertThat(west.getHistory(run.getExecution().getWorkflowId(), ""))
+                  .noneMatch(HistoryEvent::hasWorkflowTaskStartedEventAttributes);
+            });
   }
 
   @Test

@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A schedule and its workflow are in different partitions, whose tails arrive separately. */
 final class StrandedScheduledRunTest {
@@ -60,9 +59,6 @@ final class StrandedScheduledRunTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A run whose close rolls back overlaps the run that the old site started after it",
-      withExceptions = AssertionError.class)
   void skipPolicyHoldsWhenOnlyTheCloseOfTheEarlierRunIsStranded() {
     ScenarioClient east = scenario.getSite("east").getClient();
     scenario.runFor(Duration.ofSeconds(15));

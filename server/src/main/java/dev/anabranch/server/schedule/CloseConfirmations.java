@@ -1,0 +1,85 @@
+package dev.anabranch.server.schedule;
+
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.Empty;
+import dev.anabranch.cluster.transport.PeerMethod;
+import dev.anabranch.cluster.transport.TrafficClass;
+import dev.anabranch.engine.state.Decision;
+import dev.anabranch.engine.state.Runs;
+import dev.anabranch.protocol.FormatVersions;
+import dev.anabranch.protocol.frontend.WorkflowCall;
+import dev.anabranch.protocol.frontend.WorkflowReply;
+import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.server.frontend.WorkflowApi;
+import dev.anabranch.server.frontend.WorkflowRouter;
+import dev.anabranch.server.job.ServerCalls;
+import dev.anabranch.server.namespace.NamespaceDirectory;
+import dev.anabranch.server.partition.WriteGate;
+import dev.anabranch.server.store.WorkflowKey;
+import dev.anabranch.server.workflow.CallKind;
+import dev.anabranch.server.workflow.WorkflowMethod;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Tells a schedule whether the close of its workflow can still roll back. The two are in different
+ * partitions, so the next start could otherwise survive a failover that reopens the workflow.
+ */
+final class CloseConfirmations {
+  private static final WorkflowMethod<Empty, BoolValue> CHECK_CLOSE =
+      new WorkflowMethod<>(
+          new PeerMethod<>(
+              "workflow.CheckClose",
+              TrafficClass.DATA,
+              WorkflowCall.parser(),
+              WorkflowReply.parser()),
+          CallKind.CLIENT_WRITE,
+          Duration.ZERO,
+          Empty.parser(),
+          BoolValue.parser());
+
+  private final NamespaceDirectory directory;
+  private final WorkflowRouter router;
+  private final ServerCalls calls;
+
+  /** Registers the handler at this node's partition leaders. */
+  CloseConfirmations(NamespaceDirectory directory, WorkflowApi workflowApi, ServerCalls calls) {
+    this.directory = directory;
+    this.router = workflowApi.getRouter();
+    this.calls = calls;
+    workflowApi
+        .getEndpoint()
+        .register(
+            CHECK_CLOSE,
+            (call, _) ->
+                call.makeDecision(
+                    decision ->
+                        BoolValue.of(isFinal(call.getPartition().getWriteGate(), decision))));
+  }
+
+  /** Completes with false if a step must check {@code closed} again before it relies on it. */
+  CompletableFuture<Boolean> checkClose(String namespaceId, ClosedWorkflow closed) {
+    // A node of an earlier release does not have the method.
+    if (closed.isMissing() || directory.getFormatVersion() < FormatVersions.VERSION_3) {
+      return CompletableFuture.completedFuture(true);
+    }
+    WorkflowKey key = new WorkflowKey(namespaceId, closed.execution().getWorkflowId());
+    return router
+        .callWorkflow(CHECK_CLOSE, key, Empty.getDefaultInstance(), calls.createContext())
+        .thenApply(BoolValue::getValue);
+  }
+
+  private static boolean isFinal(WriteGate gate, Decision decision) {
+    String namespaceId = decision.getContext().namespaceId();
+    RunState run = decision.getRun();
+    // The start of a later chain follows the close, and its tip can be unconfirmed at all times.
+    if (!gate.hasConfirmationQuorum(namespaceId)
+        || gate.isConfirmed(namespaceId, decision.getParentState().getTipId())
+        || (Runs.isOpen(run) && gate.isConfirmed(namespaceId, run.getFirstTransitionId()))) {
+      return true;
+    }
+    // Only a descendant can confirm a tip of an earlier version.
+    decision.claimVersion();
+    return false;
+  }
+}
