@@ -11,13 +11,38 @@ step dispatches nothing while the rest of the tail is arriving.
 
 **Test:** `SalvageTest`, and `SalvageByInputTest.unmarkedStepThatFollowsASalvagedOneWaitsForTheRestOfAStrandedTail`.
 
-**Cost:** After a salvaged step, activities wait for the end of the tail, for at most 5 minutes each. Failures are salvaged
+**Cost:** After a salvaged step, activities wait for the end of the tail (see [K11](k11-wait-for-a-tail.md)). Failures are salvaged
 from format version 3 on.
 
 **Failed attempt:** 9d85af32 salvaged nothing of a run if a local activity lay between two lost steps, or a timer did and the winner
 had a new input. The server cannot tell a compensation from any other later step, so an ordinary "charge, sleep, ship" charged
 twice, also at the site that had saved the result (g-6, found by an independent tester, a model). That breaks promise 1, and is reverted.
 
-**Open:** A compensation that a timer, a signal or a local activity selected can still be missed.
-`SalvageTest.resultIsNotSalvagedIfANewSignalCanPrecedeItsCompensation` is expected to fail. So can the compensation of a result that was
-replicated, which needs no salvage.
+**Also fixed:** A lost failure ended the backoff after an attempt of the winner had timed out, and the lost compensation, which preceded
+that attempt, was then salvaged (a lead of the same tester; `SalvageTest.lostFailureDoesNotEndTheBackoffAfterAnAttemptOfTheWinner`).
+
+## Why the rest has no fix
+
+The rest is a compensation that a signal, a timer or a local activity selected. Take two workflows. In both, the losing branch has
+step A, a timer and step B, and the winner has scheduled A and has a new signal.
+
+| | A | B | After A and the signal | The right outcome |
+| --- | --- | --- | --- | --- |
+| 1 | charge | send a reminder | ship | A is salvaged: promise 1, and g-6 |
+| 2 | reserve | release | ship | A runs again |
+
+Apart from opaque names and payloads, the server has the same records and gets the same commands in both, also after the paths have
+diverged. So any rule treats them alike:
+
+| Rule | Result |
+| --- | --- |
+| Salvage A | 2 ships without a reservation |
+| Dispatch A, at once or by a reset after the divergence | 1 charges twice, at a site that holds the result |
+| Stop the run at the divergence | Every workflow that a signal steers waits for an operator after a failover |
+| Replay the lost timer before the signal | The signal is acknowledged and can be in the history already, whose order promise 2 fixes |
+
+Workflow 2 goes wrong without any salvage too: if A was replicated and only B is stranded, the winner ships before any live site
+knows of B. Only a wait before B prevents that. Multi-site durability is that wait, and it needs the one fact that the server lacks: which
+types are compensations. For all steps it would end the asynchronous replication that the design requires.
+
+`SalvageTest` has both cases with one helper method. That of workflow 2 stays an expected failure.

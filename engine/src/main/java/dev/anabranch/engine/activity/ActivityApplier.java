@@ -98,6 +98,7 @@ public final class ActivityApplier {
         activity -> {
           activity
               .setAttempt(activity.getAttempt() + 1)
+              .setFailedAttemptVersion(activity.getStartTransitionId().getFailoverVersion())
               .setLastFailure(failed.getFailure())
               .setLastFailureTimeMillis(timeMillis);
           setAttemptTime(activity, failed.getRetryTimeMillis(), timeMillis);

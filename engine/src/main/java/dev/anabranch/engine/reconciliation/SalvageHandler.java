@@ -13,7 +13,6 @@ import dev.anabranch.protocol.transition.ActivityModified;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.StepReceipt;
 import dev.anabranch.protocol.transition.TransitionRecord;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -32,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SalvageHandler {
   private static final long MIN_POSTPONEMENT_MILLIS = 500;
-  private static final long MAX_TOTAL_POSTPONEMENT_MILLIS = Duration.ofMinutes(5).toMillis();
+  private static final long MAX_POSTPONEMENT_MILLIS = 30_000;
 
   private static final Comparator<CompletedStep> OUTCOME_ORDER =
       Comparator.comparingLong(CompletedStep::getFailoverVersion)
@@ -82,18 +81,20 @@ public final class SalvageHandler {
 
   /**
    * Delays the dispatch of activities whose outcomes can still arrive. Call it while a stranded
-   * tail has arrived in part: its signals precede the results of the steps that they caused, and a
-   * result precedes the failure and the compensation that followed it.
+   * tail is arriving: its signals precede the results of the steps that they caused, and a result
+   * precedes the failure and the compensation that followed it. An activity keeps half of its
+   * schedule-to-close timeout for its attempts.
    */
   public static void postponeSteps(Decision decision) {
     for (PendingActivity activity : decision.getRun().getActivitiesList()) {
       long ageMillis = decision.getTimeMillis() - activity.getScheduledTimeMillis();
       long retryMillis =
-          decision.getTimeMillis() + Math.max(MIN_POSTPONEMENT_MILLIS, ageMillis / 4);
+          decision.getTimeMillis()
+              + Math.clamp(ageMillis / 4, MIN_POSTPONEMENT_MILLIS, MAX_POSTPONEMENT_MILLIS);
       if (Activities.isDispatchable(activity)
           && (followsLosingBranch(decision) || Activities.isSalvagedByInput(decision, activity))
-          && ageMillis < MAX_TOTAL_POSTPONEMENT_MILLIS
-          && retryMillis < ActivityTimeouts.getExpirationMillis(activity)) {
+          && retryMillis - activity.getScheduledTimeMillis()
+              < ActivityTimeouts.getExpirationMillis(activity) - retryMillis) {
         decision.appendRecord(
             TransitionRecord.newBuilder()
                 .setActivityModified(
@@ -128,7 +129,10 @@ public final class SalvageHandler {
     }
     // An attempt that the winner has started decides itself: no lost compensation has undone it.
     boolean hasOwnAttempt =
-        activity.getStartTransitionId().getFailoverVersion() > step.getFailoverVersion();
+        Math.max(
+                activity.getStartTransitionId().getFailoverVersion(),
+                activity.getFailedAttemptVersion())
+            > step.getFailoverVersion();
     return step.hasFailureEvent() && hasOwnAttempt ? null : step;
   }
 

@@ -114,20 +114,36 @@ class SalvageTest {
   }
 
   @Test
+  void lostFailureDoesNotEndTheBackoffAfterAnAttemptOfTheWinner() {
+    loser.completeTask(
+        scheduleActivity(
+            "charge",
+            command -> command.getRetryPolicyBuilder().addNonRetryableErrorTypes("Declined")));
+    TestBranch winner = loser.fork();
+    loser.failActivity(loser.startActivity(5), "Declined");
+    runStep(loser, "release");
+
+    winner.startActivity(5);
+    winner.advanceTime(60_000);
+    salvageSteps(winner);
+
+    assertThat(winner.getRun().getActivitiesList()).hasSize(1);
+  }
+
+  /** Apart from the names, the server sees the same as in the next test. */
+  @Test
+  void resultIsSalvagedAlthoughATimerFollowedItAndTheWinnerHasANewSignal() {
+    TestBranch winner = loseStepsAroundTimer("charge", "ship", "tracking");
+
+    assertThat(winner.getRun().getActivitiesList()).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "A result is salvaged although a timer led to its compensation",
       withExceptions = AssertionError.class)
   void resultIsNotSalvagedIfANewSignalCanPrecedeItsCompensation() {
-    loser.completeTask(scheduleActivity("reserve"));
-    TestBranch winner = loser.fork();
-    loser.completeActivity(loser.startActivity(5), "reserved");
-    loser.completeTask(startTimer("payment", 1_000));
-    loser.advanceTime(1_000);
-    loser.completeTask(scheduleActivity("release"));
-    loser.completeActivity(loser.startActivity(loser.getRun().getNextEventId() - 1), "released");
-    winner.signal("paid");
-
-    salvageSteps(winner);
+    TestBranch winner = loseStepsAroundTimer("reserve", "release", "paid");
 
     assertThat(winner.getRun().getActivitiesList()).hasSize(1);
   }
@@ -177,6 +193,19 @@ class SalvageTest {
         });
 
     assertThat(loser.getState().getCompletedInputsList()).isEmpty();
+  }
+
+  /** Returns a winner that has a new signal, and has been offered both lost results. */
+  private TestBranch loseStepsAroundTimer(String firstStep, String secondStep, String signalName) {
+    loser.completeTask(scheduleActivity(firstStep));
+    TestBranch winner = loser.fork();
+    loser.completeActivity(loser.startActivity(5), firstStep);
+    loser.completeTask(startTimer("timer", 1_000));
+    loser.advanceTime(1_000);
+    runStep(loser, secondStep);
+    winner.signal(signalName);
+    salvageSteps(winner);
+    return winner;
   }
 
   /** Offers {@code winner} all outcomes of the loser at once. */

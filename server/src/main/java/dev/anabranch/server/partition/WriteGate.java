@@ -107,7 +107,10 @@ public interface WriteGate {
   /** Returns the source version of each failover whose window is open in that sense. */
   List<Long> listAwaitedVersions(String namespaceId);
 
-  /** Returns whether one of {@code segments} reaches into a window that is open in that sense. */
+  /**
+   * Returns whether one of {@code segments} reaches into such a window whose entries are still
+   * arriving.
+   */
   boolean hasPartialTail(String namespaceId, List<HistorySegment> segments);
 
   /**

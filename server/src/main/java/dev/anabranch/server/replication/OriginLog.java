@@ -54,6 +54,7 @@ final class OriginLog {
   private Watermark commonPosition;
   private long sampledSequence;
   private long sampleNanos;
+  private long appendNanos;
   private @Nullable IdleHeartbeat idleHeartbeat;
 
   OriginLog(
@@ -69,6 +70,7 @@ final class OriginLog {
     this.staged = end;
     this.committed = end;
     this.commonPosition = end;
+    this.appendNanos = session.getMonotonicNanos();
     this.commitListener = commitListener;
     this.changeListener = changeListener;
   }
@@ -97,6 +99,11 @@ final class OriginLog {
 
   Watermark getCommitted() {
     return committed;
+  }
+
+  /** Returns the time since the last entry was staged, or else since the session began. */
+  Duration getIdleTime() {
+    return Duration.ofNanos(session.getMonotonicNanos() - appendNanos);
   }
 
   /** Returns the time for a new entry. It does not follow the wall clock backwards. */
@@ -290,6 +297,7 @@ final class OriginLog {
       session.leader().beforeProposal(this::sealSegment);
     }
     unsealedEntries.add(new UnsealedEntry(entry, reference));
+    appendNanos = session.getMonotonicNanos();
     staged =
         staged.toBuilder()
             .setSequence(staged.getSequence() + 1)

@@ -39,6 +39,9 @@ final class PartitionWriteGate implements WriteGate {
   /** Longer than the pause of a graceful failover, shorter than an SDK's deadline of 10 s. */
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(5);
 
+  /** A source that has sent nothing of its stranded tail for this long is taken to be down. */
+  private static final Duration TAIL_IDLE_TIMEOUT = Duration.ofMinutes(5);
+
   private final ReplicationSession session;
   private final OriginLogs logs;
   private final PeerSites peers;
@@ -251,6 +254,7 @@ final class PartitionWriteGate implements WriteGate {
       long version = segment.getFailoverVersion();
       if (version < latest.getVersion()
           && segment.getLastSequence() > Watermarks.getOrStart(bounds, version).getSequence()
+          && isArriving(logs.findLog(namespaceId, version))
           && listAwaitedVersions(namespaceId).contains(version)) {
         return true;
       }
@@ -284,6 +288,10 @@ final class PartitionWriteGate implements WriteGate {
 
   void close() {
     waiters.close();
+  }
+
+  private static boolean isArriving(@Nullable OriginLog log) {
+    return log != null && log.getIdleTime().compareTo(TAIL_IDLE_TIMEOUT) < 0;
   }
 
   private void finishActivation(NamespaceRecord namespace) {

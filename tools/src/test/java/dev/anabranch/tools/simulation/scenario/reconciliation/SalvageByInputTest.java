@@ -86,19 +86,7 @@ class SalvageByInputTest extends PaymentFixture {
 
   @Test
   void unmarkedStepThatFollowsASalvagedOneWaitsForTheRestOfAStrandedTail() {
-    setActivityTypes();
-    east.holdReplication();
-    runCharge(east, "reserve");
-    sendLargeSignals(east);
-    runCharge(east, "release");
-    east.killNodes();
-    central.getClient().failOverByForce();
-    scheduleCharges(central, "reserve");
-    scenario.runAfterNextCommit(east::killNodes);
-    scenario.healFaults();
-    central
-        .getClient()
-        .pollUntil("the salvage", () -> getStepResults(central), results -> !results.isEmpty());
+    salvageReservationOfPartialTail(1);
 
     scheduleCharges(central, "release");
     scenario.runFor(Duration.ofSeconds(5));
@@ -106,6 +94,37 @@ class SalvageByInputTest extends PaymentFixture {
     assertThat(startCharge(central).getTaskToken()).isEmpty();
     finishScenario();
 
+    assertThat(getStepResults(central)).containsExactly("reserve@east", "release@east");
+  }
+
+  @Test
+  void stepsStopWaitingForATailWhoseSourceIsDown() {
+    salvageReservationOfPartialTail(1);
+    scenario.runFor(Duration.ofMinutes(6));
+
+    scheduleCharges(central, "ship");
+
+    assertThat(startCharge(central).getTaskToken()).isNotEmpty();
+  }
+
+  @Test
+  void stepWaitsForATailThatTakesLongerThanTheIdleTimeout() {
+    salvageReservationOfPartialTail(4);
+    scheduleCharges(central, "release");
+    scenario.runFor(Duration.ofMinutes(4));
+    int signalCount = getSignals(central).size();
+    scenario.healFaults();
+    central
+        .getClient()
+        .pollUntil(
+            "a further part of the tail",
+            () -> getSignals(central),
+            signals -> signals.size() > signalCount);
+    east.killNodes();
+    scenario.runFor(Duration.ofMinutes(3));
+
+    assertThat(startCharge(central).getTaskToken()).isEmpty();
+    finishScenario();
     assertThat(getStepResults(central)).containsExactly("reserve@east", "release@east");
   }
 
@@ -175,6 +194,23 @@ class SalvageByInputTest extends PaymentFixture {
   void emptyTypeNameIsRefused() {
     assertThat(catchApiException(() -> setActivityTypes("")).getCode())
         .isEqualTo(Code.INVALID_ARGUMENT);
+  }
+
+  /** Ends with east down, and with the result of the step "release" only there. */
+  private void salvageReservationOfPartialTail(int signalBatchCount) {
+    setActivityTypes();
+    east.holdReplication();
+    runCharge(east, "reserve");
+    IntStream.range(0, signalBatchCount).forEach(_ -> sendLargeSignals(east));
+    runCharge(east, "release");
+    east.killNodes();
+    central.getClient().failOverByForce();
+    scheduleCharges(central, "reserve");
+    scenario.runAfterNextCommit(east::killNodes);
+    scenario.healFaults();
+    central
+        .getClient()
+        .pollUntil("the salvage", () -> getStepResults(central), results -> !results.isEmpty());
   }
 
   private void strandChargeAndFork() {

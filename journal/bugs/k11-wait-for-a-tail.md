@@ -1,0 +1,13 @@
+# The wait for a stranded tail was too short for a slow tail, and endless for a dead source (K11)
+
+**Found by:** Models, from the code: the developer of salvage by input, and a tester in the review of the fix of leads-1.
+
+**Cause:** Each activity waited until it was 5 minutes old. A tail that took longer let the step run again. If the source died in the
+middle of its tail, every later activity of the run waited its own 5 minutes until that site returned or was retired.
+
+**Fix:** Activities wait while the partition has received an entry of that log in the last 5 minutes, however old they are. They keep half
+of their schedule-to-close timeout.
+
+**Test:** `SalvageByInputTest.stepsStopWaitingForATailWhoseSourceIsDown` and `stepWaitsForATailThatTakesLongerThanTheIdleTimeout`.
+
+**Cost:** A new partition leader starts the 5 minutes again.
