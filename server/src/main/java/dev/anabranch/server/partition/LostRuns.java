@@ -1,15 +1,18 @@
 package dev.anabranch.server.partition;
 
 import com.google.protobuf.util.Timestamps;
+import dev.anabranch.engine.history.Branch;
 import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.RollbackTermination;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.partition.RunFate;
 import dev.anabranch.protocol.partition.RunRecord;
+import dev.anabranch.protocol.reconciliation.RunEventRange;
 import dev.anabranch.protocol.state.RunState;
 import dev.anabranch.protocol.transition.RunStarted;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.TransitionRecord;
+import dev.anabranch.server.store.WorkflowRows;
 import io.temporal.api.enums.v1.EventType;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -22,6 +25,8 @@ import java.util.List;
  * and a termination, which depend only on the starting transition and so are equal at all sites.
  */
 public final class LostRuns {
+  private static final long TERMINATION_EVENT_ID = 2;
+
   private LostRuns() {}
 
   /** Returns a record for each run that the losing {@code transition} starts. */
@@ -33,6 +38,36 @@ public final class LostRuns {
       }
     }
     return records;
+  }
+
+  /**
+   * Returns the termination of each run that is lost while {@code oldWinner} wins, and that a
+   * switch to {@code newWinner} revives. Blocking.
+   */
+  public static List<RunEventRange> listRevivedRuns(
+      WorkflowRows rows, Branch oldWinner, Branch newWinner) {
+    List<RunEventRange> terminations = new ArrayList<>(0);
+    if (oldWinner.contains(newWinner.getTipId()) || newWinner.contains(oldWinner.getTipId())) {
+      return terminations;
+    }
+    rows.scanRunRecords(
+        null,
+        records -> {
+          for (RunRecord record : records) {
+            if (record.getFate() == RunFate.RUN_FATE_LOST
+                && newWinner.contains(record.getTransitionId())
+                && !oldWinner.contains(record.getTransitionId())) {
+              terminations.add(
+                  RunEventRange.newBuilder()
+                      .setRunId(record.getRun().getRunId())
+                      .setFirstEventId(TERMINATION_EVENT_ID)
+                      .setLastEventId(TERMINATION_EVENT_ID)
+                      .build());
+            }
+          }
+          return true;
+        });
+    return terminations;
   }
 
   /** The first event equals the stored one, which is shown again if its branch wins later. */
@@ -56,7 +91,7 @@ public final class LostRuns {
             .formatted(TransitionIds.formatId(transition.getId()));
     HistoryEvent closeEvent =
         HistoryEvent.newBuilder()
-            .setEventId(2)
+            .setEventId(TERMINATION_EVENT_ID)
             .setEventTime(Timestamps.fromMillis(transition.getTimestampMillis()))
             .setEventType(EventType.EVENT_TYPE_WORKFLOW_EXECUTION_TERMINATED)
             .setVersion(transition.getId().getFailoverVersion())

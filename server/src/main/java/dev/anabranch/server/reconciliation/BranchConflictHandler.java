@@ -8,8 +8,10 @@ import dev.anabranch.engine.history.TransitionIds;
 import dev.anabranch.engine.state.Transitions;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.partition.PurgedHistory;
+import dev.anabranch.protocol.reconciliation.RunEventRange;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.BranchFold;
+import dev.anabranch.server.partition.LostRuns;
 import dev.anabranch.server.partition.PartitionMetrics;
 import dev.anabranch.server.partition.PendingInputs;
 import dev.anabranch.server.partition.SerializedTransition;
@@ -19,6 +21,7 @@ import dev.anabranch.server.partition.WorkflowWriter;
 import dev.anabranch.server.replication.TransitionSink.StoreResult;
 import dev.anabranch.server.replication.standby.ConflictHandler;
 import dev.anabranch.server.replication.standby.PreparedReads;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
@@ -43,8 +46,14 @@ final class BranchConflictHandler implements ConflictHandler {
   private final PreparedReads preparedReads;
   private final PreparedReads longTailReads;
 
-  /** What a branch switch reads first. {@code parentFold} is for an {@link InlineRebuild}. */
-  record PreparedSwitch(LosingTailReader tail, @Nullable BranchFold parentFold) {}
+  /**
+   * What a branch switch reads first.
+   *
+   * @param parentFold for an {@link InlineRebuild}
+   * @param revivedRuns the terminations that the site has shown for runs of the new winner
+   */
+  record PreparedSwitch(
+      LosingTailReader tail, @Nullable BranchFold parentFold, List<RunEventRange> revivedRuns) {}
 
   BranchConflictHandler(WorkflowStore store, Reconciler reconciler, RollbackLog rollbackLog) {
     this.store = store;
@@ -90,7 +99,7 @@ final class BranchConflictHandler implements ConflictHandler {
     longTailReads.removeRead(entry, transition);
     TransitionId oldTipId = entry.getTree().getWinningTipId();
     writer.storeTransition(entry, serialized);
-    recordSwitch(entry, oldTipId, read.resultNow().tail().getRecords());
+    recordSwitch(entry, oldTipId, read.resultNow());
     BranchFold parentFold = read.resultNow().parentFold();
     if (parentFold != null
         && InlineRebuild.tryFinishRebuild(store, entry, parentFold, transition)) {
@@ -174,7 +183,7 @@ final class BranchConflictHandler implements ConflictHandler {
         SerializedTransition.serializeMessage(transition.toBuilder().clearPurgedHistory().build()));
     purged.getLateSignalsList().forEach(signal -> writer.writeLateSignal(entry, signal));
     writer.requestPurge(entry.getKey(), id);
-    recordSwitch(entry, oldTipId, read.resultNow().tail().getRecords());
+    recordSwitch(entry, oldTipId, read.resultNow());
     reconciler.requireRebuild(entry);
     return STORED;
   }
@@ -189,10 +198,11 @@ final class BranchConflictHandler implements ConflictHandler {
         : CompletableFuture.completedFuture(null);
   }
 
-  private void recordSwitch(WorkflowEntry entry, TransitionId oldTipId, RolledBackRecords work) {
+  private void recordSwitch(WorkflowEntry entry, TransitionId oldTipId, PreparedSwitch prepared) {
+    RolledBackRecords work = prepared.tail().getRecords();
     if (work.getSummary().getTransitionCount() > 0) {
       storeRolledBackRecords(entry, work);
-      rollbackLog.recordSwitch(entry, oldTipId, work);
+      rollbackLog.recordSwitch(entry, oldTipId, work, prepared.revivedRuns());
       metrics.branchSwitches().increment();
     }
   }
@@ -244,7 +254,8 @@ final class BranchConflictHandler implements ConflictHandler {
             transition,
             () ->
                 tail.readTail(store, pendingInputs, this::stagePage)
-                    .thenApply(_ -> new PreparedSwitch(tail, null)));
+                    .thenApply(
+                        _ -> new PreparedSwitch(tail, null, read.resultNow().revivedRuns())));
     if (longRead.state() != CompletableFuture.State.SUCCESS
         || longRead.resultNow().tail().isComplete()) {
       return longRead;
@@ -261,6 +272,7 @@ final class BranchConflictHandler implements ConflictHandler {
   private CompletableFuture<PreparedSwitch> prefetchSwitch(
       WorkflowEntry entry, Transition transition, Branch newBranch) {
     LosingTailReader tail = createTailReader(entry, newBranch);
+    Branch oldBranch = entry.getTree().getWinningBranch();
     // The fold shares the store's lookup of the history with the scan of the losing transitions.
     boolean foldsToParent =
         transition.getPurgedHistory().isEmpty()
@@ -272,7 +284,9 @@ final class BranchConflictHandler implements ConflictHandler {
         rows -> {
           tail.prefetchTail(rows);
           return new PreparedSwitch(
-              tail, foldsToParent ? InlineRebuild.foldToParent(rows, newBranch) : null);
+              tail,
+              foldsToParent ? InlineRebuild.foldToParent(rows, newBranch) : null,
+              LostRuns.listRevivedRuns(rows, oldBranch, newBranch));
         });
   }
 }

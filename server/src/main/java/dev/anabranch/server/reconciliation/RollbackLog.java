@@ -13,6 +13,7 @@ import dev.anabranch.protocol.reconciliation.RollbackRecord;
 import dev.anabranch.protocol.reconciliation.RollbackRecordOrBuilder;
 import dev.anabranch.protocol.reconciliation.RolledBackInput;
 import dev.anabranch.protocol.reconciliation.RolledBackStep;
+import dev.anabranch.protocol.reconciliation.RunEventRange;
 import dev.anabranch.protocol.transition.CompletedStep;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
@@ -22,6 +23,7 @@ import dev.anabranch.server.store.PartitionTable;
 import dev.anabranch.server.store.RepetitionRisk;
 import dev.anabranch.server.store.WorkflowKey;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -56,10 +58,19 @@ final class RollbackLog {
   }
 
   /** Records that the entry's tree has just abandoned the branch that ends at {@code oldTipId}. */
-  void recordSwitch(WorkflowEntry entry, TransitionId oldTipId, RolledBackRecords work) {
+  void recordSwitch(
+      WorkflowEntry entry,
+      TransitionId oldTipId,
+      RolledBackRecords work,
+      List<RunEventRange> revivedRuns) {
     closeTail(entry.getKey());
     writeRecord(
-        entry.getKey(), RollbackKind.ROLLBACK_KIND_BRANCH_SWITCH, entry.getTree(), oldTipId, work);
+        entry.getKey(),
+        RollbackKind.ROLLBACK_KIND_BRANCH_SWITCH,
+        entry.getTree(),
+        oldTipId,
+        work,
+        revivedRuns);
   }
 
   /** Records that the entry's tree has just stored {@code transition} on a losing branch. */
@@ -79,7 +90,13 @@ final class RollbackLog {
   private void closeTail(WorkflowKey key) {
     OpenTail tail = openTails.remove(key);
     if (tail != null) {
-      writeRecord(key, RollbackKind.ROLLBACK_KIND_STRANDED_TAIL, tail.tree, tail.tipId, tail.work);
+      writeRecord(
+          key,
+          RollbackKind.ROLLBACK_KIND_STRANDED_TAIL,
+          tail.tree,
+          tail.tipId,
+          tail.work,
+          List.of());
     }
   }
 
@@ -88,7 +105,8 @@ final class RollbackLog {
       RollbackKind kind,
       HistoryTree tree,
       TransitionId tipId,
-      RolledBackRecords work) {
+      RolledBackRecords work,
+      List<RunEventRange> revivedRuns) {
     Branch winner = tree.getWinningBranch();
     ChainSummary summary = work.getSummary();
     RollbackRecord.Builder record =
@@ -105,7 +123,8 @@ final class RollbackLog {
             .setTransitionCount(summary.getTransitionCount())
             .setEventCount(summary.getEventCount())
             .setAttemptCount(work.getAttemptCount())
-            .addAllRuns(summary.getRuns());
+            .addAllRuns(summary.getRuns())
+            .addAllRuns(revivedRuns);
     TransitionId forkId = winner.findForkPoint(tree.getBranch(tipId));
     if (!TransitionIds.isNone(forkId)) {
       record.setForkId(forkId);

@@ -12,7 +12,6 @@ import dev.anabranch.tools.check.record.Observation;
 import dev.anabranch.tools.check.record.Observation.StepDispatch;
 import dev.anabranch.tools.check.record.Observation.WriteKind;
 import dev.anabranch.tools.check.record.SdkPayloads;
-import dev.anabranch.tools.check.record.TerminationIdentity;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -178,8 +177,6 @@ public final class Recorder {
     if (isWorker && events.getLast().hasWorkflowTaskStartedEventAttributes()) {
       // A worker's task can end with a Scheduled and a Started event that are never stored.
       storedCount = Math.max(0, storedCount - 2);
-    } else if (TerminationIdentity.LOST_START.matchesEvent(events.getLast())) {
-      storedCount--;
     }
     while (storedCount > 0 && events.get(storedCount - 1).getTaskId() == UNSTORED_TASK_ID) {
       storedCount--;
