@@ -1,4 +1,4 @@
-# Re-injection delivered a signal before the updates that preceded it (branches-5), open
+# Re-injection delivered a signal before the updates that preceded it (branches-5)
 
 **Found by:** An independent tester (a model), branches. A cart checked out without the items of two earlier updates.
 
@@ -8,7 +8,14 @@
 live but not on replay, and the workflow stopped with a nondeterminism error (g-1, found by an independent tester, a model).
 It is reverted.
 
-**Left to try:** An Admitted event for each re-injected update, or a workflow task for the updates before the later signal is
-re-injected.
+**Rejected on paper:** An Admitted event for each re-injected update. It stays in the history if the validator then rejects the update.
 
-**Test:** `ReinjectionTest.updateEntersTheHistoryBeforeTheSignalThatFollowedIt` is expected to fail.
+**Fix:** A signal or cancellation stays pending while its run has a re-injected update that no worker has accepted or rejected, and so
+do the inputs behind it. The update gets a workflow task of its own, as it had on the losing branch, so no SDK has to order the two.
+
+**Test:** `ReinjectionOrderTest`, and `ReinjectionTest.updateEntersTheHistoryBeforeTheSignalThatFollowedIt`.
+
+**Cost:** One workflow task for each such signal. Without a worker, the reports show the signal as `pending`.
+
+**Exception:** A signal that reopens a run arrives in one task with the updates that had found the run closed. A task without the
+signal would close the run again.

@@ -54,6 +54,22 @@ public final class ReinjectionHandler {
         && ResetHandler.isResettable(run);
   }
 
+  /**
+   * Returns whether {@code input} must stay pending until a worker has accepted or rejected the
+   * updates that were re-injected before it. A workflow task delivers its updates after its events.
+   */
+  public static boolean awaitsUpdates(WorkflowState state, WorkflowInput input) {
+    HistoryEvent event = input.getEvent();
+    return hasUndecidedUpdate(state)
+        && (event.hasWorkflowExecutionSignaledEventAttributes()
+            || event.hasWorkflowExecutionCancelRequestedEventAttributes());
+  }
+
+  /** Returns whether the open run has a re-injected update that awaits a worker. */
+  public static boolean hasUndecidedUpdate(WorkflowState state) {
+    return Runs.isOpen(state.getRun()) && Updates.hasReinjectedUpdate(state.getRun());
+  }
+
   /** Returns the other IDs under which the chain of {@code run} can have {@code input}. */
   public static List<String> listAliases(RunState run, WorkflowInput input) {
     Request update = Updates.findRequest(input.getEvent());

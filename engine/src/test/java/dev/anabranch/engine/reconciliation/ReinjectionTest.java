@@ -26,7 +26,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReinjectionTest {
   private final TestBranch loser = TestBranch.createStarted();
@@ -235,9 +234,6 @@ class ReinjectionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A re-injected update follows all events of its workflow task",
-      withExceptions = AssertionError.class)
   void updateEntersTheHistoryBeforeTheSignalThatFollowedIt() {
     TestBranch winner = loser.fork();
     loser.admitUpdate("u");
@@ -246,6 +242,7 @@ class ReinjectionTest {
 
     winner.reinjectFrom(loser);
     winner.completeTask(request -> request.addMessages(acceptUpdate("u")));
+    winner.reinjectFrom(loser);
 
     assertThat(winner.getEventTypes(1))
         .filteredOn(type -> type.contains("Update") || type.contains("Signaled"))

@@ -1,14 +1,21 @@
 package dev.anabranch.engine.state;
 
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_DELIVERED;
+import static dev.anabranch.protocol.transition.InputDisposition.INPUT_DISPOSITION_LATE;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_COMPLETED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_FAILED;
 import static io.temporal.api.enums.v1.EventType.EVENT_TYPE_WORKFLOW_TASK_TIMED_OUT;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.anabranch.engine.task.EventReferences;
 import dev.anabranch.engine.testing.TestBranch;
 import dev.anabranch.engine.update.Updates;
 import dev.anabranch.protocol.state.RunState;
+import dev.anabranch.protocol.transition.InputDisposition;
+import dev.anabranch.protocol.transition.InputReceipt;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.protocol.transition.WorkflowInput;
 import io.temporal.api.enums.v1.EventType;
@@ -39,12 +46,24 @@ class FoldPropertyTest {
     TestBranch branch = steps.getBranch();
     assertThat(branch.getTransitions().stream().map(Transition::getTimestampMillis).toList())
         .isSorted();
-    // A signal can be recorded as late once, and then be delivered once.
-    assertThat(branch.getInputs())
-        .map(WorkflowInput::getReceipt)
-        .filteredOn(receipt -> receipt.getInputId().startsWith("signal/"))
-        .map(receipt -> Map.entry(receipt.getInputId(), receipt.getDisposition()))
-        .doesNotHaveDuplicates();
+    checkSignalReceipts(branch);
+  }
+
+  /** The only second receipt of a signal is the delivery of a late one. */
+  private static void checkSignalReceipts(TestBranch branch) {
+    Map<String, List<InputDisposition>> dispositionsById =
+        branch.getInputs().stream()
+            .map(WorkflowInput::getReceipt)
+            .filter(receipt -> receipt.getInputId().startsWith("signal/"))
+            .collect(
+                groupingBy(
+                    InputReceipt::getInputId, mapping(InputReceipt::getDisposition, toList())));
+    assertThat(dispositionsById.values())
+        .isSubsetOf(
+            List.of(
+                List.of(INPUT_DISPOSITION_DELIVERED),
+                List.of(INPUT_DISPOSITION_LATE),
+                List.of(INPUT_DISPOSITION_LATE, INPUT_DISPOSITION_DELIVERED)));
   }
 
   private static void checkHistory(TestBranch branch) {

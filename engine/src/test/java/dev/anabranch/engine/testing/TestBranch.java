@@ -289,6 +289,9 @@ public final class TestBranch {
     List<InputDisposition> dispositions = new ArrayList<>();
     for (WorkflowInput input : loser.getInputs()) {
       if (!getInputIds().contains(input.getReceipt().getInputId())) {
+        if (ReinjectionHandler.awaitsUpdates(state, input)) {
+          break;
+        }
         dispositions.add(
             decide(decision -> ReinjectionHandler.reinjectInput(decision, input, getHistory())));
       }

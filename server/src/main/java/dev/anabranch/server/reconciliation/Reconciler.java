@@ -4,12 +4,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.anabranch.cluster.consensus.LeaderSession;
 import dev.anabranch.cluster.runtime.Futures;
+import dev.anabranch.engine.reconciliation.ReinjectionHandler;
 import dev.anabranch.protocol.identifiers.TransitionId;
 import dev.anabranch.protocol.namespace.NamespaceRecord;
 import dev.anabranch.protocol.transition.Transition;
 import dev.anabranch.server.partition.FoldFailure;
 import dev.anabranch.server.partition.InputLookup;
 import dev.anabranch.server.partition.PendingInputs;
+import dev.anabranch.server.partition.StateChange;
 import dev.anabranch.server.partition.WorkflowEntry;
 import dev.anabranch.server.partition.WorkflowStore;
 import dev.anabranch.server.replication.PeerBranches;
@@ -62,6 +64,7 @@ final class Reconciler {
 
   void start() {
     store.getQueues().setRebuildRequestHandler(this::expediteRebuild);
+    store.addStateListener((change, _) -> resumeAfterUpdates(change));
     store.getWriteGate().addWritableListener(_ -> dirtyWorkflows.scanDirtyFlags());
     dirtyWorkflows.scanDirtyFlags();
   }
@@ -121,6 +124,14 @@ final class Reconciler {
   /** Returns how many times this session has written a dirty flag. */
   long getFlagWriteCount() {
     return flagWriteCount;
+  }
+
+  private void resumeAfterUpdates(StateChange change) {
+    if (change.cause() == StateChange.Cause.DECISION
+        && ReinjectionHandler.hasUndecidedUpdate(change.before())
+        && !ReinjectionHandler.hasUndecidedUpdate(change.after())) {
+      dirtyWorkflows.enqueueWorkflow(change.key());
+    }
   }
 
   private void expediteRebuild(WorkflowEntry entry) {

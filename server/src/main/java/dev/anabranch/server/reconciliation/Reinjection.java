@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The tree alone decides. An input is re-injected only in the loop task that finds it absent
  * from the winning branch, and its row is deleted only in a loop task that finds it present. A
  * switch that loses it again writes the row again. So a crash or a failover at any point neither
- * drops nor repeats an input. A site that cannot write only deletes rows.
+ * drops nor repeats an input. A site that cannot write only deletes rows. So does a pass from the
+ * first input that awaits an update, and the {@link Reconciler} later starts another.
  */
 final class Reinjection {
   private final WorkflowStore store;
@@ -144,7 +145,9 @@ final class Reinjection {
     // After one row is skipped, re-injecting a later one would change the order.
     hasRemainingRows |=
         !absentInputs.isEmpty()
-            && (entry.isQuarantined() || !store.getWriteGate().isWritable(key.namespaceId()));
+            && (entry.isQuarantined()
+                || !store.getWriteGate().isWritable(key.namespaceId())
+                || ReinjectionHandler.awaitsUpdates(entry.getState(), absentInputs.getFirst()));
     CompletableFuture<Boolean> decision = completedFuture(false);
     if (!absentInputs.isEmpty() && !hasRemainingRows) {
       decision =
@@ -197,6 +200,9 @@ final class Reinjection {
       if (!reinjectedIds.add(getInputId(input))
           || ReinjectionHandler.tryRecordAsAccepted(decision, input, update::findInput)) {
         continue;
+      }
+      if (ReinjectionHandler.awaitsUpdates(decision.getState(), input)) {
+        return false;
       }
       List<HistoryEvent> events = List.of();
       if (ReinjectionHandler.requiresHistory(decision.getState(), input)) {
